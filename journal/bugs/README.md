@@ -19,6 +19,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [trust-1](trust-1-a-node-could-forge-the-map.md): any node's credential could forge the map
 - [trust-3, trust-5](trust-3-any-node-could-read-any-group.md): messages were not checked against their senders
 - [trust-6, own-5](trust-6-a-pass-altered-snapshots.md): a pass could alter snapshots, and so other tenants' clones
+- [own-5](own-5-old-passes-stayed-good.md): a pass stayed good when its gateway could no longer have opened the volume
 - [own-3, own-5](own-5-liars-stopped-the-monitors.md): one honest node could not stop old monitors, and two liars could stop good ones
 - [own-3, monitor3-2](own-3-each-epoch-has-a-stamp.md): old monitors still went unnoticed in three ways, and a bare claim stopped new ones
 - [operator-2, operator-7, operator-8, operator-10, store-3](operator-7-disks-were-taken-by-name.md): disks were formatted, written to or given away on the strength of their names
@@ -27,6 +28,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [guests-1, guests-2, guests-13d](guests-1-2-a-reload-lost-hold-of-its-volumes.md): a reload lost hold of its guests' volumes
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
+- [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death; mended for NVMe, and no default can mend it for NBD
 - [layers-11a](layers-11a-a-predecessors-answer.md): a restarted gateway took its predecessor's diff for its own
 - [promises-1, promises-2, copies-2, copies-3, copies-4, promises-5, node-5](promises-1-repair-destroyed-the-last-good-copy.md): repair destroyed the last good copy, and forgot damage
 - [copies-5](copies-5-a-refusal-was-remembered.md): a stale member's refusal was remembered for ever
@@ -52,6 +54,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-9, operator-9b, vms-5](operator-9-migrations-left-volumes-shared.md): libvirt's migrations left volumes shared, so that a VM could run twice
 - [operator-15, trust-10a, quorum-5](operator-15-renewals-were-taken-on-trust.md): renewals were reported that had failed, or that nobody would accept
 - [operator-23, operator-R, trust-10c](operator-23-cinder-miscounted-attachments.md): Cinder cut off a running instance, and four smaller faults
+- [gateway3-1, gateway3-2, gateway3-3](gateway3-small-faults.md): a trim filled a hole, Cinder's watcher gave up, and `status` named the wrong cause
 - [node-9, node-8, node-11](node-9-a-scrub-ended-unfinished.md): a scrub ended with copies unchecked, or never ended
 - [own-1](own-1-two-members-disagreed.md): two members disagreed, and reads got either
 - [layers-5, node-7, layers-11b](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings
@@ -59,6 +62,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [guests-6](guests-6-tls-swallowed-a-request.md): NBD over TLS swallowed a request
 - [guests-11, guests-13b, guests-13c](guests-11-13-a-reload-dropped-or-kept-the-wrong-guests.md): a reload dropped guests that it should keep, and kept some that it should drop
 - [guests-12](guests-12-a-queue-waited-for-itself.md): an NVMe queue that sent data in parts waited for itself
+- [vms-7](vms-7-a-stall-used-up-the-retries.md): a long stall used up the retries of an NVMe host without multipath
 - [guests-9b, guests-9c, layers-7, guests-10, guests-13a](guests-9-10-13-one-tenant-took-a-lane.md): one tenant took a lane's time, memory or places
 - [layers-10, layers-11c](layers-10-11c-waits-for-the-wrong-thing.md): a deletion ended a gateway, and a dead client's volume stayed open
 - [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
