@@ -13,6 +13,6 @@ But a lag that began while a hot node's queue was briefly gone had none, though 
 
 **Not mended.** On 1 of those 112 seeds the slow disk was not out of every acting set within 50 ms. We did not trace it.
 
-"Hot node" still has a false verdict on 1 seed of 16 (seed 12), for another reason: [health-6](health-6-the-onset-of-a-hot-chunk.md).
+"Hot node" still had a false verdict on 1 seed of 16 (seed 12), for another reason: [health-6](health-6-the-onset-of-a-hot-chunk.md).
 
 **Attacked.** By reading only, for lost data and for stops. Nothing was found.

@@ -44,6 +44,7 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         down,
         unstarted,
         sidelined,
+        replaced,
         set_aside,
         maintenance,
         lagging,
@@ -223,6 +224,14 @@ fn unstarted(status: &Status) -> Option<Finding> {
     ))
 }
 
+fn replaced(status: &Status) -> Option<Finding> {
+    Some(finding(
+        format!("Sidelined: {}.", nodes_that(status, |it| is_sidelined(it) && it.replaced)?),
+        "Its copies have been given to other nodes, so it does not return by itself.",
+        "Replace its disk. If the disk is sound after all, run `ballast node readmit NAME`.",
+    ))
+}
+
 fn set_aside(status: &Status) -> Option<Finding> {
     let is_meant = |it: &NodeStatus| is_sidelined(it) && it.sidelined_by_operator;
     Some(finding(
@@ -260,7 +269,7 @@ fn sidelined(status: &Status) -> Option<Finding> {
     Some(finding(
         format!(
             "Sidelined: {}.",
-            nodes_that(status, |it| is_sidelined(it) && !it.sidelined_by_operator)?
+            nodes_that(status, |it| is_sidelined(it) && !it.sidelined_by_operator && !it.replaced)?
         ),
         "Tenants do not wait for it. It returns by itself once it is well.",
         advice,

@@ -90,9 +90,8 @@ impl Node {
 
     /// Takes the next operation for the disk, if the scheduler lets one start.
     pub fn poll_io(&mut self, now: Time) -> Option<Io> {
-        let probe = self.cx.health.poll_probe();
-        let Context { store, scheduler, .. } = &mut self.cx;
-        let io = probe.or_else(|| scheduler.poll_io(now, store))?;
+        let Context { store, scheduler, health, .. } = &mut self.cx;
+        let io = health.poll_io(now, || scheduler.poll_io(now, store))?;
         self.cx.health.io_started(now, &io, self.cx.scheduler.is_saturated(now));
         Some(io)
     }
@@ -217,7 +216,8 @@ impl Node {
             // Its disk is yet to be judged, so it must not pass for a witness in a roll call.
             (Peer::Monitor(_), Message::Ping { .. }) if !self.session.is_serving() => {}
             (_, Message::Ping { token }) => self.cx.pong(from, token),
-            (Peer::Node(node), Message::Pong { allowance, .. }) => {
+            (Peer::Node(node), Message::Pong { token, allowance }) => {
+                self.cx.health.handle_pong(self.cx.now, token);
                 self.cx.space.heard(node, allowance)
             }
             (_, message) => tracing::debug!(%from, ?message, "unexpected message"),

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GroupId, Lineage, Time, Version};
+use ballast_map::{Epoch, GroupId, Lineage, NodeState, Time, Version};
 use ballast_store::{OtherKey, Ticket};
 use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, Stall, ToNode};
 use ballast_wire::layers::CensusAnswer;
@@ -142,7 +142,15 @@ impl Session {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
             ToNode::ProbeDisk { number } if self.is_serving() => {
-                cx.health.begin_probe(&mut cx.store, number)
+                cx.health.begin_probe(cx.now, &mut cx.store, number);
+                let (map, id) = (cx.feed.map(), cx.id);
+                if map.is_lagging(id) && map.state_of(id) == NodeState::Up {
+                    cx.health.examine(
+                        cx.now,
+                        |turn| groups.peers_in_turn(map, id, turn),
+                        &mut cx.out,
+                    );
+                }
             }
             ToNode::ProbeDisk { .. } => {}
         }

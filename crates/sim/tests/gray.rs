@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer};
-use ballast_monitor::admin::{EventKind, NodeOrder};
+use ballast_monitor::admin::{EventKind, NodeOrder, Order, Setting};
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
 use ballast_sim::world::{Cut, DiskFault, Latency, Port, Route, gateway, millis, seconds};
@@ -200,6 +200,36 @@ fn a_disk_stays_out_while_it_is_sick_and_returns_unaided_when_it_is_not() {
     assert_eq!(rig.verdicts().len(), 1);
 }
 
+/// With no copies it has no work, and passes nearly every probe.
+#[test]
+fn a_sick_disk_whose_copies_were_rebuilt_stays_out_until_it_is_readmitted() {
+    let mut rig = rig(Hardware::Fast, 1000.0);
+    rig.cluster.order(Order::Set(Setting::RebuildAfter(seconds(10))));
+    rig.sicken(DiskFault::Sometimes { share: 0.02, delay: millis(50) });
+    rig.run(seconds(100), |_, _| {});
+    assert_eq!((rig.verdicts().len(), rig.events(EventKind::Readmitted).len()), (1, 0));
+    let nodes = rig.cluster.status().expect("there is a quorum").nodes;
+    assert!(nodes.iter().all(|node| node.replaced == (node.id == rig.patient.0)));
+
+    rig.cluster.afflict(rig.patient, None);
+    rig.cluster.order_node(rig.patient, NodeOrder::Readmit);
+    assert!(rig.cluster.becomes_clean(seconds(30)));
+    assert!(!rig.is_dropped(rig.patient));
+}
+
+/// A learner serves no reads, so nothing shows the fault while it is out.
+#[test]
+fn a_disk_that_is_sick_only_as_a_member_is_not_sidelined_three_times_in_100_s() {
+    let mut rig = rig(Hardware::Fast, 500.0);
+    rig.run(seconds(100), |rig, _| {
+        let is_member = !rig.is_sidelined(rig.patient);
+        if is_member != rig.cluster.disk(rig.patient).is_ill() {
+            rig.cluster.afflict(rig.patient, is_member.then_some(SLOW));
+        }
+    });
+    assert_eq!(rig.verdicts().len(), 2);
+}
+
 #[test]
 fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
     let mut rig = rig(Hardware::Fast, 500.0);
@@ -254,9 +284,8 @@ fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
     });
 }
 
-/// About two seeds in five show it, so it takes many to show it surely.
+/// About two seeds in five once had a verdict, so it takes many to be sure.
 #[test]
-#[should_panic = "known issue health-6"]
 fn nodes_that_suddenly_get_all_the_load_are_not_sidelined() {
     let shape = SHAPES.iter().find(|shape| shape.name == "hot node").unwrap();
     for seed in 0..32 {
@@ -264,7 +293,7 @@ fn nodes_that_suddenly_get_all_the_load_are_not_sidelined() {
         let mut rig = Rig::new(Hardware::Fast, seed, 9, profile);
         rig.run(seconds(2), |_, _| {});
         rig.run(millis(1500), shape.inject);
-        assert_eq!(rig.verdicts(), [], "known issue health-6: seed {seed}");
+        assert_eq!(rig.verdicts(), [], "seed {seed}");
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
 
-/// The disk's timings since the last report. They explain a verdict to an operator, and decide nothing.
+/// The disk's timings since the last report. They explain a verdict to an operator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     /// The time that the report covers.
@@ -17,6 +17,8 @@ pub struct Vitals {
     pub writes: Timing,
     /// How many operations of any kind the disk finished.
     pub operations: u64,
+    /// The probe that is under way, so far. It is all that the monitor hears of a disk that hangs.
+    pub probe: Option<ProbeTiming>,
 }
 
 /// How long one kind of operation took.
@@ -28,11 +30,28 @@ pub struct Timing {
     pub pending: Duration,
 }
 
+/// A probe by the node's own clock, which no queue on the way to the monitor can lengthen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProbeTiming {
+    /// Since the node was asked.
+    pub took: Duration,
+    /// How many operations of any kind the disk finished meanwhile.
+    pub operations: u64,
+    /// How many bytes those moved.
+    pub bytes: u64,
+    /// What a small read or append last took with nothing ahead of it, whichever was longer.
+    pub alone: Duration,
+}
+
 /// A node has done the durable write and the read that the monitor asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProbeAnswer {
     /// Echoes [`ToNode::ProbeDisk`](crate::control::ToNode::ProbeDisk).
     pub number: u64,
+    /// How it went at the node.
+    pub timing: ProbeTiming,
+    /// What a ping to its peers takes at best. It is zero unless the node lags, and has had an answer.
+    pub round_trip: Duration,
     /// The work that its disk has lately done in a second, counted in small operations.
     pub load: u32,
     /// Work has lately had to queue for its disk or its processor.

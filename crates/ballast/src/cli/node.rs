@@ -285,6 +285,9 @@ fn outlook(explanation: &Explanation) -> String {
         (None, NodeCondition::Sidelined) if explanation.node.sidelined_by_operator => {
             "out until `node readmit`".into()
         }
+        (None, NodeCondition::Sidelined) if explanation.node.replaced => {
+            "out until it has a new disk, or until `node readmit`".into()
+        }
         (Some(seconds), _) => {
             format!("on probation; returns after {} more without a fault", show_seconds(seconds))
         }

@@ -15,11 +15,6 @@ use crate::script::Outcome;
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
     ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
     ("monitor-4b", "listing_deposes_leader.py", Sometimes),
-    ("monitor-5", "slow_path_to_leader.py", Sometimes),
-    ("promises-9", "large_floods.py", Sometimes),
-    ("promises-10", "sick_disk_returns.py", Sometimes),
-    ("promises-11b", "second_fault_in_overload.py", Sometimes),
-    ("promises-11e", "datagrams_cut.py", Sometimes),
     ("own-9", "crowded_fleet.py load", Sometimes),
     ("own-10", "bystander.py", Sometimes),
     ("own-11", "crowded_fleet.py start", Sometimes),

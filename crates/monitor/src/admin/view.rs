@@ -159,6 +159,9 @@ pub struct NodeStatus {
     pub in_maintenance: bool,
     /// An operator has sidelined it, so it stays out until it is readmitted.
     pub sidelined_by_operator: bool,
+    /// It was sidelined for a fault and its copies have been rebuilt elsewhere, so it stays out until it is
+    /// readmitted or has a new disk.
+    pub replaced: bool,
     /// No group relies on it, so it can be removed.
     pub is_empty: bool,
     /// How often it has been sidelined.
@@ -242,7 +245,7 @@ pub struct Explanation {
     pub suspect: bool,
     /// Those that it has kept waiting lately.
     pub accusers: Vec<Accuser>,
-    /// The verdicts that are still remembered. Each doubles its probation.
+    /// The verdicts that are still remembered. Each makes its probation four times as long.
     pub offences: u32,
     /// If it is on probation, and stays faultless from now on.
     pub seconds_to_return: Option<u64>,

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 
 use ballast_map::{NodeId, Peer, Time};
 
-use super::judgement;
+use super::judgement::FIRST_PROBATION;
 use crate::state::{Command, State};
 
 /// So that no one accuser can reshuffle the cluster.
 const MAX_FOR_EACH_ACCUSER: usize = 2;
 /// The planner looks at every detour for every group that it plans.
 const MAX_IN_ALL: usize = 32;
+const MAX_DOUBLINGS: u32 = 8;
 
 type Path = (Peer, NodeId);
 
@@ -45,7 +46,8 @@ impl Detours {
     /// Ends the detours whose probations are over. A path's past is forgotten after as long again.
     pub fn expire(&mut self, now: Time, state: &State) -> Vec<Command> {
         let served = |(blamed, offences): (Time, u32)| {
-            (now - blamed).div_duration_f64(judgement::probation(offences))
+            let doublings = offences.saturating_sub(1).min(MAX_DOUBLINGS);
+            (now - blamed).div_duration_f64(FIRST_PROBATION * (1 << doublings))
         };
         let has_served = |path: &&Path| served(*self.0.entry(**path).or_insert((now, 1))) >= 1.0;
         let over = state.detours.iter().filter(has_served);

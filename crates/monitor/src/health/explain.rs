@@ -77,8 +77,7 @@ impl Health {
     pub fn explain(&self, now: Time, state: &State, id: NodeId, node: NodeStatus) -> Explanation {
         let (unheard, known) = (Record::default(), &state.nodes[&id]);
         let record = self.records.get(&id).unwrap_or(&unheard);
-        let is_on_probation = known.sideline.as_ref().is_some_and(|it| !it.by_operator);
-        let left = record.conduct.probation_left(now, known).filter(|_| is_on_probation);
+        let left = record.conduct.probation_left(now, known).filter(|_| known.is_on_probation());
         let groups = state.map.all_groups().filter(|(_, group)| group.acting.contains(&id));
         Explanation {
             groups: groups.map(|(group, _)| group.0).collect(),

@@ -8,11 +8,12 @@ use std::time::Duration;
 use ballast_map::Time;
 
 use super::fade;
+use super::proof::Proof;
 use crate::state::Node;
 
 /// A node is sidelined when it has lately lagged for this long, plus three times the median node's.
 const LIMIT: Duration = Duration::from_secs(2);
-const MEMORY: Duration = Duration::from_secs(60);
+pub const MEMORY: Duration = Duration::from_secs(60);
 /// A stall that tenants feel counts for so many times its length, up to a limit. So it takes many
 /// hiccups to make a verdict, about ten real stalls, and as many slow answers that nobody was spared.
 const FELT_WEIGHT: u32 = 4;
@@ -21,14 +22,15 @@ const MAX_FELT: Duration = Duration::from_millis(200);
 const MIN_ABSENCE: Duration = Duration::from_millis(500);
 /// A busy node's lagging counts for so many times less. Lagging sheds load, so load cannot account
 /// for it without end.
-const BUSY_DISCOUNT: u32 = 16;
+pub const BUSY_DISCOUNT: u32 = 16;
 /// A node that is dropped serves no reads, and so soon ceases to look busy. It keeps the discount
 /// for this long, in which it works off any queue that load has left.
 const BUSY_AFTERWARDS: Duration = Duration::from_secs(5);
-/// Short enough that a disk that has recovered is back within a minute, and long enough that one
-/// that comes and goes, at whatever period, is not sidelined a seventh time within an hour.
-const FIRST_PROBATION: Duration = Duration::from_secs(20);
-const MAX_DOUBLINGS: u32 = 8;
+/// Short enough that a disk that has recovered is back within a minute. A relapse shows that the last
+/// probation proved nothing, so each is so many times as long as the one before, up to a limit.
+pub const FIRST_PROBATION: Duration = Duration::from_secs(20);
+const RELAPSE: u32 = 4;
+const MAX_RELAPSES: u32 = 5;
 /// One offence is forgotten for each such time without another.
 const FORGET_AFTER: Duration = Duration::from_secs(6 * 3600);
 
@@ -103,7 +105,7 @@ impl Conduct {
     /// Tenants have waited for a stall of this `length`, or for its beginning.
     pub fn feel(&mut self, length: Duration) {
         if let Some(lag) = &mut self.present {
-            lag.felt += (length * FELT_WEIGHT).min(MAX_FELT);
+            lag.felt += felt(length);
         }
     }
 
@@ -160,20 +162,45 @@ impl Conduct {
     }
 
     /// The median node has lagged for `usual`. Half the evidence for a verdict starts a probation over.
-    pub fn judge(&mut self, now: Time, node: &Node, usual: Duration) -> Option<Verdict> {
+    pub fn judge(
+        &mut self,
+        now: Time,
+        node: &Node,
+        usual: Duration,
+        proof: &mut Proof,
+    ) -> Option<Verdict> {
         let limit = LIMIT + usual * 3;
-        let Some(sideline) = &node.sideline else {
+        if node.sideline.is_none() {
             if self.probation_since.take().is_some() {
                 self.forget();
             }
-            return (self.total() > limit).then_some(Verdict::Sideline);
-        };
+            return self.is_guilty(limit, proof).then_some(Verdict::Sideline);
+        }
+        proof.forget();
         if self.probation_since.is_none() || self.total() > limit / 2 || !node.state().is_alive() {
             self.forget();
             self.probation_since = Some(now);
         }
         let has_served = self.probation_left(now, node) == Some(Duration::ZERO);
-        (has_served && !sideline.by_operator && self.present.is_none()).then_some(Verdict::Readmit)
+        (has_served && node.is_on_probation() && self.present.is_none()).then_some(Verdict::Readmit)
+    }
+
+    /// Half of the lagging must be borne out. If it is not, both sums are cut back alike, so that a node
+    /// which lags without end is judged by its last seconds, and its chance hiccups do not add up.
+    fn is_guilty(&mut self, limit: Duration, proof: &mut Proof) -> bool {
+        if self.total() <= limit {
+            return false;
+        }
+        if proof.total() >= limit / 2 {
+            return true;
+        }
+        let kept = limit.div_duration_f64(self.total());
+        proof.scale(kept);
+        self.past = self.past.mul_f64(kept);
+        if let Some(lag) = &mut self.present {
+            (lag.length, lag.felt) = (lag.length.mul_f64(kept), lag.felt.mul_f64(kept));
+        }
+        false
     }
 
     pub fn forget(&mut self) {
@@ -182,9 +209,14 @@ impl Conduct {
     }
 }
 
+/// What a stall of this `length` counts for, if tenants wait for it.
+pub fn felt(length: Duration) -> Duration {
+    (length.min(MAX_FELT) * FELT_WEIGHT).min(MAX_FELT)
+}
+
 /// How long a node must keep up before it is readmitted.
-pub fn probation(offences: u32) -> Duration {
-    FIRST_PROBATION * (1 << offences.saturating_sub(1).min(MAX_DOUBLINGS))
+fn probation(offences: u32) -> Duration {
+    FIRST_PROBATION * RELAPSE.pow(offences.saturating_sub(1).min(MAX_RELAPSES))
 }
 
 /// What counts against a node that offends again after `good_for`.
@@ -224,14 +256,14 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_comes_and_goes_is_sidelined_at_most_six_times_in_an_hour() {
+    fn a_disk_that_comes_and_goes_is_sidelined_at_most_five_times_in_an_hour() {
         for good in (1..3600).map(Duration::from_secs) {
             let (mut offences, mut elapsed) = (1, good);
             while elapsed < Duration::from_secs(3600) {
                 offences += u32::from(probation(offences) <= good);
                 elapsed += good;
             }
-            assert!(offences <= 6, "{offences} times with {good:?} between faults");
+            assert!(offences <= 5, "{offences} times with {good:?} between faults");
         }
     }
 }

@@ -3,8 +3,8 @@
 //! Whoever is kept waiting names a suspect. The suspect and two controls are then given one of the
 //! `probes`, and the `reflex` makes it *lagging* if it is far behind them. Delays that probes do not
 //! show add up in the `ledger`, which blames a node, or one path for which `detours` moves primaries.
-//! Lagging costs milliseconds and moves no data, so it may be wrong. The `judgement` looks at nothing
-//! but how much a node has lagged, and sidelines it.
+//! Lagging costs milliseconds and moves no data, so it may be wrong. The `judgement` sidelines a node
+//! that has lagged much, if there is `proof` that it was slow itself, and as far as the `ration` allows.
 //!
 //! Only the outcomes go through Raft. A new leader starts with no evidence.
 
@@ -14,6 +14,8 @@ pub mod judgement;
 mod ledger;
 mod overload;
 mod probes;
+mod proof;
+mod ration;
 mod reflex;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +31,8 @@ use self::explain::Timings;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
 use self::probes::{Control, Probes};
+use self::proof::{Proof, Standard};
+use self::ration::Ration;
 use self::reflex::{Norms, Reflex};
 use crate::consensus::TICK;
 use crate::leader::Place;
@@ -50,6 +54,10 @@ const MAX_EXCUSE: Duration = Duration::from_secs(10);
 const TICKS_IN_A_ROUND: usize = 10;
 /// A node that has sent no heartbeat for this long is not running, or is cut off.
 const UNHEARD: Duration = Duration::from_millis(600);
+/// A probe that takes this long is waiting for the disk, if an inquiry has been answered meanwhile.
+const STALLED: Duration = Duration::from_millis(100);
+/// A silence that lasts this long is a cut, whether or not that has been proven.
+const CUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Health {
@@ -62,6 +70,7 @@ pub struct Health {
     accusers: Accusers,
     detours: Detours,
     norms: Norms,
+    standard: Standard,
     excused_until: Time,
     /// The median node's account in the ledger.
     usual_delay: Duration,
@@ -69,6 +78,7 @@ pub struct Health {
     /// The nodes whose lagging the state may have yet to hear of.
     changed: BTreeSet<NodeId>,
     has_news: bool,
+    ration: Ration,
     verdicts: Vec<Command>,
 }
 
@@ -80,7 +90,15 @@ struct Record {
     reflex: Reflex,
     account: Account,
     conduct: Conduct,
+    proof: Proof,
     timings: Timings,
+}
+
+impl Record {
+    fn forget(&mut self) {
+        self.conduct.forget();
+        self.proof.forget();
+    }
 }
 
 impl Health {
@@ -94,7 +112,17 @@ impl Health {
     pub fn handle_heartbeat(&mut self, now: Time, node: NodeId, vitals: Option<Box<Vitals>>) {
         if let Some(record) = self.records.get_mut(&node) {
             record.heard = now;
-            vitals.into_iter().for_each(|vitals| record.timings.add(*vitals));
+            let Some(vitals) = vitals else { return };
+            let slowness = record.reflex.slowness(&self.norms);
+            record.proof.handle_unfinished(vitals.probe, slowness, &self.standard);
+            record.timings.add(*vitals);
+        }
+    }
+
+    /// Another node has heard nothing at all from `node` for so long.
+    pub fn handle_silence(&mut self, node: NodeId, lasted: Duration) {
+        if let Some(record) = self.records.get_mut(&node).filter(|_| lasted >= CUT) {
+            record.proof.forget_peers();
         }
     }
 
@@ -113,8 +141,12 @@ impl Health {
                 continue;
             };
             let is_excused = now < self.excused_until || delay.overdue <= self.norms.grace;
+            let place = (accuser != delay.node.into()).then_some(place);
+            if !is_excused && !record.reflex.is_saturated() {
+                let limit = ledger::limit(self.usual_delay, self.norms.ack);
+                record.proof.handle_delay(now, ((accuser, place), delay.overdue), limit);
+            }
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
-                let place = (accuser != delay.node.into()).then_some(place);
                 let charged = record.account.charge(now, (accuser, place), delay.overdue);
                 self.accusers.charge(accuser, charged);
                 self.blame(now, state, delay.node);
@@ -157,6 +189,8 @@ impl Health {
         let took = now - probe.sent;
         let excess = record.reflex.excess(took, &self.norms);
         let compared = self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
+        let bars = record.reflex.bars(probe.control.unwrap_or_default(), &self.norms);
+        record.proof.handle_answer(now, (took, &answer), bars, &self.standard);
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
         tracing::trace!(%node, ?took, ?answer, stuck = record.reflex.is_stuck(), "probed");
         if record.reflex.has_just_stalled() || record.reflex.is_stuck() && acts(state, node) {
@@ -197,6 +231,12 @@ impl Health {
         }
         self.next_deadline = next_deadline;
         warned
+    }
+
+    /// Whether the node is stuck on a probe just now, so that its disk may be all that is wrong with it.
+    pub fn is_stalled(&self, now: Time, node: NodeId) -> bool {
+        let is_stuck = self.records.get(&node).is_some_and(|record| record.reflex.is_stuck());
+        is_stuck && self.probes.get(node).is_some_and(|probe| now - probe.sent >= STALLED)
     }
 
     /// When [`Health::advance`] gave warning of the node, if its probe is still unanswered.
@@ -290,7 +330,7 @@ impl Health {
         }
         record.conduct.follow(record.reflex.lags(now));
         if now < self.excused_until || state.map.groups.is_empty() {
-            record.conduct.forget();
+            record.forget();
         }
         if self.change_of(now, state, node).is_some() {
             self.has_news |= self.changed.insert(node);
@@ -321,6 +361,7 @@ impl Health {
         let peers = || peers.iter();
         self.norms =
             self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
+        self.standard = Standard::of(peers().map(|(_, record)| &record.proof));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
@@ -331,6 +372,7 @@ impl Health {
             record.reflex.fade(elapsed);
             record.account.fade(elapsed);
             record.conduct.fade(elapsed);
+            record.proof.fade(elapsed);
             // One that is stuck for the monitor too has more wrong with it than a cut.
             let is_cut_off = cut_off.contains(&id) && !record.reflex.is_stuck();
             let circumstance = if !node.state().is_alive() || is_cut_off {
@@ -345,8 +387,12 @@ impl Health {
                 Circumstance::Plain
             };
             record.conduct.count(elapsed, circumstance);
-            let verdict = match record.conduct.judge(now, node, usual_lag) {
-                Some(Verdict::Sideline) if state.map.settings.isolation => {
+            let verdict = match record.conduct.judge(now, node, usual_lag, &mut record.proof) {
+                Some(Verdict::Sideline)
+                    if state.map.settings.isolation
+                        && node.may_be_sidelined()
+                        && self.ration.take(now, &node.host, state.nodes.len()) =>
+                {
                     NodeCommand::Sideline { reason: record.describe(usual_lag) }
                 }
                 Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {

@@ -38,9 +38,9 @@ const HICCUPS_IN_A_PROBE: u32 = 3;
 const MAX_OWN_HICCUP: Duration = Duration::from_millis(10);
 const TRAIL: Duration = Duration::from_millis(240);
 /// For how long a node lags each time that its account in the ledger runs over.
-const SUSPENSION: Duration = Duration::from_millis(500);
+pub const SUSPENSION: Duration = Duration::from_millis(500);
 /// How often a node is probed while it is in doubt.
-const CLOSE_WATCH: Duration = Duration::from_millis(20);
+pub const CLOSE_WATCH: Duration = Duration::from_millis(20);
 /// How often any other is: the shortest and longest gaps. Between them, probes take up only a small
 /// share of the time, however slow the disks or the leader are, and however many nodes there are.
 const ROUTINE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
@@ -105,6 +105,16 @@ impl Norms {
                 .clamp(ROUTINE.0, ROUTINE.1),
         }
     }
+}
+
+/// How long one node's probe may take before it is late or stuck, and its ping before it is far.
+#[derive(Clone, Copy)]
+pub struct Bars {
+    pub late: Duration,
+    pub stuck: Duration,
+    pub far: Duration,
+    pub slowness: f64,
+    pub is_busy: bool,
 }
 
 /// Why a node lags, or last did.
@@ -203,6 +213,10 @@ impl Reflex {
         self.stuck.is_none() && then >= self.freed && !self.is_saturated
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
     /// What the latest probe took, and what one used to.
     pub fn timing(&self) -> (Duration, Duration) {
         (self.took, self.past.unwrap_or_default())
@@ -256,6 +270,24 @@ impl Reflex {
 
     pub fn suspend(&mut self, now: Time) {
         (self.suspended_until, self.cause) = (now + SUSPENSION, Cause::Delays);
+    }
+
+    /// What this node's probes are held to just now.
+    pub fn bars(&self, control: Control, norms: &Norms) -> Bars {
+        let late = self.late_after(control, norms).max(norms.grace);
+        Bars {
+            late,
+            stuck: self.stuck_after(control, norms),
+            far: late.max(norms.ack * 2),
+            slowness: self.slowness(norms),
+            is_busy: self.is_busy(norms),
+        }
+    }
+
+    /// How many times slower than the median node's its model of disk is.
+    pub fn slowness(&self, norms: &Norms) -> f64 {
+        // With no past to go by, the ratio is not a number, and `max` passes it over.
+        self.past(norms).div_duration_f64(norms.past).max(1.0)
     }
 
     /// There is no `control` if the node answered before any did.

@@ -248,7 +248,10 @@ impl Leader {
                     self.health.handle_heartbeat(world.now, node, vitals);
                 }
                 if self.liveness.hear(world, node, &heartbeat) {
-                    self.cuts.hear_answer(world.now, node);
+                    // A node whose disk hangs answers no entry, and its peers may hear nothing else either.
+                    if !self.health.is_stalled(world.now, node) {
+                        self.cuts.hear_answer(world.now, node);
+                    }
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.layers.hear_epoch(node, heartbeat.epoch);
@@ -295,6 +298,9 @@ impl Leader {
                 }
                 Trouble::Full(_) => {}
                 Trouble::Disconnected | Trouble::Silent(_) => {
+                    if let (Peer::Node(_), Trouble::Silent(lasted)) = (from, trouble) {
+                        self.health.handle_silence(node, lasted);
+                    }
                     if !self.cuts.hear_complaint(world, from, node) {
                         self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
                         let waited = match trouble {

@@ -125,6 +125,7 @@ impl Leader {
             draining: node.draining,
             in_maintenance: node.in_maintenance,
             sidelined_by_operator: node.sideline.as_ref().is_some_and(|it| it.by_operator),
+            replaced: node.out && node.sideline.as_ref().is_some_and(|it| !it.by_operator),
             is_empty: holdings.homes + holdings.acting + holdings.others == 0,
             drive: node.drive.clone(),
             version: node.version.into(),

@@ -131,6 +131,12 @@ impl Node {
         self.sideline.is_some() || self.in_maintenance
     }
 
+    /// Whether it is sidelined, and will return by itself if it keeps up. One whose copies have been
+    /// rebuilt elsewhere has no work that could show that, and would cost a second rebuild if it had not.
+    pub fn is_on_probation(&self) -> bool {
+        self.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator && !self.out)
+    }
+
     /// Even if it is down just now: a host that cannot keep up has nodes that come and go.
     pub fn may_be_sidelined(&self) -> bool {
         !self.is_kept_out() && self.presence != Presence::Lost
@@ -270,7 +276,7 @@ impl State {
             NodeCommand::Sideline { reason } if isolation && node.may_be_sidelined() => {
                 self.sideline(id, Sideline { reason, by_operator: false });
             }
-            NodeCommand::Readmit if node.sideline.as_ref().is_some_and(|it| !it.by_operator) => {
+            NodeCommand::Readmit if node.is_on_probation() => {
                 self.readmit(id, "its probation is over");
             }
             NodeCommand::Rebuild if node.state() != NodeState::Up && !node.in_maintenance => {

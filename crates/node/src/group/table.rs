@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{ChunkKey, GroupId, NodeId, Peer};
+use ballast_map::{ChunkKey, GroupId, Map, NodeId, Peer};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
@@ -41,6 +41,14 @@ impl Groups {
 
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
         self.all.values().map(|slot| &*slot.group)
+    }
+
+    /// The other members of one of the groups, which take turns.
+    pub fn peers_in_turn(&self, map: &Map, own: NodeId, turn: usize) -> Vec<NodeId> {
+        let group = self.iter().nth(turn % self.iter().count().max(1));
+        let layout = group.and_then(|group| map.group(group.replica.id));
+        let members = layout.into_iter().flat_map(|layout| layout.acting.iter().copied());
+        members.filter(|node| *node != own && map.is_alive(*node)).collect()
     }
 
     /// The blocks that have been given up, where this node is a member.

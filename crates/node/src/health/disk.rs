@@ -5,9 +5,10 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_store::device::{Io, IoClass, IoId};
+use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_wire::Histogram;
-use ballast_wire::vitals::{Timing, Vitals};
+use ballast_wire::vitals::{ProbeTiming, Timing, Vitals};
+use rustc_hash::FxHashMap;
 
 /// More operations than this in flight for tenants are a queue.
 const QUEUE: usize = 8;
@@ -22,6 +23,27 @@ pub(super) struct DiskTimes {
     operations: u64,
     /// In small operations, since the node started.
     pub work: u64,
+    in_flight: FxHashMap<IoId, Flight>,
+    /// The operations and the bytes that it has finished since the node started.
+    done: (u64, u64),
+    /// For each [`trial_kind`]: when one that had nothing ahead of it last ended, and what it took.
+    alone: [(Time, Duration); 2],
+}
+
+struct Flight {
+    bytes: u64,
+    /// Its [`trial_kind`] and its start, if no more than one other small operation was ahead of it.
+    alone: Option<(usize, Time)>,
+}
+
+/// A moment, and how much the disk had finished by then.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reading(Time, (u64, u64));
+
+/// Small reads and small appends show what the disk itself is like. This numbers the two.
+pub(super) fn trial_kind(io: &Io) -> Option<usize> {
+    let kind = [IoClass::Read, IoClass::Journal].iter().position(|class| *class == io.class);
+    kind.filter(|_| io.op.bytes() <= BYTES_TO_AN_OPERATION)
 }
 
 /// Times one kind of operation.
@@ -62,8 +84,13 @@ impl Stopwatch {
 impl DiskTimes {
     /// Returns whether tenants wait for the operation.
     pub fn started(&mut self, now: Time, io: &Io, is_probe: bool) -> bool {
+        let bytes = if matches!(io.op, IoOp::Discard { .. }) { 0 } else { io.op.bytes() };
         let work = 1 + (io.op.bytes() / BYTES_TO_AN_OPERATION) as u64;
         self.work += if is_probe { 0 } else { work };
+        let is_alone =
+            self.in_flight.len() <= 1 && self.in_flight.values().all(|it| it.alone.is_some());
+        let alone = trial_kind(io).filter(|_| is_alone).map(|kind| (kind, now));
+        self.in_flight.insert(io.id, Flight { bytes: bytes as u64, alone });
         let stopwatch = match io.class {
             IoClass::Journal => &mut self.writes,
             IoClass::Read => &mut self.reads,
@@ -76,7 +103,31 @@ impl DiskTimes {
     /// Returns when the operation started, if tenants waited for it.
     pub fn finished(&mut self, now: Time, id: IoId) -> Option<Time> {
         self.operations += 1;
+        if let Some(Flight { bytes, alone }) = self.in_flight.remove(&id) {
+            self.done = (self.done.0 + 1, self.done.1 + bytes);
+            alone.into_iter().for_each(|(kind, started)| self.alone[kind] = (now, now - started));
+        }
         self.writes.finish(now, id).or_else(|| self.reads.finish(now, id))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// When both kinds of operation had last been timed with nothing ahead of them.
+    pub fn last_alone(&self) -> Time {
+        self.alone[0].0.min(self.alone[1].0)
+    }
+
+    pub fn reading(&self, now: Time) -> Reading {
+        Reading(now, self.done)
+    }
+
+    /// What the disk has done since a [`Self::reading`].
+    pub fn since(&self, now: Time, Reading(then, done): Reading) -> ProbeTiming {
+        let (operations, bytes) = (self.done.0 - done.0, self.done.1 - done.1);
+        let alone = self.alone[0].1.max(self.alone[1].1);
+        ProbeTiming { took: now - then, operations, bytes, alone }
     }
 
     /// When the oldest operation that tenants are waiting for started.
@@ -95,8 +146,9 @@ impl DiskTimes {
     }
 
     /// The timings since the last report, which was `window` ago.
-    pub fn report(&mut self, now: Time, window: Duration) -> Vitals {
+    pub fn report(&mut self, now: Time, window: Duration, probe: Option<Reading>) -> Vitals {
         let (reads, writes) = (self.reads.report(now), self.writes.report(now));
-        Vitals { window, reads, writes, operations: take(&mut self.operations) }
+        let probe = probe.map(|began| self.since(now, began));
+        Vitals { window, reads, writes, operations: take(&mut self.operations), probe }
     }
 }

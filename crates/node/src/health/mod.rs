@@ -4,8 +4,10 @@
 //! Nothing else here waits for the disk.
 
 mod disk;
+mod echo;
 mod hiccups;
 mod load;
+mod pause;
 mod probe;
 
 use std::time::Duration;
@@ -18,8 +20,10 @@ use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Debt, Histogram, MapFeed, Message, Outbox, Stake, Waits};
 
 use self::disk::DiskTimes;
+use self::echo::Echo;
 use self::hiccups::Hiccups;
 use self::load::LoadMeter;
+use self::pause::Pause;
 use self::probe::Probe;
 
 const REPORT_EVERY: Duration = Duration::from_millis(900);
@@ -37,6 +41,8 @@ pub(crate) struct Health {
     disk: DiskTimes,
     hiccups: Hiccups,
     probe: Probe,
+    pause: Pause,
+    echo: Echo,
     load: LoadMeter,
     last_vitals: Time,
 }
@@ -70,8 +76,9 @@ impl Health {
         self.disk.totals()
     }
 
-    pub fn poll_probe(&mut self) -> Option<Io> {
-        self.probe.poll_io()
+    /// The next operation for the disk: the probe's, or else the one that `next` gives.
+    pub fn poll_io(&mut self, now: Time, mut next: impl FnMut() -> Option<Io>) -> Option<Io> {
+        self.pause.poll_io(now, self.disk.is_empty(), || self.probe.poll_io().or_else(&mut next))
     }
 
     /// As the primary of `group`, we have begun to wait for an acknowledgement.
@@ -95,7 +102,7 @@ impl Health {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.acks.poll_timeout().min(self.own.poll_timeout())
+        self.acks.poll_timeout().min(self.own.poll_timeout()).min(self.pause.poll_timeout())
     }
 
     /// The disk's timings, if they are due.
@@ -103,13 +110,25 @@ impl Health {
         let window = now - self.last_vitals;
         (window >= REPORT_EVERY).then(|| {
             self.last_vitals = now;
-            Box::new(self.disk.report(now, window))
+            Box::new(self.disk.report(now, window, self.probe.under_way()))
         })
     }
 
     /// The monitor has asked for a probe.
-    pub fn begin_probe(&mut self, store: &mut Store, number: u64) {
-        self.probe.begin(store, number);
+    pub fn begin_probe(&mut self, now: Time, store: &mut Store, number: u64) {
+        self.probe.begin(store, number, self.disk.reading(now));
+    }
+
+    /// The node lags, so it takes the timings that a verdict needs. See [`Echo::ping`] for `peers`.
+    pub fn examine(&mut self, now: Time, peers: impl Fn(usize) -> Vec<NodeId>, out: &mut Outbox) {
+        if now - self.disk.last_alone() >= pause::REST {
+            self.pause.begin(now);
+        }
+        self.echo.ping(now, peers, out);
+    }
+
+    pub fn handle_pong(&mut self, now: Time, token: u64) {
+        self.echo.handle_pong(now, token);
     }
 
     /// A heartbeat is about to be sent.
@@ -129,12 +148,20 @@ impl Health {
     ) {
         let map = feed.map();
         let reports = [self.acks.poll_report(now, map), self.own.poll_report(now, map)];
-        if let Some(number) = self.probe.poll_done(store) {
+        if let Some((number, began)) = self.probe.poll_done(store) {
             let (load, is_saturated) = self.load.read(now, self.disk.work);
             // Without load, they are as likely to be a fault as anything else.
             let hiccup = if is_saturated { self.hiccups.recurring(now) } else { Duration::ZERO };
-            let usual_ack = self.acks.usual();
-            let answer = ProbeAnswer { number, load, is_saturated, is_pressed, usual_ack, hiccup };
+            let answer = ProbeAnswer {
+                number,
+                timing: self.disk.since(now, began),
+                round_trip: self.echo.round_trip(now),
+                load,
+                is_saturated,
+                is_pressed,
+                usual_ack: self.acks.usual(),
+                hiccup,
+            };
             out.push_back((feed.monitor(), Message::FromNode(FromNode::DiskProbed(answer))));
         }
         for delays in reports.into_iter().flatten() {

@@ -51,6 +51,11 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
+/// Under overload such repair is a *rescue*. It lasts this long after its last piece, since each is long
+/// under way. Its pieces are of this size, and so many times as many as usual.
+const RESCUE_LASTS: Duration = Duration::from_secs(1);
+const RESCUE_BLOCKS: u16 = 64;
+const RESCUE_BREADTH: usize = 8;
 
 /// How long tenants are expected after the last sign of them.
 const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
@@ -109,6 +114,7 @@ pub(crate) struct Scheduler {
     saturated_until: Time,
     tenants_expected_until: Time,
     emergency_until: Time,
+    rescue_until: Time,
     /// Until when repair is for a group that is slow or stalled without it.
     urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
@@ -132,6 +138,7 @@ impl Default for Scheduler {
             saturated_until: Time(0),
             tenants_expected_until: Time(0),
             emergency_until: Time(0),
+            rescue_until: Time(0),
             urgent_until: Time(0),
             unsettled_until: Time(0),
         }
@@ -296,6 +303,8 @@ impl Scheduler {
             now
         } else if urgency > Urgency::OneCopy && now < self.emergency_until {
             self.emergency_until
+        } else if urgency == Urgency::OneCopy && self.is_rescuing(now) {
+            now
         } else if self.is_flooded(now) {
             // Floods make tenants' latency useless as a guide, so repair takes a share beside them.
             let is_owed = self.shares.repair_is_owed(now, part_of_floods(urgency));
@@ -309,6 +318,9 @@ impl Scheduler {
 
     /// The most blocks in one piece. A tenant may have to wait behind all of it on a link.
     pub fn piece_blocks(&self, now: Time) -> u16 {
+        if self.is_rescuing(now) {
+            return RESCUE_BLOCKS;
+        }
         let rate = self.pacer.brake().pace() * self.haste(now);
         let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
@@ -329,7 +341,7 @@ impl Scheduler {
             return self.users.charge(now, None, share::cost(blocks.into()));
         }
         if urgency == Urgency::OneCopy {
-            self.emergency_until = now + EMERGENCY_LASTS;
+            self.expect_emergency(now);
         }
         if matches!(urgency, Urgency::OneCopy | Urgency::SickMember) {
             self.urgent_until = now + EMERGENCY_LASTS;
@@ -352,7 +364,7 @@ impl Scheduler {
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
     pub fn expect_emergency(&mut self, now: Time) {
-        self.emergency_until = now + EMERGENCY_LASTS;
+        (self.emergency_until, self.rescue_until) = (now + EMERGENCY_LASTS, now + RESCUE_LASTS);
     }
 
     /// Whether a piece has started in the last second.
@@ -372,6 +384,18 @@ impl Scheduler {
             self.tail.hear(now, Duration::from_micros(micros.into()));
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
+    }
+
+    /// Whether a group waits for this node's repair while tenants are late whatever it does. To yield to
+    /// them would gain them nothing, and would stop the group for as long as the overload lasts.
+    fn is_rescuing(&self, now: Time) -> bool {
+        now < self.rescue_until && (self.congestion.has_queue(now) || self.device.has_queue(now))
+    }
+
+    /// How many times as many pieces as usual may be under way. Under overload each waits in a long
+    /// queue at the disk, where only its number of places gives repair a share.
+    pub fn breadth(&self, now: Time) -> usize {
+        if self.is_rescuing(now) { RESCUE_BREADTH } else { 1 }
     }
 
     fn is_flooded(&mut self, now: Time) -> bool {
@@ -467,7 +491,12 @@ impl Scheduler {
             None => AMPLE_QUEUE * 3 / 2,
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
-        Terms { queue, defers_checkpoints, is_flooded: is_flooded || floods.is_some() }
+        Terms {
+            queue,
+            defers_checkpoints,
+            defers_repair: !self.is_rescuing(now),
+            is_flooded: is_flooded || floods.is_some(),
+        }
     }
 }
 

@@ -57,6 +57,9 @@ pub struct Member {
     /// How often it has been sidelined.
     #[serde(default)]
     pub times_sidelined: u64,
+    /// Its copies were rebuilt elsewhere while it was sidelined, so only an operator can take it back.
+    #[serde(default)]
+    pub replaced: bool,
     /// How often it has been left out for a moment.
     #[serde(default)]
     pub times_lagging: u64,
@@ -161,6 +164,23 @@ impl Cluster {
                 _ => thread::sleep(POLL),
             }
         }
+    }
+
+    /// As [`Self::wait_until`], for one who has ended the faults, and so readmits each node that
+    /// waits for an operator's word. A node on probation is left to return by itself.
+    pub fn tend_until(
+        &self,
+        what: &str,
+        limit: Duration,
+        mut ready: impl FnMut(&Status) -> bool,
+    ) -> Result<Status> {
+        self.wait_until(what, limit, |status| {
+            for node in status.nodes.iter().filter(|node| node.replaced) {
+                // If this fails, the next status asks for it again.
+                self.run(&format!("node readmit {}", node.name)).ok();
+            }
+            ready(status)
+        })
     }
 
     /// Waits for at most `limit` until the status [is healthy](Status::is_healthy).

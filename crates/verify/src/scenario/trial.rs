@@ -131,7 +131,11 @@ impl Trial {
     /// Waits for the cluster to be whole again, and for all to be read back.
     pub fn heals(&self, when: &str) -> Result {
         self.serves(when)?;
-        self.wait_until(&format!("a healthy cluster {when}"), Status::is_healthy)?;
+        self.cluster.tend_until(
+            &format!("a healthy cluster {when}"),
+            HEALING_LIMIT,
+            Status::is_healthy,
+        )?;
         self.audit(when)
     }
 

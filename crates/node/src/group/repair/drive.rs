@@ -200,7 +200,7 @@ impl Replica {
             let step = in_turn.then(|| {
                 chunk.next_step(&members, &sources, cx.scheduler.piece_blocks(cx.now))
             })??;
-            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
+            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(cx, node));
             (!is_full).then_some((index, step))
         });
         let Some((index, step)) = next else { return false };

@@ -213,13 +213,18 @@ impl Trial {
     }
 
     pub fn wait_healthy(&self) -> Result<Status> {
-        self.wait_until("a healthy cluster", USUAL_LIMIT, Status::is_healthy)
+        self.tend(USUAL_LIMIT)
+    }
+
+    fn tend(&self, seconds: u64) -> Result<Status> {
+        let limit = Duration::from_secs(seconds);
+        Ok(self.cluster.tend_until("a healthy cluster", limit, Status::is_healthy)?)
     }
 
     /// Has everything read back, both before the cluster is whole again and after.
     pub fn heals(&self) -> Result<Status> {
         self.audit()?;
-        let status = self.wait_until("a healthy cluster", HEALING_LIMIT, Status::is_healthy)?;
+        let status = self.tend(HEALING_LIMIT)?;
         self.audit()?;
         Ok(status)
     }
