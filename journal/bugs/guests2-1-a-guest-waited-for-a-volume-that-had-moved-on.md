@@ -15,6 +15,6 @@ not open it until it shows that it runs: by a new request, or by being paused an
 **Cost.** Availability. If a running VM's volume is opened on another gateway while its own is down, and the VM only waits for its writes, it waits until someone pauses and resumes it.
 That is the `busy` case of vms-3's reproducer, and now happens only if [the keeper](vms-8-qemu-saw-its-socket-close.md) has been killed. With QEMU 7.2, a guest that reconnects while its volume has another name hangs until its VM is restarted.
 
-**What is left** needs the keeper to have been killed. The doubt lasts as long as the connection, so a reload or another restart forgets it. A socket stands for a name, so a QEMU that connects afresh, as QEMU 10 does, gets whichever volume has that name.
+**What is left** needs the keeper to have been killed. A socket stands for a name, so a QEMU that connects afresh, as QEMU 10 does, gets whichever volume has that name.
 
 **Attacked.** By reading only, for a guest that would be held back after a plain restart of its own gateway. Nothing was found.

@@ -10,7 +10,7 @@ use slab::Slab;
 
 use crate::block::{self, Request, Status};
 use crate::control::Slots;
-use crate::memory::Memory;
+use crate::memory::{Memory, identity};
 use crate::message::{Inbox, Message};
 use crate::queue::Queue;
 use crate::quota::Share;
@@ -180,6 +180,16 @@ impl Device {
     /// Whether every request that was taken has been answered.
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// Whether any queue has been started and enabled. QEMU starts them all before it enables one.
+    pub fn is_running(&self) -> bool {
+        self.queues.iter().any(|queue| queue.ring.is_some() && queue.enabled)
+    }
+
+    /// Tells this guest's memory from any other's on this machine, its own copy in a migration too.
+    pub fn memory_identity(&self) -> Option<(u64, u64)> {
+        identity(self.memory.files().min_by_key(|(region, _)| region.guest)?.1)
     }
 
     /// Whether the rings of an unopened device hold a write, and nothing shows that their guest still

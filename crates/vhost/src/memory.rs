@@ -69,6 +69,11 @@ fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
         .map_err(io::Error::other)
 }
 
+/// Its device and inode.
+pub fn identity(file: &File) -> Option<(u64, u64)> {
+    file.metadata().map(|it| (it.dev(), it.ino())).ok()
+}
+
 impl Memory {
     pub fn add(&mut self, region: Region, file: OwnedFd) -> io::Result<()> {
         if self.regions.len() == MAX_REGIONS {
@@ -105,7 +110,6 @@ impl Memory {
     /// Makes way for a new table of regions, and returns those of them that are not yet mapped.
     /// Unmapping a large region takes long, and a table is sent whenever a guest resumes.
     pub fn keep_only(&mut self, mut table: Vec<(Region, File)>) -> io::Result<Vec<(Region, File)>> {
-        let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
         let mut unwanted = Vec::new();
         for (region, file) in self.files() {
             let is_same = |(new, its): &(Region, File)| {

@@ -52,10 +52,15 @@ fn ask(mut socket: &UnixStream, kind: u32) -> [u8; 8] {
     answer[12..].try_into().unwrap()
 }
 
+fn grow(cluster: &Cluster, machine: &mut Machine, mebibytes: u64) {
+    cluster.run(&format!("volume resize disk --size {mebibytes}M")).unwrap();
+    let sectors = mebibytes * MIB / 512;
+    machine.run(&format!("until [ $(cat /sys/block/vda/size) = {sectors} ]; do sleep 0.1; done"));
+}
+
 fn sees_its_disk_grow_and_outlives_a_restart(cluster: &Cluster, machine: &mut Machine) {
     machine.run(READ);
-    cluster.run("volume resize disk --size 128M").unwrap();
-    machine.run("until [ $(cat /sys/block/vda/size) = 262144 ]; do sleep 0.1; done");
+    grow(cluster, machine, 128);
     cluster.restart("gateway-0").unwrap();
     machine.run(READ);
 }
@@ -94,6 +99,20 @@ fn a_guest_that_only_waits_for_a_write_goes_on_when_its_volume_has_been_busy() {
     await_log(&cluster, "the volume is open on gateway-1");
     drop(tool);
     machine.run("wait $!");
+}
+
+#[test]
+fn so_does_one_whose_keeper_is_killed_if_its_volume_has_stayed_here() {
+    let (cluster, mut machine) = boot();
+    for mebibytes in [128, 256] {
+        grow(&cluster, &mut machine, mebibytes);
+        machine.run(READ);
+        cluster.kill("gateway-0").unwrap();
+        kill_keepers(&cluster);
+        machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+        cluster.restart("gateway-0").unwrap();
+        machine.run("wait $!");
+    }
 }
 
 /// The gateway that dies is played by the test, which takes one message and closes.

@@ -111,29 +111,25 @@ fn a_write_that_was_overtaken_when_the_gateway_died_is_done_on_the_target() {
     }
 }
 
-fn is_that_write_done_once(meanwhile: fn(&Cluster)) -> bool {
+fn does_that_write_once(meanwhile: fn(&Cluster)) {
     let (cluster, _source, mut target) = migrate_with_a_write_owed(meanwhile);
     target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
     cluster.restart("gateway-0").unwrap();
     let is_zero =
         "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | cmp -s -n 4096 /dev/zero";
     let watch = format!("(for i in $(seq 60); do {is_zero} || exit 1; sleep 1; done)");
-    target.succeeds(&watch)
+    assert!(target.succeeds(&watch), "the old write has landed on a later one");
 }
 
 #[test]
 fn a_source_that_is_left_running_does_not_repeat_that_write() {
-    assert!(is_that_write_done_once(|_| ()), "the old write has landed on a later one");
+    does_that_write_once(|_| ());
 }
 
 /// QEMU then reconnects, and starts the rings even of a guest that has left.
 #[test]
-#[should_panic = "known issue keeper-1"]
 fn nor_does_one_whose_keeper_was_killed() {
-    assert!(
-        is_that_write_done_once(kill_keepers),
-        "known issue keeper-1: the old write has landed"
-    );
+    does_that_write_once(kill_keepers);
 }
 
 #[test]
@@ -147,6 +143,25 @@ fn nor_does_it_wait_for_a_private_volume_and_repeat_the_write_when_the_target_ha
     drop(target);
     thread::sleep(Duration::from_secs(3));
     Raw::open(&cluster.uri(1, "disk")).unwrap().assert_holds(0, &[0; 4096]);
+}
+
+#[test]
+fn nor_does_it_repeat_the_write_if_the_target_has_come_and_gone_however_often_it_reconnects() {
+    let (cluster, _source, mut target) = migrate_with_a_write_owed(kill_keepers);
+    target.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
+    cluster.run("volume unshare disk").unwrap();
+    drop(target);
+    let is_closed = || !cluster.run("volume info disk").unwrap().contains("gateway-1");
+    eventually("the target to close", || is_closed().then_some(()));
+    for life in 1..=2 {
+        cluster.restart("gateway-0").unwrap();
+        let holds = || cluster.log("gateway-0").matches("may have migrated").count();
+        eventually("the source to be held back", || (holds() >= life).then_some(()));
+        cluster.kill("gateway-0").unwrap();
+        kill_keepers(&cluster);
+    }
+    let mut tool = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
+    tool.assert_holds(0, &[0; 4096]);
 }
 
 #[test]

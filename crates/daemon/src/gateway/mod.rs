@@ -24,6 +24,7 @@ mod stream;
 mod trial;
 mod vhost;
 mod vhost_lobby;
+mod vhost_note;
 mod writer;
 
 use std::net::SocketAddr;

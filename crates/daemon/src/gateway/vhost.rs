@@ -12,6 +12,7 @@ use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
 use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
 use super::reload::SavedGuest;
 use super::stream::{FarEnd, far_end};
+use super::vhost_note::Note;
 
 /// Control messages map and unmap memory, so fewer of them make a turn.
 const TURN_MESSAGES: usize = 8;
@@ -33,13 +34,14 @@ struct SavedStep {
 
 pub struct Connection {
     device: Device,
+    note: Note,
     /// There may be control messages.
     readable: bool,
 }
 
 impl Connection {
-    pub fn new(device: Device) -> Self {
-        Self { device, readable: true }
+    pub fn new(device: Device) -> io::Result<Self> {
+        Ok(Self { note: Note::of(&device)?, device, readable: true })
     }
 
     pub fn restore(guest: SavedGuest, size: u64) -> anyhow::Result<Self> {
@@ -52,7 +54,7 @@ impl Connection {
             file: has_file.then(|| files.next()).flatten(),
         };
         device.restore(steps.map(step).collect())?;
-        Ok(Self::new(device))
+        Ok(Self::new(device)?)
     }
 
     fn handle_messages(&mut self) -> io::Result<()> {
@@ -102,6 +104,11 @@ impl Guest for Connection {
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
         self.handle_messages()?;
+        if let Some(grant) = intake.gateway.grant_of(intake.client)
+            && let Err(error) = self.note.update(&self.device, grant)
+        {
+            tracing::error!("cannot note which vhost-user-blk guest has a volume: {error}");
+        }
         let (before, descriptors) = (self.held(), self.device.descriptors_read());
         for _ in 0..TURN_REQUESTS {
             let held = self.held();

@@ -8,7 +8,7 @@
 //!
 //! A keeper that returns starts only the rings that are running. QEMU, which reconnects if its keeper
 //! has been killed, starts even those of a guest that has migrated, whose writes would land on later ones.
-//! So if another gateway has had the volume, such writes wait until the guest shows that it runs here.
+//! So if another gateway may have had the volume, such writes wait until the guest shows that it runs here.
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
@@ -27,6 +27,7 @@ use super::exports::Export;
 use super::keeper;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::vhost::{Connection, handle_message};
+use super::vhost_note::Note;
 
 const OPEN_RETRY: Duration = Duration::from_millis(500);
 
@@ -47,7 +48,7 @@ pub async fn admit(
     let claim = open(&socket, &mut device, volume, lanes).await.inspect_err(|_| device.refuse())?;
     device.bind_to(number(&claim))?;
     device.resize(claim.size);
-    claim.seat(Connection::new(device));
+    claim.seat(Connection::new(device)?);
     Ok(())
 }
 
@@ -74,9 +75,9 @@ async fn open(
     volume: &str,
     lanes: &Lanes,
 ) -> anyhow::Result<Claim> {
-    let (mut has_warned, mut has_been_elsewhere) = (false, false);
+    let (mut has_warned, mut is_in_doubt) = (false, false);
     loop {
-        if has_been_elsewhere {
+        if is_in_doubt {
             await_life(socket, device, volume).await?;
         }
         let opened = tokio::select! {
@@ -84,10 +85,12 @@ async fn open(
             error = converse(socket, device) => return Err(error.into()),
         };
         let refusal = match opened {
-            // Its rings have started only just now.
-            Ok(_) if has_been_elsewhere && device.may_be_deserted() => continue,
             Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
                 break;
+            }
+            Ok(claim) if may_have_left(socket, device, &claim, is_in_doubt).await? => {
+                is_in_doubt = true;
+                continue;
             }
             Ok(claim) => return Ok(claim),
             // The next volume of that name is somebody else's.
@@ -96,7 +99,7 @@ async fn open(
             }
             Err(refusal) => refusal,
         };
-        has_been_elsewhere |= matches!(refusal, OpenError::Attach(InUse(_) | Forbidden));
+        is_in_doubt |= matches!(refusal, OpenError::Attach(InUse(_) | Forbidden));
         if rest(socket, device).await? {
             return Err(refusal.into());
         }
@@ -111,6 +114,27 @@ async fn open(
     );
     while !rest(socket, device).await? {}
     bail!("its volume has gone")
+}
+
+/// Whether the front end has writes waiting that another gateway may have done.
+async fn may_have_left(
+    socket: &UnixStream,
+    device: &mut Device,
+    claim: &Claim,
+    is_in_doubt: bool,
+) -> io::Result<bool> {
+    let note = Note::of(device)?;
+    if device.bound_to().is_some() || !is_in_doubt && !note.exists() {
+        return Ok(false);
+    }
+    // Until then there is no telling one that is starting from one that is reconnecting.
+    while !device.is_asked_for_size() && !device.is_running() {
+        answer(socket, device).await?;
+        yield_now().await;
+    }
+    let is_vouched_for =
+        claim.grant.borrow().as_ref().is_some_and(|it| note.vouches_for(device, it));
+    Ok((is_in_doubt || !is_vouched_for) && device.may_be_deserted())
 }
 
 fn number(claim: &Claim) -> u64 {

@@ -1,0 +1,63 @@
+//! A note, `VOLUME.served`, of which guest last had a volume to itself here.
+//!
+//! If its keeper has been killed, a QEMU that reconnects starts the rings even of a guest that has
+//! migrated. To migrate, the guest must have had its volume shared or taken over, and either raises
+//! the volume's revision. So a guest is known to be still here if the revision is as it was noted.
+//!
+//! The note is the target of a symbolic link. Guests can write in that directory, and nothing that
+//! they put in a link's place can make us block, or write elsewhere.
+
+use std::os::fd::AsFd;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::{fs, io};
+
+use ballast_vhost::Device;
+use ballast_wire::control::Grant;
+use socket2::SockRef;
+
+pub struct Note {
+    path: PathBuf,
+    /// The revision that this connection has last noted.
+    noted: Option<u64>,
+}
+
+impl Note {
+    /// The one beside the socket at which the device's front end connected.
+    pub fn of(device: &Device) -> io::Result<Self> {
+        let address =
+            SockRef::from(&device.kept_socket().unwrap_or(device.as_fd())).local_addr()?;
+        let socket = address.as_pathname().ok_or(io::ErrorKind::NotFound)?;
+        Ok(Self { path: socket.with_extension("served"), noted: None })
+    }
+
+    /// Whether any guest has been served at that socket.
+    pub fn exists(&self) -> bool {
+        self.path.is_symlink()
+    }
+
+    /// Whether nobody else can have had the volume since this guest was last served.
+    pub fn vouches_for(&self, device: &Device, grant: &Grant) -> bool {
+        // Opening the volume again may have raised it by one.
+        let revisions = [grant.revision, grant.revision.wrapping_sub(1)];
+        let is_noted = |text| revisions.iter().any(|&it| text == describe(device, grant, it));
+        grant.exclusive && fs::read_link(&self.path).is_ok_and(is_noted)
+    }
+
+    /// To be called before requests are taken. A guest whose rings are stopped may have left.
+    pub fn update(&mut self, device: &Device, grant: &Grant) -> io::Result<()> {
+        if self.noted == Some(grant.revision) || !device.is_running() {
+            return Ok(());
+        }
+        self.noted = Some(grant.revision);
+        let draft = self.path.with_extension("draft");
+        _ = fs::remove_file(&draft);
+        symlink(describe(device, grant, grant.revision), &draft)?;
+        fs::rename(draft, &self.path)
+    }
+}
+
+fn describe(device: &Device, grant: &Grant, revision: u64) -> PathBuf {
+    let (volume, exclusive, memory) = (grant.volume, grant.exclusive, device.memory_identity());
+    format!("volume {volume} revision {revision} exclusive {exclusive} memory {memory:?}").into()
+}
