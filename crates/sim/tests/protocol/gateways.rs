@@ -41,6 +41,24 @@ fn a_volume_is_detached_only_once_its_writes_are_done() {
     the_end!(s);
 }
 
+/// Here the first gateway's pass stays good, so nothing else would stop its write.
+#[test]
+fn so_is_a_shared_one() {
+    let mut s = Script::shared();
+    let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.begin_write(block(0, 0));
+    let first = s.guest;
+    s.hang_up(first);
+    s.guest = s.connect(gateway(1), VOLUME);
+    s.run_for(millis(100));
+    s.try_to(Intent::Read, block(0, 0));
+    s.mend(writes);
+    s.run_for(millis(50));
+    s.until_open();
+    s.read(block(0, 0));
+    s.end();
+}
+
 #[test]
 fn a_client_that_reconnects_waits_for_its_former_writes() {
     let mut s = Script::exclusive();
