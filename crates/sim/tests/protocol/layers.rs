@@ -333,3 +333,31 @@ fn nor_does_a_flattening_end_a_gateway_that_is_cut_off() {
     s.write(block(0, 1));
     s.end();
 }
+
+#[test]
+fn a_copy_that_arrives_after_another_gateway_has_finished_the_flattening_changes_nothing() {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    let first = s.guest;
+    s.hang_up(first);
+    // A gateway that holds nothing would be retired.
+    s.open(gateway(0), VOLUME);
+    s.kill(gateway(1));
+    s.run_for(seconds(10));
+    let copies = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.until_sent(copies);
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    s.restart(gateway(1));
+    s.guest = s.open(gateway(1), "clone");
+    s.write(block(0, 0));
+    // By then the guest's write has been merged into the layer that the copy is for.
+    s.run_for(seconds(25));
+    s.mend(copies);
+    s.run_for(seconds(1));
+    s.read(block(0, 0));
+    s.write(block(0, 0));
+    s.read(block(0, 0));
+    s.end();
+}
