@@ -111,6 +111,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
+- [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck
 
 ## What the fixes cost together
 

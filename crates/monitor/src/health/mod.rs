@@ -280,6 +280,11 @@ impl Health {
         self.has_news
     }
 
+    /// Whether the node has been found to lag, and the map does not say so yet.
+    pub fn is_about_to_lag(&self, now: Time, state: &State, node: NodeId) -> bool {
+        self.change_of(now, state, node) == Some(true)
+    }
+
     /// Who is to lag and who is not. These never wait for other work.
     pub fn decide_lagging(&mut self, now: Time, state: &State, commands: &mut Vec<Command>) {
         let (mut lagging, mut keeping_up) = (Vec::new(), Vec::new());

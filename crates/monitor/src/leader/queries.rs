@@ -78,7 +78,8 @@ impl Leader {
             // A member that lags is still there only because the group could not drop it.
             let is_prompt = |node| state.map.is_alive(node) && !state.map.is_lagging(node);
             let stays = |node: &&NodeId| !nodes.contains(node) && is_prompt(**node);
-            let rest = || group.acting.iter().filter(stays).copied();
+            let is_steady = |node: &NodeId| !self.health.is_about_to_lag(world.now, state, *node);
+            let rest = || group.acting.iter().filter(stays).copied().filter(is_steady);
             let reaches = |from: NodeId, to| !state.cuts.contains(&(from.into(), to));
             let can_talk = |one, other| reaches(one, other) && reaches(other, one);
             let has_pair = rest().any(|one| rest().any(|it| it != one && can_talk(one, it)));

@@ -1,9 +1,6 @@
 //! A yes from `ok-to-stop` leaves every group with two copies that take writes.
 //!
-//! No fault begins after the question, and none ends before the groups have gone on. A group is
-//! excused only if one of its own members, prompt until then, is found to lag afterwards.
-
-use std::collections::BTreeMap;
+//! No fault begins after the question, and none ends before the groups have gone on. No group is excused.
 
 use ballast_map::NodeId;
 use ballast_monitor::admin::{Query, Reply, Request};
@@ -50,6 +47,24 @@ fn nor_are_two_members_that_cannot_talk_two_copies() {
     assert!(!is_ok_to_stop(&mut s, &[c]), "it counts on a pair that is cut apart");
 }
 
+#[test]
+fn nor_is_a_member_whose_lag_waits_for_its_roll_call() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    // This story needs the probes that the others do without.
+    s.mend_all();
+    s.run_for(seconds(3));
+    assert!(is_ok_to_stop(&mut s, &[a]));
+    for witness in [a, b] {
+        s.hold(Route::out_of(witness).only("Pong"));
+    }
+    s.afflict(c, Some(DiskFault::Hang));
+    s.begin_write(block(0, 0));
+    s.run_for(millis(100));
+    assert!(!s.map().is_lagging(c), "the roll call should have held the lag back");
+    assert!(!is_ok_to_stop(&mut s, &[a]), "it counts on a node that it knows to be stuck");
+}
+
 /// Returns how often the answer was yes, and how often that was beside a laggard.
 fn restart_hastily(seed: u64) -> [u32; 2] {
     let dice = &mut Dice::new(seed);
@@ -68,11 +83,10 @@ fn restart_hastily(seed: u64) -> [u32; 2] {
         }
         load.run(cluster, dice.any_scale(millis(20), millis(640)));
         let asked: Vec<_> = (0..=dice.below(2)).map(|_| dice.pick(&up)).collect();
-        let lags = times_lagging(cluster);
         if is_ok_to_stop(cluster, &asked) {
             approvals[0] += 1;
             approvals[1] += u32::from(slow.iter().any(|node| !asked.contains(node)));
-            stop(cluster, &mut load, &asked, &lags, dice);
+            stop(cluster, &mut load, &asked, dice);
             stopped.extend(up.iter().filter(|node| asked.contains(node)));
         } else if !stopped.is_empty() {
             cluster.start(stopped.remove(0));
@@ -86,19 +100,8 @@ fn restart_hastily(seed: u64) -> [u32; 2] {
     approvals
 }
 
-fn times_lagging(cluster: &mut Cluster) -> BTreeMap<NodeId, u32> {
-    let nodes = cluster.status().expect("there is a quorum").nodes;
-    nodes.iter().map(|node| (NodeId(node.id), node.times_lagging)).collect()
-}
-
 /// Each of their groups must go on, with prompt members alone.
-fn stop(
-    cluster: &mut Cluster,
-    load: &mut Load,
-    nodes: &[NodeId],
-    lags: &BTreeMap<NodeId, u32>,
-    dice: &mut Dice,
-) {
+fn stop(cluster: &mut Cluster, load: &mut Load, nodes: &[NodeId], dice: &mut Dice) {
     let before = cluster.map().clone();
     // A substitute would hide a wrong yes.
     let feeds = Route::default().only("Learn");
@@ -108,12 +111,8 @@ fn stop(
     }
     load.run(cluster, millis(100));
     nodes.iter().for_each(|node| cluster.kill(*node));
-    let lags_now = times_lagging(cluster);
-    let is_fresh =
-        |it: &NodeId| !nodes.contains(it) && !before.is_lagging(*it) && lags_now[it] > lags[it];
-    let judged = before.all_groups().filter(|(_, group)| {
-        group.acting.iter().any(|it| nodes.contains(it)) && !group.acting.iter().any(is_fresh)
-    });
+    let judged =
+        before.all_groups().filter(|(_, it)| it.acting.iter().any(|it| nodes.contains(it)));
     let judged: Vec<_> = judged.map(|(id, _)| id).collect();
     let is_safe = cluster.run_until(seconds(2), |cluster| {
         judged.iter().all(|&id| {
