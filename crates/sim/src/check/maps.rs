@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use ballast_map::{Group, GroupId, Map, MonitorId, NodeId};
+use ballast_map::{Group, GroupId, Map, MonitorId};
 use rustc_hash::FxBuildHasher;
 
-use super::{Ledger, copies, returns};
+use super::{Ledger, copies, pairs, returns};
 use crate::world::{Cluster, Spec, terse};
 
 /// Called after each turn of a monitor.
@@ -50,21 +50,9 @@ fn adopt(cluster: &mut Cluster, map: Map) {
         cluster.ledger.drops.extend(dropped.map(|node| (epoch, map.is_lagging(node))));
         cluster.ledger.acting_changes += u64::from(before.ne(group.acting.iter().copied()));
     }
-    let shrunk = cluster.map().all_groups().filter(|(id, group)| {
-        old.group(*id).is_some_and(|before| before.acting.len() > group.acting.len())
-    });
-    let lone: Vec<_> = shrunk.filter_map(|(id, group)| lone_witness(cluster, id, group)).collect();
-    cluster.ledger.lone_witnesses.extend(lone);
+    pairs::after_map(cluster, &old);
     copies::after_map(cluster, &old);
     returns::after_map(cluster, &old);
-}
-
-/// The only witness of a group whose members have all been damaged.
-fn lone_witness(cluster: &Cluster, id: GroupId, group: &Group) -> Option<NodeId> {
-    let is_witness = |node: &NodeId| cluster.node(*node).is_some_and(|it| it.is_witness(id));
-    let are_damaged = group.acting.iter().all(|node| cluster.ledger.is_excused(*node));
-    let mut witnesses = group.acting.iter().copied().filter(is_witness);
-    witnesses.next().filter(|_| are_damaged && witnesses.next().is_none())
 }
 
 fn check_shape(id: GroupId, group: &Group, before: Option<&Group>) {

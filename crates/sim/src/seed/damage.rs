@@ -4,7 +4,7 @@
 //! to those two might have nothing left. The victims change once the cluster has healed.
 //! Only while every group still has three copies can a second node's disk go back as well.
 
-use ballast_map::{BLOCK_SIZE, Epoch, NodeId, Peer};
+use ballast_map::{BLOCK_SIZE, Epoch, GroupId, NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request};
 use ballast_store::testing::{WriteFault, areas};
 
@@ -42,8 +42,15 @@ pub(super) struct Saboteur {
     monitor: Option<Victim>,
     /// The second node to go back, if one has in this round.
     pub accomplice: Option<NodeId>,
-    /// The epoch in which they did, and whether the third member was ordered out just then.
-    went_back: Option<(Epoch, bool)>,
+    pub relapse: Option<Relapse>,
+}
+
+/// Two nodes went back at once.
+#[derive(Clone, Copy)]
+pub(super) struct Relapse {
+    epoch: Epoch,
+    /// A third member that was ordered out just then.
+    sidelined: Option<NodeId>,
 }
 
 /// The victim's disk and another's, as they were at one instant.
@@ -104,9 +111,30 @@ impl Victim {
     }
 }
 
+impl Relapse {
+    /// Whether it is the guarantees' own exception if this group has been left to the two old disks.
+    ///
+    /// That takes a drop that was decided while the two were thought alive: by an order, or by a lag
+    /// whose roll call they had answered. A verdict of death is no excuse, unless one of the two was
+    /// a witness then, and was damaged anew while it was the only one.
+    pub fn may_strand(self, cluster: &Cluster, id: GroupId) -> bool {
+        cluster.ledger.pairs.get(&id).is_some_and(|pair| {
+            self.sidelined.is_some_and(|node| pair.dropped == Some(node))
+                || pair.was_a_lag && cluster.ledger.next_drop_was_a_lag(self.epoch)
+                || pair.has_lost_its_witness
+        })
+    }
+
+    /// The order may not have been carried out yet.
+    pub fn may_strand_any(self, cluster: &Cluster) -> bool {
+        self.sidelined.is_some()
+            || cluster.ledger.pairs.keys().any(|id| self.may_strand(cluster, *id))
+    }
+}
+
 impl Saboteur {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, node: None, monitor: None, accomplice: None, went_back: None }
+        Self { dice, node: None, monitor: None, accomplice: None, relapse: None }
     }
 
     pub fn choose_victims(&mut self, cluster: &mut Cluster) {
@@ -168,18 +196,6 @@ impl Saboteur {
         None
     }
 
-    /// Whether a group may have been left to the two old disks in this round, which it then forgets.
-    ///
-    /// That takes a drop that was decided while the two were thought alive: by an order, or by a lag
-    /// whose roll call they had answered. A verdict of death is no excuse, unless one of the two was
-    /// a witness then, and was damaged anew while it was the only one.
-    pub fn may_have_stranded(&mut self, cluster: &mut Cluster) -> bool {
-        let (went_back, lost_witness) = (self.went_back.take(), cluster.ledger.take_lost_witness());
-        went_back.is_some_and(|(epoch, by_order)| {
-            by_order || cluster.ledger.next_drop_was_a_lag(epoch) || lost_witness
-        })
-    }
-
     pub fn image_two(&mut self, cluster: &mut Cluster) -> Option<TwoImages> {
         let victim = self.victim()?;
         let groups = cluster.map().groups.iter().filter(|group| group.acting.contains(&victim));
@@ -194,7 +210,8 @@ impl Saboteur {
         if map.epoch != images.epoch || !map.groups.iter().all(|group| map.is_clean(group)) {
             return None;
         }
-        (self.accomplice, self.went_back) = (Some(images.disks[1].0), Some((images.epoch, false)));
+        self.accomplice = Some(images.disks[1].0);
+        self.relapse = Some(Relapse { epoch: images.epoch, sidelined: None });
         if self.dice.chance(0.3) {
             return self.roll_back_as_third_goes(cluster, images);
         }
@@ -236,7 +253,7 @@ impl Saboteur {
         }
         cluster
             .send_admin(monitor, Request::Order(Order::Node { name, order: NodeOrder::Sideline }));
-        self.went_back = Some((images.epoch, true));
+        self.relapse = Some(Relapse { epoch: images.epoch, sidelined: Some(third) });
         Some(Remedy::Start(two.map(Peer::from).into()))
     }
 

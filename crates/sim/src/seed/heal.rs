@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeState, Peer};
+use ballast_map::{Group, GroupId, NodeState, Peer, Time};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Reply, Request, VolumeOrder};
 use ballast_wire::control::AttachError;
 
+use super::damage::Relapse;
 use super::nemesis::Nemesis;
 use super::outage::Remedy;
 use super::workload::Workload;
@@ -21,10 +22,10 @@ pub(super) const PATIENCE: Duration = seconds(60);
 pub(super) fn heal(cluster: &mut Cluster, workload: &mut Workload, nemesis: &mut Nemesis) {
     cluster.note(format_args!("the faults end"));
     nemesis.end_round(cluster);
-    cluster.ledger.links_clear_at = cluster.network.clear_at();
+    cluster.ledger.held_up = cluster.network.held_up(cluster.now());
     revive(cluster);
-    if nemesis.saboteur.may_have_stranded(cluster) {
-        salvage(cluster);
+    if let Some(relapse) = nemesis.saboteur.relapse.take().filter(|it| it.may_strand_any(cluster)) {
+        salvage(cluster, relapse);
     }
     if padding::is_present(cluster) {
         // A member with no room at all for an entry holds its group up until space is freed.
@@ -100,22 +101,27 @@ fn find_what_is_not_lost(cluster: &mut Cluster) {
 }
 
 /// A group whose two members are stale goes on from the one that it dropped, which must lose nothing.
-fn salvage(cluster: &mut Cluster) {
+/// The order is for all of a node's groups, so those that have no excuse must first go on by themselves.
+fn salvage(cluster: &mut Cluster, relapse: Relapse) {
     let limit = cluster.now() + PATIENCE;
-    // Not by the status, which shows no stall until the two have booted and been judged.
-    let is_all_active = |cluster: &Cluster| {
-        let mut groups = cluster.map().all_groups();
-        groups.all(|(id, it)| cluster.node(it.primary()).is_some_and(|node| node.is_active(id)))
-    };
-    while cluster.now() < limit && !is_all_active(cluster) {
+    while cluster.now() < limit && stalled(cluster).next().is_some() {
         cluster.run_for(seconds(1));
         revive(cluster);
+        if !stalled(cluster).all(|id| relapse.may_strand(cluster, id)) {
+            continue;
+        }
         let listed = cluster.status().map(|it| it.salvageable).unwrap_or_default();
         let unharmed = cluster.nodes().filter(|node| !cluster.ledger.is_excused(*node));
         if let Some(name) = unharmed.map(name_of).filter(|name| listed.contains(name)).last() {
             _ = cluster.ask(Request::Order(Order::Node { name, order: NodeOrder::Salvage }));
         }
     }
+}
+
+/// Not by the status, which shows no stall until the members have booted and been judged.
+fn stalled(cluster: &Cluster) -> impl Iterator<Item = GroupId> {
+    let is_active = |id, it: &Group| cluster.node(it.primary()).is_some_and(|it| it.is_active(id));
+    cluster.map().all_groups().filter(move |(id, it)| !is_active(*id, it)).map(|(id, _)| id)
 }
 
 /// Snapshots, clones and their flattening can outgrow disks that were meant to be tight.
@@ -129,15 +135,13 @@ pub(super) fn come_to_rest(cluster: &mut Cluster) {
     try_to_rest(cluster).unwrap_or_else(|complaint| panic!("{complaint}"));
 }
 
-/// A group cannot be clean while a link between its members is held up, so the time counts from when
-/// that fault has really ended.
 fn try_to_rest(cluster: &mut Cluster) -> Result<(), String> {
-    let limit = cluster.now().max(cluster.ledger.links_clear_at) + PATIENCE;
+    let began = cluster.now();
     while !(cluster.becomes_clean(seconds(1))
         && cluster.run_until(seconds(1), |it| it.unrest().is_none()))
     {
         let unrest = cluster.unrest().unwrap_or("the monitors do not see it".into());
-        if cluster.now() >= limit {
+        if cluster.now() >= began.max(excused_until(cluster)) + PATIENCE {
             return Err(format!("no convergence: {unrest}\n{}", cluster.describe()));
         }
         // A probation may outlast any patience, and is no concern of this test.
@@ -145,6 +149,20 @@ fn try_to_rest(cluster: &mut Cluster) -> Result<(), String> {
         revive(cluster);
     }
     Ok(())
+}
+
+/// A group cannot be clean while a link among its own nodes and the monitors is held up, so its time
+/// counts from when that fault has really ended. No other link excuses it.
+fn excused_until(cluster: &Cluster) -> Time {
+    let map = cluster.map();
+    let clear_at = |group: &Group| {
+        cluster.ledger.links_clear_at(|peer| match peer {
+            Peer::Node(node) => group.home.contains(&node) || group.acting.contains(&node),
+            _ => matches!(peer, Peer::Monitor(_)),
+        })
+    };
+    let unclean = map.groups.iter().filter(|group| !map.is_clean(group)).map(clear_at).min();
+    unclean.or_else(|| map.groups.iter().map(clear_at).max()).unwrap_or_default()
 }
 
 pub(super) fn revive(cluster: &mut Cluster) {
@@ -266,7 +284,7 @@ fn readmit(cluster: &mut Cluster) {
 pub(super) fn scrub_undisturbed(cluster: &mut Cluster) {
     let mut tries = 0;
     loop {
-        tries += u32::from(cluster.now() >= cluster.ledger.links_clear_at);
+        tries += u32::from(cluster.now() >= cluster.ledger.links_clear_at(|_| true));
         let epoch = cluster.map().epoch;
         scrub(cluster);
         // Its repairs are counted before they are durable.

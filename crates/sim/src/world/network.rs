@@ -131,10 +131,12 @@ impl Network {
         self.paths.entry(pair(one.into(), other.into())).or_default()
     }
 
-    /// When every link has delivered what is on it. Until then, it holds up all that follows.
-    pub fn clear_at(&self) -> Time {
-        let links = self.sockets.values().flat_map(|it| [&it.links, &it.last_datagrams]);
-        links.flat_map(FxHashMap::values).copied().max().unwrap_or_default()
+    /// Each link that has something on it at `now`, and when that arrives. It holds up all that follows.
+    pub fn held_up(&self, now: Time) -> Vec<([Peer; 2], Time)> {
+        let links = self.sockets.iter().flat_map(|(from, socket)| {
+            socket.links.iter().chain(&socket.last_datagrams).map(|(to, due)| ([*from, *to], *due))
+        });
+        links.filter(|(_, due)| *due > now).collect()
     }
 
     pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
