@@ -61,10 +61,14 @@ fn play(
 
     trial.hold_three_copies()?;
     // Monitors that are to die go first, so that no heartbeat tells them of the writes to be lost.
-    if roles.contains(&"monitor") {
+    let monitors_die = roles.contains(&"monitor");
+    if monitors_die {
         trial.each(&cluster.names("monitor"), Cluster::kill)?;
     }
     let backups = back_up_just_now(trial, &nodes[..2])?;
+    if !monitors_die {
+        trial.freeze(&nodes)?;
+    }
     let victims = [&nodes[2..], &returning[..]].concat();
     cluster.strike(&victims)?;
     trial.each(&victims, Cluster::kill)?;

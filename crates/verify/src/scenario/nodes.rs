@@ -156,9 +156,10 @@ fn two_of_six(trial: &Trial) -> Result {
     spare.retain(|node| !members.contains(node));
     trial.probe_refuses_writes("with one copy", || {
         trial.hold_three_copies()?;
-        trial.cluster.strike(&members[..2])?;
+        trial.each(&members[..2], Cluster::pause)?;
         trial.each(&spare, |it, node| it.disk_fault(node, "stall"))?;
         trial.allow_lagging()?;
+        trial.cluster.strike(&members[..2])?;
         trial.each(&members[..2], Cluster::kill).map(drop)
     })?;
     trial.each(&spare, |it, node| it.disk_fault(node, "heal"))?;

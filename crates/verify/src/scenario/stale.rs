@@ -108,8 +108,8 @@ fn two_stale(trial: &Trial, nodes: &[String; 3], spoil: impl FnOnce() -> Result)
 }
 
 fn restart_stale(trial: &Trial, nodes: &[String; 3], spoil: impl FnOnce() -> Result) -> Result {
+    trial.freeze(nodes)?;
     trial.cluster.strike(nodes)?;
-    trial.allow_lagging()?;
     trial.each(nodes, Cluster::kill)?;
     spoil()?;
     trial.each(&nodes[..2], Cluster::restart).map(drop)
@@ -130,11 +130,11 @@ fn two_empty(trial: &Trial) -> Result {
 
 /// No process remembers anything, so only what the monitors stored can tell that the disks are old.
 fn two_stale_cold(trial: &Trial, nodes: &[String; 3], backups: &[Backup]) -> Result {
+    trial.freeze(nodes)?;
     trial.cluster.kill_all()?;
     roll_back(backups)?;
     let since = trial.clients.load.now();
     trial.each(&trial.cluster.others(&nodes[2]), Cluster::restart)?;
-    trial.allow_lagging()?;
     sleep(10.0);
     let answered = trial.clients.load.answered_since(since);
     require(answered == 0, format!("two stale nodes answered {answered} requests"))?;

@@ -142,7 +142,7 @@ impl Trial {
     /// Waits until every group has three copies, and keeps it so until [`Self::allow_lagging`].
     ///
     /// The loss of two members is survived only from three, and on a busy machine any node may lag
-    /// at any moment. So lagging is barred for the instant of such a fault, and no longer.
+    /// at any moment. So lagging is barred while such a fault is being prepared.
     pub fn hold_three_copies(&self) -> Result {
         self.run_soon("config set isolation off")?;
         self.wait_until("three copies of everything", Status::is_clean).map(drop)
@@ -152,11 +152,18 @@ impl Trial {
         self.run_soon("config set isolation on")
     }
 
-    /// Kills `nodes` at one instant, in which every group has three copies.
+    /// Stops `nodes` at one instant, and allows lagging again before they are killed. The monitors
+    /// thus meet the fault as they always would, and may take its first sign for a lag.
+    pub fn freeze(&self, nodes: &[String]) -> Result {
+        self.each(nodes, Cluster::pause)?;
+        self.allow_lagging()
+    }
+
+    /// Kills `nodes`, which stop at an instant in which every group has three copies.
     pub fn strike_at_three_copies(&self, nodes: &[String]) -> Result {
         self.hold_three_copies()?;
-        self.cluster.strike(nodes)?;
-        self.allow_lagging()
+        self.freeze(nodes)?;
+        Ok(self.cluster.strike(nodes)?)
     }
 
     /// The members of the probe's group, primary first.

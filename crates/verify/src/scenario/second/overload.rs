@@ -29,6 +29,8 @@ pub const ALL: &[Scenario] = &[
 /// Requests a second: more than a tenant can send.
 const PEAK: u32 = 1_000_000;
 const MAX_RESIDENT_BYTES: u64 = 512 << 20;
+/// With a host starved, another lost and healthy ones to spare, every group goes on within seconds.
+const LONGEST_WAIT_MS: f64 = 10_000.0;
 /// In seconds.
 const THROTTLE_PERIODS: [f64; 3] = [0.02, 0.1, 0.3];
 
@@ -161,9 +163,13 @@ fn strike_network(trial: &Trial, host: &[String]) -> Result {
 /// Waits, and then has everything read back while the faults last.
 fn linger(trial: &Trial, seconds: f64) -> Result {
     sleep(seconds);
-    let longest = Vec::from_iter(trial.audit()?.iter().map(|it| it.get("longest ms")));
-    trial.note(format!("the longest waits so far, in ms: {longest:?}"));
+    trial.note(format!("the longest waits so far, in ms: {:?}", longest_waits(trial)?));
     Ok(())
+}
+
+/// Each tenant's so far, in milliseconds, once it has read everything back.
+fn longest_waits(trial: &Trial) -> Result<Vec<f64>> {
+    Ok(trial.audit()?.iter().map(|it| it.get("longest ms")).collect())
 }
 
 fn in_turn(trial: &Trial) -> Result {
@@ -194,6 +200,8 @@ fn collapse(trial: &Trial) -> Result {
         linger(trial, 5.0)?;
         filter(trial, &everyone, &everyone, "numgen random mod 100 < 10 drop")?;
         linger(trial, 10.0)?;
+        let longest = longest_waits(trial)?.into_iter().fold(0.0, f64::max);
+        require(longest < LONGEST_WAIT_MS, format!("a request waited for {longest} ms"))?;
         starved.finish()?;
         trial.perform("heal-links")?;
         trial.restart(&hosts[4])
