@@ -142,6 +142,16 @@ impl Machine {
         );
     }
 
+    /// Two readers go past the page cache, whose
+    /// read-ahead asks to be failed rather than sent again, and is then logged as an error.
+    pub fn begin_reading_directly(&mut self) {
+        self.run("head -c 1048576 /dev/urandom >/fixed && cp /fixed /mnt && sync");
+        self.run(
+            "for r in a b; do (until [ -e /enough ]; do dd if=/mnt/fixed bs=16k iflag=direct \
+            status=none | cmp - /fixed || touch /failed; done) & done",
+        );
+    }
+
     pub fn stop_and_reboot_and_check(&mut self) {
         self.run(STOP_WRITING);
         self.run(NO_ERRORS);

@@ -22,6 +22,7 @@ pub fn vhost_device(socket: &str) -> String {
 pub fn write_files_through_faults(cluster: &Cluster, machine: &mut Machine) {
     let acting = cluster.acting("disk", 0).unwrap();
     machine.begin_writing();
+    machine.begin_reading_directly();
     cluster.disk_fault(&acting[1], "slow 50 50 1").unwrap();
     machine.run(AWAIT_PROGRESS);
     cluster.kill(&acting[0]).unwrap();
