@@ -1,6 +1,9 @@
 //! Faults on real processes: the scenarios of `ballast verify`, but for the long ones that the
 //! scoreboard plays, and a short run of the scoreboard itself. Each is a test of its own.
 
+#[path = "common/needs.rs"]
+mod needs;
+
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,8 +20,9 @@ fn main() {
     let scenarios = Scenario::all().filter(|it| !it.is_long);
     let mut tests = Vec::from_iter(scenarios.map(|it| scenario(it, fuse.as_deref())));
     let is_possible = fuse.is_some() && has_namespaces();
-    let test = Trial::test("scoreboard", move || score(fuse.ok_or("there is no FUSE disk")?));
-    tests.push(test.with_ignored_flag(!is_possible));
+    let obstacle = (!is_possible).then_some("it needs root and FUSE");
+    let test = move || score(fuse.ok_or("there is no FUSE disk")?);
+    tests.push(needs::trial("scoreboard", obstacle, test));
 
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert(Scenario::at_once());
@@ -40,7 +44,7 @@ fn scenario(scenario: &'static Scenario, fuse: Option<&Path>) -> Trial {
     }
     let obstacle = scenario.obstacle(&setting);
     let play = move || scenario.play(&setting).map(drop).map_err(Into::into);
-    Trial::test(scenario.name, play).with_ignored_flag(obstacle.is_some())
+    needs::trial(scenario.name, obstacle, play)
 }
 
 /// The scoreboard still finds all that it reads from this build. Its speed is not judged.

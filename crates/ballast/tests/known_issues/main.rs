@@ -3,10 +3,12 @@
 //! A script exits 1 while its bug is there and 0 once it has gone, and its last line says what it saw.
 //! CONTRIBUTING.md says how to add one.
 
+#[path = "../common/needs.rs"]
+mod needs;
 mod script;
 
 use ballast_verify::cluster::has_namespaces;
-use libtest_mimic::{Arguments, Failed, Trial};
+use libtest_mimic::{Arguments, Failed};
 
 use crate::Expected::{Always, Sometimes};
 use crate::script::Outcome;
@@ -29,10 +31,10 @@ enum Expected {
 }
 
 fn main() {
-    let is_possible = has_namespaces();
+    let obstacle = (!has_namespaces()).then_some("making a network namespace needs root");
     let tests = OPEN_BUGS.iter().map(|&(id, command, expected)| {
         let test = move || judge(id, expected, &script::run(command)?);
-        Trial::test(id, test).with_ignored_flag(!is_possible)
+        needs::trial(id, obstacle, test)
     });
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert(1);

@@ -5,6 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use ballast_verify::cluster::{Cluster, Options, output_of};
 
+use crate::needs::skip;
 use crate::{
     Background, LIMIT, MIB, PROGRAM, REPOSITORY, command, curl, eventually, io, is_root, options,
     refused, sh,
@@ -13,7 +14,7 @@ use crate::{
 #[test]
 fn a_cluster_is_deployed_loses_a_monitor_then_all_and_keeps_its_data() {
     if !is_root() {
-        return eprintln!("skipped: making network namespaces needs root");
+        return skip("making network namespaces needs root");
     }
     let dir = tempfile::tempdir().unwrap();
     let mut script = Command::new("unshare");

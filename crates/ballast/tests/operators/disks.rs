@@ -4,6 +4,7 @@ use std::fs;
 
 use ballast_verify::cluster::{Cluster, Options};
 
+use crate::needs::skip;
 use crate::{LIMIT, MIB, PROGRAM, command, config_of, eventually, io, options, refused, sh, start};
 
 /// Runs a script in which `ballast` is for this cluster, and `join` for a machine named `h`.
@@ -142,7 +143,7 @@ fn a_join_that_never_saved_its_certificate_is_finished_with_any_token() {
 fn a_node_keeps_to_its_drive_when_the_kernels_names_change_places() {
     let cluster = start();
     if !command(&cluster, "test -w /dev/loop-control").status().unwrap().success() {
-        return eprintln!("skipped: it needs loop devices");
+        return skip("it needs loop devices");
     }
     let lines = r#"truncate -s 256M ours theirs
         echo precious | dd of=theirs bs=1M seek=1 conv=notrunc; cp theirs before
@@ -180,7 +181,7 @@ fn a_node_keeps_to_its_drive_when_the_kernels_names_change_places() {
 fn a_node_of_up_rejoins_unbidden_on_a_new_device_of_zeroes_and_on_no_other() {
     let cluster = start();
     if !command(&cluster, "test -w /dev/loop-control").status().unwrap().success() {
-        return eprintln!("skipped: it needs loop devices");
+        return skip("it needs loop devices");
     }
     let uri = cluster.create_volume("disk", 16 * MIB).unwrap();
     io(&uri, "write -P 3 0 16M");
@@ -213,7 +214,7 @@ fn a_node_of_up_rejoins_unbidden_on_a_new_device_of_zeroes_and_on_no_other() {
 fn all_disks_leaves_a_drive_that_is_open_without_a_lock() {
     let cluster = start();
     if !command(&cluster, "test -w /dev/loop-control").status().unwrap().success() {
-        return eprintln!("skipped: it needs loop devices");
+        return skip("it needs loop devices");
     }
     let lines = r#"truncate -s 256M blank
         device=$(losetup -f --show blank); trap 'losetup -d $device' EXIT

@@ -3,6 +3,9 @@
 #[path = "../common/mod.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]
 mod common;
+#[path = "../common/needs.rs"]
+#[allow(dead_code, reason = "other tests use the rest")]
+mod needs;
 mod releases;
 mod rolling;
 

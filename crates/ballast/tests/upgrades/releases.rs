@@ -10,13 +10,14 @@ use ballast_verify::cluster::{has_namespaces, output_of};
 
 use crate::REPOSITORY;
 use crate::common::PROGRAM;
+use crate::needs::skip;
 
 /// No key is kept with a record. It is opened with a new authority for the same cluster.
 const CLUSTER: ClusterId = ClusterId(0x0ba1_1a57);
 
 fn run(verb: &str, record: &Path) {
     if !has_namespaces() {
-        return eprintln!("skipped: making a network namespace needs root");
+        return skip("making a network namespace needs root");
     }
     let dir = tempfile::tempdir_in("/dev/shm").unwrap();
     let authority = Authority::generate(CLUSTER).unwrap().to_pem();
