@@ -26,6 +26,7 @@ add_node() {
     run $1 node $1-$2
 }
 nodes_up() { [ "$(ballast node list | grep -c ' up ')" = $1 ]; }
+is_in_three_racks() { [ "$(ballast volume locate disk 0 | grep acting | grep -o 'm[123]' | sort -u | wc -l)" = 3 ]; }
 guest() { on m4 qemu-io -f raw 'nbd+unix:///disk?socket=m4/nbd.sock' -c "$1"; }
 
 ballast init --dir cluster --failure-domain rack --state-dir $PWD/state --monitor 192.0.2.1 --monitor 192.0.2.2 --monitor 192.0.2.3
@@ -42,7 +43,8 @@ run m4 gateway hypervisor
 timeout 120 ballast status --wait
 ballast volume create disk --size 64M
 guest 'write -P 5 0 32M'
-[ "$(ballast volume locate disk 0 | grep acting | grep -o 'm[123]' | sort -u | wc -l)" = 3 ]
+# Any node may lag for a moment.
+eventually is_in_three_racks
 
 # Beyond loopback, metrics need a credential. Prometheus finds the nodes and monitors by itself.
 ballast credential issue read-only prometheus -o prometheus.pem
