@@ -152,11 +152,13 @@ impl Trial {
         self.run_soon("config set isolation on")
     }
 
-    /// Stops `nodes` at one instant, and allows lagging again before they are killed. The monitors
-    /// thus meet the fault as they always would, and may take its first sign for a lag.
+    /// Stops `nodes` at one instant, allows lagging again, and gives the monitors time to take the
+    /// first of them for a laggard. They must not drop it in favour of the others.
     pub fn freeze(&self, nodes: &[String]) -> Result {
         self.each(nodes, Cluster::pause)?;
-        self.allow_lagging()
+        self.allow_lagging()?;
+        sleep(0.1);
+        Ok(())
     }
 
     /// Kills `nodes`, which stop at an instant in which every group has three copies.
