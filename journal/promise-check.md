@@ -5,6 +5,36 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The eighth check: `b3ee08c`, with plays for the rows that were not checked
+
+It was made as the seventh was, in a debug build on a busy machine, with new seeds (61403 and 61404). **35 of 42 plays passed, and none of 4.2 million answers under load was wrong.** No limit or seed was changed.
+
+Fifteen plays are new. They replace every monitor twice, upgrade and go back between deaths, make wall clocks jump by hours, and restore a chain of 150 incremental backups while nodes fail.
+They keep a current disk away for a minute, use `declare-lost` and `salvage`, watch the order of repair, and start daemons that must refuse to. Five aim at open bugs which only the test suite had shown, and four of those did get wrong answers or lose blocks.
+
+| result | rows |
+| --- | --- |
+| held | P1, P2, P4 to P6, P9 to P11, P13 to P17, P20 to P24, P26, P27, P29 to P33, P35 to P40, P42 to P44, P46 to P49, P51, P55, P57, P59, P62, P63, P65 to P72, P74, P75, P77, P78, P80, P85, P87, P89, P91 to P93, P98 to P103, P109 |
+| held, as far as it was tried | P25: block status, and not a full cluster. P45: not the 400 ms. P50: drains, growth and splits. P73: 900 snapshots made, and clones 16 deep. P82: volumes only. P94: not the rebuild. P96: one new node. P97: 35 commands. P105: restarts only. P111: the dashboard |
+| **broken** in these plays | P3 and P18 (own-2: all three disks forget a write, and the gateway restarts or the members do so twice; **the read was stale**). P7 and P56 (last-1: **all ten blocks were lost**). P28 (guests-8b: behind a proxy that had not been declared, **the late write landed**). P34 (vms-4). P41 and P53 (promises-11a: 29 groups took no writes) |
+| **broken,** by tests that are expected to fail | P8, P12, P19, P52, P54, P58, P60, P61, P64, P76, P79, P81, P83, P84, P86, P88, P90, P95, P104, P107, P110. The plays met no breach of these, nor did a migration off a dead gateway show vms-8 or vms-9 |
+| not checked here | P106 and P108 |
+
+The seventh failure was under overload, where a tenant's write of 30 MiB took 62 s, past the play's 60. We found no starvation in that: with no fault such a write takes 24 to 28 s on those disks, in which each of eight deep tenants writes a little less.
+Two new plays were wrong at first. One left out `--yes`, and was corrected. The other counted neighbours' reads as if they cost what writes do, and was dropped.
+
+### The tests that had been eased
+
+| test | what it demands now | what that showed |
+| --- | --- | --- |
+| `advice.rs` | It excuses no group. | 4 seeds of 3,000 failed, all for [checker2-1](bugs/checker2-1-advice-counted-on-a-stuck-node.md). With that mended, 6,000 pass. `hasty-restarts` keeps its excuse, since real nodes do begin to lag, and its twin without lags has none |
+| the simulated operator's salvage | The excuse is one group's, and ends when that group has other members. Every other group must first go on by itself. | 10,000 new seeds pass, and so do those that ever failed |
+| the simulator's time to heal | A group may be late only for a held-up link among its own nodes and the monitors. It used to be any link at all. | the same |
+| scenarios that take two copies | The victims are frozen, and lagging is allowed for 0.1 s before they are killed. | With the roll call of a lag removed, `sound-survivor` fails in 3 runs of 4, and did in neither of 2 before. Five variants of `long-absence` still bar lagging, since their monitors die before the fault |
+| `collapse` | No request waits for 10 s. | It passed, with a longest wait of 1.0 s, in one run. Like all long scenarios it is not in CI |
+| Linux guests | Two readers compare a file beside the faults, on NVMe too, and the kernel may log no error. | They pass. They read past the page cache, as Linux [logs its own cancelled read-ahead](nvme.md#what-is-left) as an error |
+| tests that need root, FUSE or loop devices | With `CI` set, one that cannot run fails. | Run as a normal user, they fail with it and are skipped without |
+
 ## The seventh check: the fixes for the bugs of `165251f`
 
 This one is against [the list of promises](../docs/reference/promises.md), by someone who wrote none of the code. The list gained P91 to P111 and X25 to X29. Every daemon was its own process,
@@ -22,14 +52,15 @@ old and blank disks and monitors, rot beside drains and sidelining, cuts around 
 | `c212ea0` to `49124a9`, some plays only | 10 of 17 | promises-4, vms-4 twice, checker-1 twice, and two restores in which the play had not followed the runbook |
 | `6d463ab` | 24 of 27 | vms-4, checker-1, and two deaths on full disks |
 | `7283133`, the plays nearest to what had changed | 7 of 8 | two deaths on full disks |
+| `d02e365`, the last code, with seed 58109 | 25 of 27 | vms-4, and two deaths on full disks (promises-11a). None of its 4,608,207 answers was wrong |
 
-Each row's result is that of the last two lines. A row with an open bug counts as broken, whether or not a play met it.
+Each row's result is that of the last three lines. A row with an open bug counts as broken, whether or not a play met it.
 
 | result | rows |
 | --- | --- |
 | held | P1 to P7, P9, P11, P13 to P18, P20 to P24, P26, P27, P29 to P33, P35 to P40, P42, P44, P46, P47, P49, P51, P54 to P59, P62, P63, P65 to P71, P74, P75, P85, P87, P91, P101 |
-| held, as far as it was tried | P19: one monitor at a time. P45: not the 400 ms. P50: drains and splits. P73: 731 snapshots, and clones 16 deep. P82: volumes only. P88: revocation and renewal. P105: restarts only |
-| **broken** in these plays | P25 (promises-11d). P34 (vms-4: with QEMU 7.2, a restart under a paused or arriving guest hangs its disk at the next). P41 and P53 (X10, promises-11a: with two nodes dead and every disk 96% full, 27 groups took no writes, and `status` said why) |
+| held, as far as it was tried | P19: one monitor at a time. P25: block status, once promises-11d had been mended. P45: not the 400 ms. P50: drains and splits. P73: 731 snapshots, and clones 16 deep. P82: volumes only. P88: revocation and renewal. P105: restarts only |
+| **broken** in these plays | P34 (vms-4: with QEMU 7.2, a restart under a paused or arriving guest hangs its disk at the next). P41 and P53 (X10, promises-11a: with two nodes dead and every disk 96% full, 27 groups took no writes, and `status` said why) |
 | **broken,** by tests that are expected to fail | P8, P12, P28, P52, P60, P61, P64, P76, P79, P81, P83, P84, P86, P90, P95, P104, P110. The list names their bugs. The plays met no breach of P28, P52, P76, P79, P83 or P86 |
 | not checked here | P10, P43, P48, P72, P77, P78, P80, P89, P92 to P94, P96 to P100, P102, P103, P106 to P109, P111 |
 
