@@ -13,3 +13,6 @@ The test now also requires that the node has caught up.
 
 **Cost.** In that test, after an absence of 20 s, the groups are whole again within 6 s. A node that answers over half as slowly again as the members, and a millisecond more, makes up at the least pace:
 a quarter of the group's rate of writes, and one entry in sixteen round trips. Its groups are on two copies for that long. Not measured on real processes.
+
+**Attacked.** A seed found a group still on two copies a minute after all requests had ceased, since its learner was a little slower than the members and got twenty entries a second. A primary that has no tenants now sends at once.
+`returns::a_slower_node_makes_up_at_once_…` failed before.

@@ -395,3 +395,17 @@ fn a_group_that_has_lost_a_copy_does_not_wait_long_for_a_laggard() {
         }
     }
 }
+
+#[test]
+fn a_slower_node_makes_up_at_once_for_what_it_missed_if_no_tenant_could_feel_that() {
+    let mut s = Script::retaining(16 * AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    (0..1000).for_each(|at| s.write(block(0, at)));
+    s.start(c);
+    s.afflict(c, Some(DiskFault::Slow(millis(3))));
+    s.run_for(seconds(15));
+    assert_eq!(s.group().acting[..], [a, b, c]);
+    s.end_alike();
+}

@@ -166,7 +166,8 @@ impl Feed {
     /// Sends as much as the window allows.
     pub fn advance(&mut self, cx: &mut Context, replica: &Replica) {
         let last = replica.last(cx).sequence;
-        self.replay.gap = match self.is_replaying() && can_spare(cx, replica) {
+        let is_paced = self.is_replaying() && cx.scheduler.expects_tenants(cx.now);
+        self.replay.gap = match is_paced && can_spare(cx, replica) {
             true => self.replay.gap.min(last.saturating_sub(self.stream.sent)),
             false => 0,
         };
