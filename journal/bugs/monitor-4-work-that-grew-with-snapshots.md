@@ -10,7 +10,7 @@ After 3,500 rollbacks, an open took 0.15 s (layers-11e).
 **Tests.** `snapshots_hardly_add_to_the_cost_of_a_listing` and `rollbacks_hardly_add_to_the_cost_of_a_grant`. Without the fixes their ratios are about 7,000 and 800, against limits of 30 and 20.
 The reproducer of monitor-4a now has no election, and writes wait 0.06 s for a dead node.
 
-**Still open (monitor-4b).** A backup, and a snapshot of the monitors' log, encode the whole state on the thread that sends Raft's heartbeats. With millions of snapshots that causes an election.
+Backups and snapshots of the log [were mended later](monitor-4b-encoding-held-up-heartbeats.md).
 
 **Cost.** The monitors' state has another field.
 

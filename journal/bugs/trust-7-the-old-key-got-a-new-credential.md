@@ -19,6 +19,6 @@ that one renewal, or cannot write it down, must be issued a credential by hand.
 know can tell those from members, since until `switch` the thief is as good an admin as the operator. So the operator tells them apart, by putting `switch.secret` on the
 cluster's real machines (`daemon/src/switch_secret.rs`). It follows from the new key, so monitors need no copy. A daemon moves only with an HMAC of its name and new public key under
 that secret, which is of no use to a thief who poses as a monitor. `trust::nor_one_in_the_name_of_a_daemon_that_never_asks` was the reproducer, and failed before.
-This costs one more file to copy, to every machine, once in each replacement.
+This costs one more file to copy, to every machine, once in each replacement. A script that follows the old steps stops at `switch`, and each daemon's log says what it lacks.
 
 Until the last step the thief is an admin in every other way, and can fetch a backup.

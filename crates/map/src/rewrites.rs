@@ -59,7 +59,7 @@ impl Rewrites {
     /// Adds one, and forgets the oldest if there are then too many.
     pub fn insert(&mut self, epoch: Epoch, rewrite: Rewrite) {
         if let Rewrite::SnapshotDeleted(id) = rewrite {
-            return self.snapshots.insert(id.0, id.0, epoch);
+            return self.snapshots.insert(id, epoch);
         }
         self.recent.insert((epoch, rewrite));
         if self.recent.len() > MAX_REWRITES {

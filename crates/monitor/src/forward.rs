@@ -52,6 +52,10 @@ impl Forwarder {
         self.waiting.insert(key, Waiting { request, deadline: now + PATIENCE, sent: None });
     }
 
+    pub fn awaits(&self, key: Key) -> bool {
+        self.waiting.contains_key(&key)
+    }
+
     pub fn extend(&mut self, now: Time, key: Key) {
         self.waiting.entry(key).and_modify(|waiting| waiting.deadline = now + PATIENCE);
     }

@@ -16,6 +16,7 @@ mod history;
 mod leader;
 mod monitor;
 mod seekers;
+mod shadow;
 mod share;
 mod state;
 
@@ -27,6 +28,7 @@ use ballast_wire::Marker;
 pub use backup::{BetterBackup, check_replacement};
 pub use durable::{Save, Stored, StoredError};
 pub use monitor::{Monitor, Restored};
+pub use shadow::{Finished, Job};
 pub use state::{Inventory, RestoreError, RestoreOptions};
 
 /// What a monitor needs to know at its start.

@@ -15,6 +15,7 @@ use crate::forward::{AdminMessage, Forwarder};
 use crate::history::History;
 use crate::leader::{Leader, World};
 use crate::seekers::Seekers;
+use crate::shadow::{Finished, Job, Shadow};
 use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
@@ -31,6 +32,7 @@ pub struct Monitor {
     unix_ms_at_zero: u64,
     consensus: Consensus,
     state: State,
+    shadow: Shadow,
     history: History,
     leader: Option<Leader>,
     forwarder: Forwarder,
@@ -84,6 +86,7 @@ impl Monitor {
                 now,
             )?,
             state: State::default(),
+            shadow: Shadow::default(),
             history: History::new(&State::default()),
             leader: None,
             forwarder: Forwarder::default(),
@@ -108,6 +111,21 @@ impl Monitor {
     /// The last write is durable. After a write that fails, the monitor must not go on.
     pub fn handle_saved(&mut self, now: Time) {
         self.consensus.handle_saved(now);
+        self.has_news = true;
+    }
+
+    /// The next long job, to be run in another thread. No other is offered until
+    /// [`Monitor::handle_finished`].
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.shadow.retain_backups(|key| self.forwarder.awaits(key));
+        self.shadow.poll_job(&self.consensus)
+    }
+
+    /// The last job has been run.
+    pub fn handle_finished(&mut self, finished: Finished) {
+        for (key, backup) in self.shadow.finish(finished, &mut self.consensus) {
+            self.forwarder.answer(key, Ok(Reply::Backup(backup)));
+        }
         self.has_news = true;
     }
 
@@ -212,7 +230,7 @@ impl Monitor {
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.note_outdated(self.state.outdated_by.is_some(), &self.state.stops);
-        self.consensus.compact(|| encode_record(&self.state));
+        self.consensus.compact_if_small(|| encode_record(&self.state));
         self.follow_role(now);
     }
 
@@ -326,6 +344,12 @@ impl Monitor {
                 self.lead(now, |leader, _| leader.handle_admin(from, key, request));
             }
             AdminMessage::Working(key) => self.forwarder.extend(now, key),
+            AdminMessage::Answer(key, Ok(Reply::BackupDue { index })) => {
+                // One that is behind the leader gives up in the usual time, so that another is asked.
+                if Some(self.shadow.want_backup(key, index)) <= self.consensus.settled() {
+                    self.forwarder.extend(now, key);
+                }
+            }
             AdminMessage::Answer(key, answer) => self.forwarder.answer(key, answer),
             AdminMessage::Relayed(gateway, message) if self.leader.is_some() => {
                 self.handle_message(now, gateway.into(), Message::FromGateway(message));

@@ -174,6 +174,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Settings(settings) => Json(settings).into_response(),
         Reply::Events(events) => Json(events).into_response(),
         Reply::Backup(bytes) => bytes.into_response(),
+        Reply::BackupDue { .. } => unreachable!("the monitor answers with the backup itself"),
         Reply::ScrubRound(round) => Json(ScrubRound { round }).into_response(),
     }
 }

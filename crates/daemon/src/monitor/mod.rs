@@ -13,7 +13,9 @@ use anyhow::{Context, bail};
 use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
-use ballast_monitor::{Config, Founding, Inventory, Monitor, Restored, Save, Stored, StoredError};
+use ballast_monitor::{
+    Config, Finished, Founding, Inventory, Job, Monitor, Restored, Save, Stored, StoredError,
+};
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
     Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, Sender, StopSignal, now,
@@ -65,6 +67,8 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let (reloaded, configurations) = reactor.mailbox();
     crate::monitors_file::follow(path, config.monitors.clone(), move |it| _ = reloaded.send(it))?;
     let saves = file.spawn(done)?;
+    let (done, finished) = reactor.mailbox();
+    let jobs = spawn_worker(done)?;
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
@@ -75,6 +79,8 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
         marker_file,
         saves,
         saved,
+        jobs,
+        finished,
         questions,
         configurations,
         askers,
@@ -150,6 +156,14 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
     Ok((Monitor::new(machine, stored, now())?, file))
 }
 
+/// Runs whatever is sent to the returned end, and gives each outcome to `done`.
+fn spawn_worker(done: Sender<Finished>) -> std::io::Result<mpsc::SyncSender<Job>> {
+    let (sender, jobs) = mpsc::sync_channel::<Job>(1);
+    let run_all = move || jobs.iter().try_for_each(|job| done.send(job.run()).ok());
+    std::thread::Builder::new().name("shadow".into()).spawn(run_all)?;
+    Ok(sender)
+}
+
 async fn ask(asker: Sender<Question>, key: Key, request: Request) -> Answer {
     let (reply, answer) = oneshot::channel();
     // A monitor that is stopping drops the question, and the client asks another.
@@ -164,6 +178,8 @@ struct MonitorDaemon {
     marker_file: MarkerFile,
     saves: mpsc::SyncSender<Save>,
     saved: Mailbox<Result<(), redb::Error>>,
+    jobs: mpsc::SyncSender<Job>,
+    finished: Mailbox<Finished>,
     questions: Mailbox<Question>,
     configurations: Mailbox<Monitors>,
     askers: HashMap<Key, oneshot::Sender<Answer>>,
@@ -194,6 +210,9 @@ impl MonitorDaemon {
             self.monitor.handle_saved(now);
             self.marker_file.keep(self.monitor.marker());
         }
+        while let Some(finished) = self.finished.take() {
+            self.monitor.handle_finished(finished);
+        }
         while let Some((key, request, reply)) = self.questions.take() {
             self.askers.insert(key, reply);
             self.monitor.handle_admin(now, key, request);
@@ -204,6 +223,9 @@ impl MonitorDaemon {
         self.monitor.advance(now);
         if let Some(save) = self.monitor.poll_save(ballast_runtime::now()) {
             self.saves.send(save).context("the thread that writes the state has ended")?;
+        }
+        if let Some(job) = self.monitor.poll_job() {
+            self.jobs.send(job).ok().context("the thread that encodes the state has ended")?;
         }
         self.reactor.transmit(&mut self.monitor);
         while let Some((key, answer)) = self.monitor.poll_admin() {

@@ -497,6 +497,11 @@ pub enum Reply {
     IsRemoved(bool),
     /// For [`Stored::restore`](crate::Stored::restore).
     Backup(Bytes),
+    /// Only from the leader to the monitor that was asked, which makes a large backup from its own log.
+    BackupDue {
+        /// The entry that it must include.
+        index: u64,
+    },
     /// The number of the round that [`Order::Scrub`] has begun.
     ScrubRound(u64),
     /// Answers [`Order::Enrol`].

@@ -61,7 +61,31 @@ pub struct Log {
 struct Unsaved {
     promises: bool,
     snapshot: bool,
+    /// The snapshot as it is to be written, if that has been worked out already.
+    record: Option<Bytes>,
     entries_from: Option<u64>,
+}
+
+/// A snapshot that lacks only its state.
+pub struct Fold(Snapshot);
+
+/// A snapshot, and its record for the disk.
+pub struct Folded {
+    snapshot: Snapshot,
+    record: Bytes,
+}
+
+impl Fold {
+    pub fn complete(self, state: Bytes) -> Folded {
+        let snapshot = Snapshot { data: state, ..self.0 };
+        Folded { record: to_record(&snapshot), snapshot }
+    }
+}
+
+impl Folded {
+    pub fn index(&self) -> u64 {
+        self.snapshot.get_metadata().index
+    }
 }
 
 /// The snapshot that a cluster starts from.
@@ -158,7 +182,7 @@ impl Log {
         self.promises.term = self.promises.term.max(snapshot.get_metadata().term);
         (self.snapshot, self.bytes) = (snapshot, 0);
         self.entries.clear();
-        self.unsaved = Unsaved { promises: true, snapshot: true, entries_from: None };
+        self.unsaved = Unsaved { promises: true, snapshot: true, ..Unsaved::default() };
     }
 
     pub fn is_long(&self) -> bool {
@@ -189,11 +213,16 @@ impl Log {
         self.unsaved.promises = true;
     }
 
-    /// Replaces the entries up to `index` with the `state` that they led to.
-    pub fn compact(&mut self, index: u64, members: ConfState, state: Bytes) {
-        let rest = self.entries.split_off(self.offset_of(index) + 1);
-        let term = self.entries.last().expect("the entry at the index is there").term;
-        self.install(snapshot(index, term, members, state));
+    /// Of the entries up to `index`.
+    pub fn begin_fold(&self, index: u64, members: ConfState) -> Fold {
+        Fold(snapshot(index, self.entry(index).term, members, Bytes::new()))
+    }
+
+    /// Replaces entries with the state that they led to.
+    pub fn compact(&mut self, folded: Folded) {
+        let rest = self.entries.split_off(self.offset_of(folded.index()) + 1);
+        self.install(folded.snapshot);
+        self.unsaved.record = Some(folded.record);
         self.append(rest);
     }
 
@@ -203,11 +232,11 @@ impl Log {
 
     pub fn take_save(&mut self) -> Save {
         self.promises.saves += 1;
-        let Unsaved { snapshot, entries_from, .. } = std::mem::take(&mut self.unsaved);
+        let Unsaved { snapshot, record, entries_from, .. } = std::mem::take(&mut self.unsaved);
         let entries = entries_from.map_or(&[][..], |first| &self.entries[self.offset_of(first)..]);
         Save {
             promises: encode_record(&self.promises),
-            snapshot: snapshot.then(|| to_record(&self.snapshot)),
+            snapshot: record.or_else(|| snapshot.then(|| to_record(&self.snapshot))),
             entries: entries.iter().map(|entry| (entry.index, to_record(entry))).collect(),
         }
     }
@@ -233,9 +262,15 @@ impl raft::Storage for Log {
         if low <= self.base() {
             return Err(StorageError::Compacted.into());
         }
-        let mut entries = self.entries[self.offset_of(low)..self.offset_of(high)].to_vec();
-        raft::util::limit_size(&mut entries, max_bytes.into());
-        Ok(entries)
+        let (max_bytes, mut bytes) = (max_bytes.into().unwrap_or(u64::MAX), 0);
+        let wanted = &self.entries[self.offset_of(low)..self.offset_of(high)];
+        // A follower that is far behind asks for all of a long log, again and again.
+        let fitting = wanted.iter().take_while(|entry| {
+            let is_first = bytes == 0;
+            bytes += u64::from(protobuf::Message::compute_size(*entry));
+            is_first || bytes <= max_bytes
+        });
+        Ok(fitting.cloned().collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -257,5 +292,33 @@ impl raft::Storage for Log {
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Ok(self.snapshot.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use raft::Storage;
+
+    use super::*;
+
+    /// The best of many tries, and a ratio, so that a busy machine makes no difference.
+    #[test]
+    fn a_long_log_hardly_adds_to_the_cost_of_sending_its_beginning() {
+        let cost = |count: u64| {
+            let (mut log, data) = (Log::default(), Bytes::from(vec![0; 90]));
+            let entry = |index| Entry { index, data: data.clone(), ..Entry::default() };
+            log.append((1..=count).map(entry).collect());
+            let time = |_| {
+                let began = Instant::now();
+                let sent = log.entries(1, count + 1, 1000, GetEntriesContext::empty(false));
+                assert_eq!(sent.unwrap().len(), 10);
+                began.elapsed()
+            };
+            (0..100).map(time).min().unwrap()
+        };
+        let (short, long) = (cost(100), cost(100_000));
+        assert!(long < short * 30, "{long:?}, against {short:?}");
     }
 }

@@ -4,6 +4,7 @@
 //! Raft's messages get through; nothing inside the library is changed. Nothing here knows what the
 //! entries mean.
 
+mod compaction;
 mod delay;
 mod disk;
 mod election;
@@ -32,6 +33,7 @@ use crate::durable::{decode_record, encode_record};
 use crate::forward::AdminMessage;
 use crate::{Config, Save, Stored, StoredError};
 use log::Log;
+pub use log::{Fold, Folded};
 use origin::Origin;
 
 pub const TICK: Duration = Duration::from_millis(25);
@@ -119,7 +121,8 @@ pub struct Consensus {
     campaign_at: Time,
     seed: u64,
     ticks: u64,
-    members_changed: bool,
+    /// The entry that last changed them.
+    members_changed_at: u64,
     /// An entry has been applied since the last change of members. Until then, the other monitors
     /// may not know that the change is committed.
     is_change_known: bool,
@@ -200,7 +203,7 @@ impl Consensus {
             campaign_at: Time::NEVER,
             seed: seed ^ mix(config.id.0),
             ticks: 0,
-            members_changed: false,
+            members_changed_at: 0,
             is_change_known: false,
             confirmations: VecDeque::new(),
             committed: snapshot.into_iter().collect(),
@@ -281,6 +284,16 @@ impl Consensus {
         from: MonitorId,
         bytes: &[u8],
     ) -> Option<AdminMessage> {
+        self.handle_envelope(now, from, bytes, Bytes::new())
+    }
+
+    fn handle_envelope(
+        &mut self,
+        now: Time,
+        from: MonitorId,
+        bytes: &[u8],
+        attachment: Bytes,
+    ) -> Option<AdminMessage> {
         let Envelope { origin, lives, address, fitness, version, body } = decode_record(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
@@ -304,7 +317,10 @@ impl Consensus {
             Body::Raft(_) if !(knows_itself && knows_me) => self.send(from, Body::Hello),
             Body::Raft(bytes) => {
                 self.contacts.insert(from, contact(false));
-                let message = Message::parse_from_carllerche_bytes(&bytes).ok()?;
+                let mut message = Message::parse_from_carllerche_bytes(&bytes).ok()?;
+                if !attachment.is_empty() {
+                    message.mut_snapshot().data = attachment;
+                }
                 if message.msg_type == MessageType::MsgRequestPreVote {
                     self.handle_candidate(now, (message.log_term, message.index));
                 }
@@ -324,8 +340,8 @@ impl Consensus {
             Body::Report { .. } | Body::Hello => {}
             Body::AdminMessage(admin_message) => return Some(admin_message),
             Body::Piece(piece) => {
-                let whole = self.pieces.handle(now, from, piece)?;
-                return self.handle_message(now, from, &whole);
+                let (envelope, attachment) = self.pieces.handle(now, from, piece)?;
+                return self.handle_envelope(now, from, &envelope, attachment);
             }
         }
         None
@@ -382,7 +398,7 @@ impl Consensus {
     fn apply_ahead(&mut self) {
         let (raft, log) = (&self.raft.raft, self.raft.store());
         // A snapshot is made only while the two counts agree.
-        if raft.state != StateRole::Leader || self.members_changed || log.is_overlong() {
+        if raft.state != StateRole::Leader || self.have_members_changed() || log.is_overlong() {
             return;
         }
         while self.applied < raft.raft_log.committed {
@@ -402,7 +418,9 @@ impl Consensus {
         if entry.entry_type == EntryType::EntryConfChange {
             let change = ConfChange::parse_from_bytes(&entry.data).expect("a monitor proposed it");
             self.is_change_known = false;
-            self.members_changed |= self.raft.apply_conf_change(&change).is_ok();
+            if self.raft.apply_conf_change(&change).is_ok() {
+                self.members_changed_at = entry.index;
+            }
             // It was elected before it had applied its own removal. The library would lead on.
             let raft = &mut self.raft.raft;
             if raft.state == StateRole::Leader && !raft.promotable() {
@@ -430,19 +448,6 @@ impl Consensus {
             let read = self.confirmations.pop_front_if(|read| read.index <= self.applied)?;
             Some(Committed::Confirmed(u64::from_le_bytes(read.request_ctx.try_into().ok()?)))
         })
-    }
-
-    /// To be called when nothing is left to apply. A change of members makes a snapshot at once,
-    /// because a new monitor accepts only one that names it.
-    pub fn compact(&mut self, state: impl FnOnce() -> Bytes) {
-        let (raft, log) = (&self.raft.raft, self.raft.store());
-        let applied = raft.raft_log.applied;
-        let is_due = log.is_long() || self.members_changed;
-        if is_due && applied > log.base() && applied == self.applied {
-            let members = raft.prs().conf().to_conf_state();
-            self.raft.mut_store().compact(applied, members, state());
-            self.members_changed = false;
-        }
     }
 
     /// The monitor's thread has used this much processor time.
@@ -480,16 +485,26 @@ impl Consensus {
                 return Some((to, message));
             }
             let transfer = self.random();
-            self.pieces.send(to, transfer, message);
+            self.pieces.send(to, transfer, message, Bytes::new());
         }
         let (to, piece) = self.pieces.poll_transmit()?;
         Some((to, self.envelop(Body::Piece(piece))))
     }
 
-    fn send_raft(&mut self, message: Message, is_promise: bool) {
+    fn send_raft(&mut self, mut message: Message, is_promise: bool) {
         let to = MonitorId(message.to);
+        // Even copying a large state into an envelope would hold up the heartbeats.
+        let is_long = !is_promise && message.get_snapshot().data.len() > pieces::MAX_WHOLE;
+        let state = is_long.then(|| std::mem::take(&mut message.mut_snapshot().data));
         let body = Body::Raft(message.write_to_bytes().expect("Raft's types serialize").into());
-        if is_promise { self.send_when_saved(to, body) } else { self.send(to, body) }
+        match state {
+            Some(state) => {
+                let (transfer, envelope) = (self.random(), self.envelop(body));
+                self.pieces.send(to, transfer, envelope, state);
+            }
+            None if is_promise => self.send_when_saved(to, body),
+            None => self.send(to, body),
+        }
     }
 
     fn send(&mut self, to: MonitorId, body: Body) {

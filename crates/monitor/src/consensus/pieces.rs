@@ -22,19 +22,35 @@ const MAX_WAITING: usize = 4;
 /// What two monitors say to each other about a long message.
 #[derive(Serialize, Deserialize)]
 pub enum Piece {
-    /// Part of a message of `total` bytes.
-    Data { transfer: u64, total: usize, offset: usize, bytes: Bytes },
+    /// Part of a message of `total` bytes, whose envelope is the first `head` of them.
+    Data { transfer: u64, head: usize, total: usize, offset: usize, bytes: Bytes },
     /// The answer to the piece at `offset`: the receiver now holds this much.
     Held { transfer: u64, offset: usize, held: usize },
 }
 
 struct Sending {
     transfer: u64,
-    message: Bytes,
+    envelope: Bytes,
+    /// Follows the envelope, and is never copied whole.
+    attachment: Bytes,
     offset: usize,
     tries: u32,
     /// When the piece at the offset is next sent.
     due: Time,
+}
+
+impl Sending {
+    fn total(&self) -> usize {
+        self.envelope.len() + self.attachment.len()
+    }
+
+    fn piece(&self) -> Piece {
+        let (transfer, head, offset) = (self.transfer, self.envelope.len(), self.offset);
+        let (part, at) =
+            offset.checked_sub(head).map_or((&self.envelope, offset), |at| (&self.attachment, at));
+        let bytes = part.slice(at..part.len().min(at + PIECE_BYTES));
+        Piece::Data { transfer, head, total: self.total(), offset, bytes }
+    }
 }
 
 #[derive(Default)]
@@ -56,10 +72,17 @@ pub struct Pieces {
 
 impl Pieces {
     /// `transfer` must differ from any that an earlier start of this monitor used.
-    pub fn send(&mut self, to: MonitorId, transfer: u64, message: Bytes) {
+    pub fn send(&mut self, to: MonitorId, transfer: u64, envelope: Bytes, attachment: Bytes) {
         let queue = self.sending.entry(to).or_default();
         if queue.len() < MAX_WAITING {
-            queue.push_back(Sending { transfer, message, offset: 0, tries: 0, due: Time(0) });
+            queue.push_back(Sending {
+                transfer,
+                envelope,
+                attachment,
+                offset: 0,
+                tries: 0,
+                due: Time(0),
+            });
         }
         self.advance(self.last_tick, to);
     }
@@ -69,10 +92,10 @@ impl Pieces {
         self.sending.contains_key(&to)
     }
 
-    /// Returns a message once all of it has come.
-    pub fn handle(&mut self, now: Time, from: MonitorId, piece: Piece) -> Option<Vec<u8>> {
+    /// Returns a message's envelope and attachment once all of it has come.
+    pub fn handle(&mut self, now: Time, from: MonitorId, piece: Piece) -> Option<(Bytes, Bytes)> {
         match piece {
-            Piece::Data { transfer, total, offset, bytes } => {
+            Piece::Data { transfer, head, total, offset, bytes } => {
                 let it = self.receiving.entry(from).or_default();
                 if it.transfer != transfer && offset == 0 {
                     *it = Receiving { transfer, ..Receiving::default() };
@@ -84,7 +107,10 @@ impl Pieces {
                 }
                 let held = if it.transfer == transfer { it.held } else { 0 };
                 self.outbox.push_back((from, Piece::Held { transfer, offset, held }));
-                (is_next && held == total).then(|| std::mem::take(&mut it.bytes))
+                (is_next && held == total && head <= total).then(|| {
+                    let mut whole = Bytes::from(std::mem::take(&mut it.bytes));
+                    (whole.split_to(head), whole)
+                })
             }
             Piece::Held { transfer, offset, held } => {
                 let it = self.sending.get_mut(&from)?.front_mut()?;
@@ -112,15 +138,13 @@ impl Pieces {
 
     fn advance(&mut self, now: Time, to: MonitorId) {
         let Some(queue) = self.sending.get_mut(&to) else { return };
-        queue.pop_front_if(|it| it.offset >= it.message.len() || it.tries == MAX_TRIES);
+        queue.pop_front_if(|it| it.offset >= it.total() || it.tries == MAX_TRIES);
         let Some(it) = queue.front_mut() else {
             self.sending.remove(&to);
             return;
         };
         if now >= it.due {
-            let (transfer, total, offset) = (it.transfer, it.message.len(), it.offset);
-            let bytes = it.message.slice(offset..total.min(offset + PIECE_BYTES));
-            self.outbox.push_back((to, Piece::Data { transfer, total, offset, bytes }));
+            self.outbox.push_back((to, it.piece()));
             (it.tries, it.due) = (it.tries + 1, now + PATIENCE);
         }
     }

@@ -54,6 +54,9 @@ impl Leader {
                 Reply::IsRemoved(state.is_removed(NodeId(*node)))
             }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
+            Query::Backup { .. } if world.consensus.is_large() => {
+                Reply::BackupDue { index: world.consensus.applied() }
+            }
             Query::Backup { .. } => Reply::Backup(encode_record(state)),
         })
     }

@@ -126,7 +126,8 @@ impl Catalogue {
 
     /// It opens on the same gateways as its owner.
     pub(super) fn add_export(&mut self, owner: VolumeId, new: Volume) -> Result<VolumeId, Error> {
-        self.last_id.0 = self.last_id.0.checked_add(1).ok_or_else(out_of_numbers)?;
+        self.check_numbers(1)?;
+        self.last_id.0 += 1;
         let granted_to = self.volumes[&owner].granted_to.clone();
         self.export_ids.insert(new.name.clone(), self.last_id);
         self.volumes.insert(self.last_id, Volume { owner: Some(owner), granted_to, ..new });
@@ -149,9 +150,7 @@ impl Catalogue {
                 return Err(Error::Exists(format!("volume {name}")));
             }
         }
-        if volumes.len() > (u32::MAX - self.last_id.0) as usize {
-            return Err(out_of_numbers());
-        }
+        self.check_numbers(volumes.len())?;
         for NewVolume { name, size, shared } in volumes {
             self.last_id.0 += 1;
             self.ids.insert(name.clone(), self.last_id);
@@ -189,14 +188,20 @@ impl Catalogue {
         }
     }
 
+    /// Whether so many more volumes or exports can be numbered.
+    pub(super) fn check_numbers(&self, count: usize) -> Result<(), Error> {
+        if count <= (u32::MAX - self.last_id.0) as usize {
+            return Ok(());
+        }
+        let why = "the cluster has run out of volume numbers. What it has goes on working, but it \
+                   can make nothing more; copy the volumes to a new cluster";
+        Err(Error::Refused(why.into()))
+    }
+
     /// A new volume must never inherit the chunks of one that a backup knows nothing of.
     pub(super) fn skip_lost_ids(&mut self) {
         self.last_id.0 = self.last_id.0.saturating_add(LOST_IDS);
     }
-}
-
-fn out_of_numbers() -> Error {
-    Error::Refused("the cluster has run out of volume numbers".into())
 }
 
 pub(super) fn check_size(size: u64) -> Result<(), Error> {

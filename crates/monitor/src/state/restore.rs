@@ -242,7 +242,7 @@ fn choose_members<Domain: PartialEq>(
 
 #[cfg(test)]
 mod tests {
-    use ballast_map::MonitorId;
+    use ballast_map::{MonitorId, VolumeId};
 
     use super::*;
     use crate::admin::{Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
@@ -392,7 +392,10 @@ mod tests {
 
     #[test]
     fn the_volumes_outlast_deletions_that_are_too_scattered_to_remember() {
-        let (backup, state) = after_rotation(2);
+        let (backup, mut state) = after_rotation(2);
+        for number in (100_000..).step_by(1000).take(MAX_REWRITES) {
+            state.note_rewrite(Rewrite::SnapshotDeleted(VolumeId(number)));
+        }
         assert!(matches!(restore(backup.clone(), &state), Err(RestoreError::SnapshotsUnknown)));
         let options = RestoreOptions { forget_snapshots: true, ..RestoreOptions::default() };
         let (restored, _) = restore_with(backup, &state, options).unwrap();
@@ -400,10 +403,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue monitor-R4"]
-    fn so_do_the_other_snapshots() {
+    fn a_backup_outlasts_a_night_in_which_only_every_other_volume_loses_one() {
         let (backup, state) = after_rotation(2);
-        assert!(restore(backup, &state).is_ok(), "known issue monitor-R4");
+        let (restored, _) = restore(backup, &state).unwrap();
+        assert_eq!(restored.catalogue.export_count(), 15_000);
+        let kept = ["v0", "v1"].map(|name| restored.find_snapshot(name, "monday").is_ok());
+        assert_eq!(kept, [false, true]);
     }
 
     /// Restores are the quickest way to spend numbers, and years of snapshots are another.
@@ -414,6 +419,30 @@ mod tests {
         (0..256).for_each(|_| state.catalogue.skip_lost_ids());
         let new = NewVolume { name: "c".into(), size: 1 << 20, shared: false };
         state.catalogue.create(vec![new]).expect("known issue monitor-R3");
+    }
+
+    #[test]
+    fn an_order_that_needs_a_number_when_none_is_left_is_refused_and_changes_nothing() {
+        let mut state = cluster();
+        give(&mut state, [snapshot("a", "s", SnapshotOrder::Create)]);
+        give(&mut state, [snapshot("a", "s", SnapshotOrder::Clone(vec!["clone".into()]))]);
+        (0..256).for_each(|_| state.catalogue.skip_lost_ids());
+        let contents = |it: &State| format!("{:?}", (&it.map, &it.catalogue, &it.forest));
+        let new = NewVolume { name: "c".into(), size: 1 << 20, shared: false };
+        for order in [
+            Order::CreateVolumes(vec![new]),
+            snapshot("a", "t", SnapshotOrder::Create),
+            snapshot("a", "s", SnapshotOrder::Clone(vec!["c".into()])),
+            change("clone", VolumeOrder::Flatten),
+        ] {
+            let (before, key) = (contents(&state), Key::dated(state.entries, 0));
+            give(&mut state, [order.clone()]);
+            let answer = format!("{:?}", state.answers.fate_of(0, key, &order));
+            assert!(answer.contains("out of volume numbers"), "{answer}");
+            assert!(contents(&state) == before, "{order:?} has left a trace");
+        }
+        let (restored, _) = restore(state.clone(), &state).unwrap();
+        assert!(restored.find_snapshot("a", "s").is_ok() && restored.catalogue.count() == 3);
     }
 
     fn choose(holders: &[(u64, u64, u32)]) -> Option<[Vec<u32>; 2]> {

@@ -142,6 +142,10 @@ impl State {
             self.forest.tree_mut(id).snapshots.insert(export, snapshot);
             Reply::Done
         });
+        // The last number has gone while this snapshot waited, so its layer is merged again.
+        if answer.is_err() {
+            self.note_garbage(id);
+        }
         if is_paused {
             self.revise(id);
         }

@@ -103,6 +103,7 @@ impl State {
             return Err(Error::Refused(why));
         }
         self.check_layer_numbers(id)?;
+        self.catalogue.check_numbers(1)?;
         let is_paused = volume.is_shared() || volume.holders.len() > 1;
         let tree = self.forest.trees.entry(id).or_insert_with(Tree::plain);
         let layers = tree.head.clone().expect("a volume in the catalogue has a head");

@@ -198,7 +198,7 @@ fn monitors_that_restart_two_changes_of_members_behind_elect_no_second_leader() 
     assert!(confirmed > 0, "the removals never got so far");
 }
 
-fn add(quorum: &mut Quorum, id: u64) {
+pub fn add(quorum: &mut Quorum, id: u64) {
     let add = Order::AddMonitor { id: MonitorId(id), monitor: info(id) };
     quorum.ask(1, Request::Order(add)).unwrap();
     quorum.start(id);

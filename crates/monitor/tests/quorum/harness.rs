@@ -7,7 +7,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{MonitorId, Peer, Time, mix};
 use ballast_monitor::admin::{Answer, Key, MonitorInfo, MonitorState, Request};
-use ballast_monitor::{Config, Founding, Monitor, Save, Stored};
+use ballast_monitor::{Config, Founding, Job, Monitor, Save, Stored};
 use ballast_wire::{Machine, Marker, Message};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -41,6 +41,9 @@ pub struct Seat {
     pub hang: Hang,
     /// Those that its configuration names besides the founders.
     pub also_named: Vec<u64>,
+    /// Its second thread finishes no job.
+    pub is_worker_busy: bool,
+    pub job: Option<Job>,
     writing: Option<Save>,
 }
 
@@ -118,8 +121,8 @@ impl Quorum {
     fn start_with(&mut self, id: u64, marker: Option<Marker>) {
         let (config, now) = (Config { marker, ..self.config(id) }, self.now);
         let seat = self.seat(id);
-        (seat.monitor, seat.writing) =
-            (Some(Monitor::new(config, seat.disk.clone(), now).unwrap()), None);
+        (seat.monitor, seat.writing, seat.job) =
+            (Some(Monitor::new(config, seat.disk.clone(), now).unwrap()), None, None);
     }
 
     /// Adds `other` to the configuration of a running monitor.
@@ -185,7 +188,7 @@ impl Quorum {
 
     fn turn(&mut self, id: u64) {
         let is_written = self.random().is_multiple_of(2);
-        let Some(Seat { monitor: Some(monitor), disk, writing, hang, .. }) =
+        let Some(Seat { monitor: Some(monitor), disk, writing, hang, job, is_worker_busy, .. }) =
             self.seats.get_mut(&id)
         else {
             return;
@@ -194,7 +197,11 @@ impl Quorum {
             disk.apply(save);
             monitor.handle_saved(self.now);
         }
+        if let Some(job) = job.take_if(|_| !*is_worker_busy) {
+            monitor.handle_finished(job.run());
+        }
         monitor.advance(self.now);
+        *job = job.take().or_else(|| monitor.poll_job());
         *writing = writing.take().or_else(|| monitor.poll_save(self.now));
         self.answers.extend(std::iter::from_fn(|| monitor.poll_admin()));
         for (to, message) in std::iter::from_fn(|| monitor.poll_transmit()).collect::<Vec<_>>() {

@@ -3,6 +3,7 @@
 mod consensus;
 mod harness;
 mod intake;
+mod large_state;
 mod leases;
 mod old_disks;
 mod orders;

@@ -1,0 +1,101 @@
+//! Encoding a large state without holding up Raft's heartbeats.
+//!
+//! A snapshot of the log and a backup each encode the whole state, which with millions of snapshots
+//! takes longer than an election's timeout. So would a clone of it. Instead a second copy follows the
+//! log, and the driver works on that in another thread, one [`Job`] at a time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::admin::Key;
+use crate::consensus::{Committed, Consensus, Fold, Folded};
+use crate::durable::{decode_record, encode_record};
+use crate::state::State;
+
+/// The copy is brought up to date after so many entries, so that a backup never waits for many.
+const MAX_BEHIND: u64 = 64;
+
+/// The second copy, and the backups that wait for it.
+pub struct Shadow {
+    /// Nothing while a job has it.
+    copy: Option<Box<State>>,
+    /// The last entry that the copy has, or is being given.
+    index: u64,
+    /// With the entry that each must include.
+    backups: BTreeMap<Key, u64>,
+}
+
+/// Work that may take seconds, and needs nothing more from the monitor.
+pub struct Job {
+    copy: Box<State>,
+    news: Vec<Committed>,
+    fold: Option<Fold>,
+    backups: Vec<Key>,
+}
+
+/// What a [`Job`] has made.
+pub struct Finished {
+    copy: Box<State>,
+    folded: Option<Folded>,
+    backups: Vec<(Key, Bytes)>,
+}
+
+impl Default for Shadow {
+    fn default() -> Self {
+        Self { copy: Some(Box::default()), index: 0, backups: BTreeMap::new() }
+    }
+}
+
+impl Shadow {
+    /// A request that is repeated keeps its first `index`, which is returned.
+    pub fn want_backup(&mut self, key: Key, index: u64) -> u64 {
+        *self.backups.entry(key).or_insert(index)
+    }
+
+    pub fn retain_backups(&mut self, is_awaited: impl Fn(Key) -> bool) {
+        self.backups.retain(|key, _| is_awaited(*key));
+    }
+
+    pub fn poll_job(&mut self, consensus: &Consensus) -> Option<Job> {
+        let index = consensus.settled().filter(|it| *it >= self.index && self.copy.is_some())?;
+        let due = self.backups.iter().filter(|(_, needed)| **needed <= index);
+        let backups: Vec<_> = due.map(|(key, _)| *key).collect();
+        let fold = consensus.due_fold().filter(|_| consensus.is_large());
+        let is_behind = consensus.is_large() && index - self.index >= MAX_BEHIND;
+        if backups.is_empty() && fold.is_none() && !is_behind {
+            return None;
+        }
+        let news = consensus.settled_after(std::mem::replace(&mut self.index, index));
+        Some(Job { copy: self.copy.take()?, news, fold, backups })
+    }
+
+    /// Returns the backups that are ready.
+    pub fn finish(&mut self, finished: Finished, consensus: &mut Consensus) -> Vec<(Key, Bytes)> {
+        self.copy = Some(finished.copy);
+        finished.folded.into_iter().for_each(|folded| consensus.take_folded(folded));
+        finished.backups
+    }
+}
+
+impl Job {
+    /// The outcome goes to [`Monitor::handle_finished`](crate::Monitor::handle_finished).
+    pub fn run(self) -> Finished {
+        let Self { mut copy, news, fold, backups } = self;
+        for committed in news {
+            match committed {
+                Committed::Snapshot(bytes) => {
+                    *copy = decode_record(&bytes).expect("it was applied")
+                }
+                Committed::Entry(bytes) => {
+                    copy.apply(decode_record(&bytes).expect("it was applied"));
+                }
+                Committed::Confirmed(_) => {}
+            }
+        }
+        let is_wanted = fold.is_some() || !backups.is_empty();
+        let bytes = if is_wanted { encode_record(&copy) } else { Bytes::new() };
+        let backups = backups.into_iter().map(|key| (key, bytes.clone())).collect();
+        Finished { copy, folded: fold.map(|fold| fold.complete(bytes)), backups }
+    }
+}
