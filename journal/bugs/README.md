@@ -108,6 +108,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): a disk that garbled its reads for a while lost the last good copy
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
+- [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy

@@ -8,6 +8,6 @@ set back each time that the median node's probe took several milliseconds. This 
 165251f missed the verdict in 2 runs of 4 and sidelined a healthy node in a third, and the present build missed it in 2 of 4. With six copies and 14 threads, each passed 3 of 3.
 With five copies and 20 threads, the present build missed it in 3 of 5.
 
-**Fix.** The test now has the machine to itself. Its limits, timing and load are the same. That healthy nodes are blamed on a starved machine stays open, as own-9.
+**Fix.** The test now has the machine to itself. Its limits, timing and load are the same. That healthy nodes are blamed on a starved machine was [own-9](own-9-11-a-starved-fleet.md).
 
 **Cost.** A minute and a half of the suite's time.

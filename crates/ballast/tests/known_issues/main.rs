@@ -16,9 +16,7 @@ use crate::script::Outcome;
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
     ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
-    ("own-9", "crowded_fleet.py load", Sometimes),
     ("own-10", "bystander.py", Sometimes),
-    ("own-11", "crowded_fleet.py start", Sometimes),
 ];
 
 #[derive(Clone, Copy)]

@@ -33,6 +33,8 @@ const MEMORY: Duration = ms(10_000);
 const SILENCE: Duration = ms(400);
 /// A node is steady once it has had none for this long.
 const STEADY: Duration = ms(5000);
+/// The fleet is starved if one node in so many, and at least so many, have lately had a break that ended.
+const STARVED: (usize, usize) = (10, 6);
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
@@ -64,6 +66,8 @@ struct Watch {
     has_returned: bool,
     /// Since when it has been heard from without a break.
     steady_since: Time,
+    /// When a break last ended.
+    resumed: Option<Time>,
     is_faulty: bool,
     is_leaving: bool,
 }
@@ -81,6 +85,7 @@ pub struct Liveness {
     last_inquiry: u64,
     last_arrival: Time,
     strain: Strain,
+    is_starved: bool,
     /// Since when a verdict has been waiting.
     roll_call: Option<Time>,
 }
@@ -124,8 +129,9 @@ impl Liveness {
     pub fn hear(&mut self, world: &mut World, node: NodeId, heartbeat: &Heartbeat) -> bool {
         let (now, is_alive) = (world.now, world.state.map.is_alive(node));
         let watch = self.watches.entry(node).or_default();
-        if watch.heartbeat.replace(now).is_none_or(|last| now - last > SILENCE) {
-            watch.steady_since = now;
+        let last = watch.heartbeat.replace(now);
+        if last.is_none_or(|last| now - last > SILENCE) {
+            (watch.steady_since, watch.resumed) = (now, last.map(|_| now));
         }
         if watch.heard.replace(now).is_none() {
             self.last_arrival = now;
@@ -187,6 +193,25 @@ impl Liveness {
     pub fn inquire(&mut self, world: &mut World) {
         self.strain.review(world.now, world.state);
         self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
+    }
+
+    /// Finds whether the fleet as a whole, or the leader, is short of processors. Heartbeats then
+    /// stop and resume all over. That takes a while to show, so it is presumed while the fleet
+    /// `is_behind` with its peering and heartbeats are not yet steady, as in a cold start.
+    pub fn watch_for_starvation(&mut self, world: &World, is_behind: bool) {
+        let (now, state) = (world.now, world.state);
+        let has_resumed = |watch: &Watch| watch.resumed.is_some_and(|at| now - at < STEADY);
+        let is_late = |watch: &Watch| has_resumed(watch) || is_behind && !watch.is_steady(now);
+        let late =
+            self.watches.iter().filter(|(node, it)| is_late(it) && state.map.is_alive(**node));
+        let is_widespread = late.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0);
+        self.is_starved = is_widespread
+            && self.strain.are_many(late.map(|(node, _)| Place::of(state, (*node).into())));
+    }
+
+    /// Whatever the leader changes then only adds to the work, and a silence of seconds means nothing.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
     }
 
     pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
@@ -293,7 +318,8 @@ impl Liveness {
             let unsteady = alive().filter(|(_, watch)| !watch.is_steady(world.now));
             self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
         });
-        let patience = self.patience().max((STORM.0 * storm.unwrap_or(0)).min(STORM.1)) + lag * 2;
+        let stormy = if self.is_starved { STORM.1 } else { STORM.0 * storm.unwrap_or(0) };
+        let patience = self.patience().max(stormy.min(STORM.1)) + lag * 2;
         Climate {
             patience,
             is_overloaded: storm.is_some(),

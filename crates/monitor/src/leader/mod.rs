@@ -394,8 +394,10 @@ impl Leader {
         let (then, peering) = self.progress.peering();
         self.steps.handle_count(then, peering);
         self.steps.is_crowded = self.lag.is_crowded();
-        // Probes that wait in the leader's own queue say little of the nodes.
-        if self.steps.is_behind() || !self.lag.get(world.now).is_zero() {
+        self.liveness.watch_for_starvation(world, self.steps.is_behind());
+        self.steps.is_starved = self.liveness.is_starved();
+        // Probes that wait in the leader's own queue, or for a processor, say little of the nodes.
+        if self.steps.is_behind() || self.steps.is_starved || !self.lag.get(world.now).is_zero() {
             self.health.excuse_all(world.now);
         }
         self.tenants.sample(world);

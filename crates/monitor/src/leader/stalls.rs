@@ -27,6 +27,8 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A primary that answers pings and reports no stall is most likely just busy, and so is everyone in a
 /// cold start. Such waits must last this many times as long.
 const BUSY: u32 = 4;
+/// And so many times, where the whole fleet is short of processors and each change would add to that.
+const STARVED: u32 = 16;
 /// How long after the last wait for a node it is forgiven, at first and at most.
 const HOLD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(40));
 /// How long a group's last change counts.
@@ -122,11 +124,16 @@ impl Stalls {
         });
         self.forgive(now, state, commands);
 
+        let slowness = match is_busy {
+            _ if liveness.is_starved() => STARVED,
+            true => BUSY,
+            false => 1,
+        };
         // Those that have waited longest go first, so that each has its turn.
         let mut due = BTreeMap::new();
         for (&(id, waiter, node), claim) in &self.claims {
             let is_heard = |other| liveness.is_heard_lately(now, other);
-            if now >= self.due(id, waiter, claim, is_busy)
+            if now >= self.due(id, waiter, claim, slowness)
                 && let Some(change) = match self.second_opinion(state, id, waiter, node) {
                     Some(change) => Some(change),
                     None => change_for(state, id, waiter, node, is_heard),
@@ -175,7 +182,7 @@ impl Stalls {
         is_in_doubt.then_some(GroupCommand::PassOver(primary))
     }
 
-    fn due(&self, id: GroupId, waiter: Waiter, claim: &Claim, is_busy: bool) -> Time {
+    fn due(&self, id: GroupId, waiter: Waiter, claim: &Claim, slowness: u32) -> Time {
         let doubled = |changes| Stall::AFTER * (1 << count(changes, id).min(MAX_DOUBLINGS));
         let patience = match waiter {
             // No work is lost by passing over a primary that the request never reached.
@@ -183,7 +190,7 @@ impl Stalls {
             Waiter::Primary => doubled(&self.cured),
             Waiter::Gateway => doubled(&self.changed) * BUSY,
         };
-        let patience = if is_busy { patience * BUSY } else { patience };
+        let patience = patience * slowness;
         let rested = self.changed.get(&id).map_or(Time(0), |(last, _)| *last + Stall::AFTER);
         rested.max(claim.first + (patience - Stall::AFTER))
     }

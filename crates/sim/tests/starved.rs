@@ -1,0 +1,94 @@
+//! A fleet that is short of processors may be slow, but the leader must not make that worse.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+use ballast_monitor::admin::{EventKind, Query, Reply, Request};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Cluster, Dice, Spec, millis, seconds};
+
+const SLICE: Duration = millis(20);
+
+/// Lets each node run for one slice, and then keeps it waiting for anything up to `longest`.
+struct Processors {
+    dice: Dice,
+    longest: Duration,
+    next_turns: BTreeMap<NodeId, Time>,
+}
+
+impl Processors {
+    fn new(cluster: &Cluster, longest: Duration) -> Self {
+        let next_turns = cluster.nodes().map(|node| (node, cluster.now())).collect();
+        Self { dice: Dice::new(0).fork(), longest, next_turns }
+    }
+
+    /// Decides who runs in the next slice.
+    fn deal(&mut self, cluster: &mut Cluster) {
+        for (&node, turn) in &mut self.next_turns {
+            if cluster.now() < *turn {
+                cluster.pause(node);
+            } else {
+                cluster.resume(node);
+                *turn = cluster.now() + self.dice.any_scale(SLICE, self.longest);
+            }
+        }
+    }
+}
+
+fn verdicts(cluster: &mut Cluster) -> usize {
+    let answer = cluster.ask(Request::Query(Query::Events { after: 0 }));
+    let Ok(Reply::Events(events)) = answer else { panic!("the monitors answered {answer:?}") };
+    events.iter().filter(|it| [EventKind::Down, EventKind::Sidelined].contains(&it.kind)).count()
+}
+
+#[test]
+fn a_cold_start_goes_only_forwards() {
+    let spec = Spec { nodes: 144, racks: 12, max_copies_per_node: 180, ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    let peers: Vec<_> = cluster.peers().collect();
+    peers.iter().for_each(|peer| cluster.power_off(*peer));
+    peers.iter().for_each(|peer| cluster.start(*peer));
+    let (mut processors, mut active) = (Processors::new(&cluster, seconds(3)), Vec::new());
+    for _ in 0..45 {
+        for _ in 0..50 {
+            processors.deal(&mut cluster);
+            cluster.run_for(SLICE);
+        }
+        active.extend(cluster.status().map(|it| it.groups.total - it.groups.stalled));
+    }
+    let (total, verdicts) = (cluster.map().groups.len(), verdicts(&mut cluster));
+    let falls =
+        active.iter().enumerate().map(|(at, now)| active[..=at].iter().max().unwrap() - now);
+    let fall = falls.max().unwrap() as usize;
+    println!("{verdicts} verdicts; of {total} groups, these were active: {active:?}");
+    assert!(verdicts == 0 && fall <= total / 20);
+    assert!(*active.last().unwrap() as usize >= total * 19 / 20);
+}
+
+#[test]
+fn under_load_only_the_dead_get_a_verdict() {
+    let mut cluster = Cluster::serving(Spec { nodes: 60, racks: 12, ..Spec::default() });
+    let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.run(&mut cluster, seconds(6));
+    let mut processors = Processors::new(&cluster, SLICE * 2);
+    let mut run = |cluster: &mut Cluster, processors: &mut Processors, slices| {
+        let slice = |_| {
+            // The shortage builds up over a few seconds, as a backlog does.
+            processors.longest = (processors.longest + SLICE / 2).min(seconds(3));
+            processors.deal(cluster);
+            load.run(cluster, SLICE).quantile(1.0)
+        };
+        (0..slices).map(slice).max().unwrap()
+    };
+    let longest = run(&mut cluster, &mut processors, 2000);
+    println!("the longest wait was {longest:?}");
+    assert_eq!(verdicts(&mut cluster), 0);
+
+    processors.next_turns.remove(&NodeId(0));
+    cluster.power_off(NodeId(0));
+    run(&mut cluster, &mut processors, 1000);
+    assert!(!cluster.map().is_alive(NodeId(0)));
+    assert_eq!(verdicts(&mut cluster), 1);
+}

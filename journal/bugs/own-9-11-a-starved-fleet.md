@@ -1,0 +1,22 @@
+# own-9, own-11: the leader made a fleet that was short of processors go backwards
+
+**How it showed.** With 1,500 nodes on one machine, a cold start fell from 60,986 active groups to about 36,000 (own-11), and a load of 10,000 requests a second ended in waits of 20 s (own-9).
+A quarter of that shape on two cores had 499 verdicts of down, 8 sidelinings and 7,925 changes of groups that made no progress, and was not serving after 120 s.
+
+**Cause.** Each of those begins new intervals, and so makes more of the work that made the nodes late. The leader learnt patience from false alarms, but only up to 1.5 s, and a storm needed complaints that it had not yet read.
+
+**Fix.** Heartbeats that stop and resume all over the fleet show that it is [starved](../../docs/internals/monitor.md), and that is presumed while thousands of groups are peering and heartbeats are not yet steady.
+The leader then changes little. A full leader that is late with only some links is dealt with by [proof and rationing](monitor-5-a-verdict-needs-a-second-opinion.md).
+
+**Tests.** In the simulator's `starved.rs` each node waits up to 3 s for each slice of a processor. Both tests fail without the fix.
+
+| | before | after |
+| --- | --- | --- |
+| `a_cold_start_goes_only_forwards`, of 8,192 groups | 144 verdicts; 7,374 active, and then 5,641 | none; all active in 11 s, and never under 8,020 afterwards |
+| `under_load_only_the_dead_get_a_verdict` | 260 verdicts; waits of 29 s | none; 10 s |
+
+On real processes, the quarter on two cores then served in about 35 s, with no verdict and no fall. An eighth on two cores that other work was also using had no verdict under load either, but waits of 32 s.
+A limit on those waits measures the machine, so the two tests have replaced that script. **The whole shape has not been run since.** `bench/shape steady` does that.
+
+**Cost.** While the fleet is starved, and for 5 s afterwards, a node that falls silent is found down after 10 s, only one node in 5 s begins to lag, and a group that makes no progress is changed after 32 s.
+A sick disk is not sidelined until up to 10 s after that ends. A process that crashes is found as soon as before.
