@@ -19,7 +19,7 @@ Both fail without the fix. The reproducers of quorum-3, promises-4 and promises-
 
 **What is left of promises-11a.** Its reproducer passed in one run of three, with a wait of 4.5 s. In the others some groups still waited, as the disks filled up.
 Tenants compete for the last few percent, and a substitute that is given up keeps its partial copy, since that may have the only good copy of a block.
-`new_writes_to_other_groups_do_not_take_the_room…` shows the first of these, and is expected to fail.
+[A later page](promises-11a-room-for-a-second-copy.md) takes these up.
 
 **Cost.** There are new messages, and each group's doubts have two more fields. A stall of 2 s under overload can now start a copy, in at most 64 groups a second, or one in 32.
 At first a gateway passed over a primary after 150 ms of silence, which cost a fifth of the throughput on full links. With 2 s, twelve seeds of `saturation.rs` serve as much as they do with no such changes.

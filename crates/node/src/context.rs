@@ -15,6 +15,7 @@ use crate::health::Health;
 use crate::news::News;
 use crate::notices::Notices;
 use crate::peers::{Overdue, Peers};
+use crate::quotas::Quotas;
 use crate::reads::{LayeredReads, Reader, StoreReads};
 use crate::receipt::Receipt;
 use crate::repairs::Repairs;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub notices: Notices,
     pub peers: Peers,
     pub space: Space,
+    pub quotas: Quotas,
     pub turns: Turns,
     pub health: Health,
     pub scheduler: Scheduler,
@@ -72,6 +74,7 @@ impl Context {
             notices: Notices::default(),
             peers: Peers::default(),
             space: Space::default(),
+            quotas: Quotas::default(),
             turns: Turns::default(),
             health: Health::default(),
             scheduler: Scheduler::default(),
@@ -173,6 +176,11 @@ impl Context {
     pub fn pong(&mut self, to: Peer, token: u64) {
         let allowance = self.space.allowance(&self.store);
         self.out.push_back((to, Message::Pong { token, allowance }));
+    }
+
+    /// Whether the chunk's group, which is being caught up, may take more space.
+    pub fn can_repair(&self, key: ChunkKey) -> bool {
+        self.space.can_repair(&self.store, self.map().group_of(key))
     }
 
     pub fn read(&mut self, group: GroupId, reader: Reader, key: ChunkKey, span: Span, want: Want) {

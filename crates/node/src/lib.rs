@@ -17,6 +17,7 @@ mod membership;
 mod news;
 mod notices;
 mod peers;
+mod quotas;
 mod reads;
 mod receipt;
 mod repairs;

@@ -21,6 +21,8 @@ use crate::news::News;
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
 const FULL_REPORT: Duration = Duration::from_secs(3);
+/// A heartbeat goes early to ask for quotas, but no sooner than this after the last that asked.
+const ASK_FOR_QUOTAS_EVERY: Duration = Duration::from_millis(20);
 const LOST_BLOCKS_REPORTED: usize = 16;
 
 pub(crate) struct Session {
@@ -35,6 +37,9 @@ pub(crate) struct Session {
     next_heartbeat: Time,
     next_report: Time,
     next_stalls: Time,
+    next_quotas: Time,
+    /// The last [`Heartbeat::sizes`] that was not empty.
+    told_sizes: Vec<(GroupId, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +68,8 @@ impl Session {
             next_heartbeat: Time(0),
             next_report: Time(0),
             next_stalls: Time(0),
+            next_quotas: Time(0),
+            told_sizes: Vec::new(),
         }
     }
 
@@ -129,6 +136,11 @@ impl Session {
             }
             ToNode::Welcome { .. } | ToNode::Rejected { .. } | ToNode::MayOpen { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
+            ToNode::Quotas(quotas) => {
+                quotas
+                    .into_iter()
+                    .for_each(|(node, segments)| cx.quotas.hear(cx.now, node, segments));
+            }
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {
                 cx.feed.want(cx.now, census.epoch, cx.feed.monitor());
@@ -197,6 +209,12 @@ impl Session {
         if told != self.last_told {
             (self.last_told, self.next_heartbeat, self.next_report) = (told, cx.now, cx.now);
         }
+        if cx.quotas.has_questions() && cx.now >= self.next_quotas {
+            (self.next_heartbeat, self.next_quotas) = (cx.now, cx.now + ASK_FOR_QUOTAS_EVERY);
+        }
+        if cx.now >= self.next_report {
+            self.told_sizes.clear();
+        }
         if cx.now >= self.next_heartbeat {
             cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
@@ -262,7 +280,17 @@ impl Session {
         }
     }
 
-    fn heartbeat(&self, cx: &mut Context, groups: &Groups) -> Heartbeat {
+    fn new_sizes(&mut self, cx: &Context, groups: &Groups) -> Vec<(GroupId, u32)> {
+        let led = groups.iter().map(|it| &it.replica).filter(|it| it.primary() == cx.id);
+        let sizes: Vec<_> = led.map(|it| (it.id, cx.store.size_of(it.id))).collect();
+        if sizes == self.told_sizes {
+            return Vec::new();
+        }
+        self.told_sizes.clone_from(&sizes);
+        sizes
+    }
+
+    fn heartbeat(&mut self, cx: &mut Context, groups: &Groups) -> Heartbeat {
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,
@@ -280,6 +308,8 @@ impl Session {
             scrub: cx.repairs.scrub.status(groups.scrub_part(cx)),
             lost_blocks: groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
+            sizes: self.new_sizes(cx, groups),
+            quotas_wanted: cx.quotas.take_questions(),
             roomless_groups: groups
                 .iter()
                 .filter(|it| it.replica.work.lacks_room())

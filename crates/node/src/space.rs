@@ -4,15 +4,20 @@
 //! a cushion of segments for each group that it holds. While it has more than that free, primaries
 //! have an *allowance* of segments that they may take unannounced. Otherwise they reserve each one
 //! first, and a refusal reaches the client before anything is journalled.
+//!
+//! A group that takes no writes for want of a second copy comes before tenants and other repair. All
+//! that the copy will take is set aside as it begins. It is not begun unless it fits, since copies that
+//! were each half made could take all the room and help no group.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, NodeId, Time};
+use ballast_map::{ChunkKey, GroupId, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::Entry;
+use ballast_wire::control::HELD_BACK;
 
 /// A group's allowance is one segment in this many, within bounds: the cushion for all the groups
 /// of a node then stays a small part of its disk.
@@ -20,8 +25,9 @@ const ALLOWANCE_SHARE: u32 = 512;
 const ALLOWANCE: RangeInclusive<u32> = 2..=64;
 /// How long a primary may count on a reservation.
 pub(crate) const RESERVATION: Duration = Duration::from_millis(250);
-/// One segment in this many is kept from tenants, for repair and for reservations that were late.
-const HELD_BACK: u32 = 32;
+/// How long room is kept for a second copy after its primary last asked, and how often it does.
+const KEEP_ROOM_FOR: Duration = Duration::from_secs(2);
+pub(crate) const ASK_TO_KEEP_ROOM: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Space {
@@ -31,6 +37,18 @@ pub(crate) struct Space {
     /// What each peer last said.
     allowances: BTreeMap<NodeId, u32>,
     has_given_allowance: bool,
+    second_copies: BTreeMap<GroupId, SecondCopy>,
+}
+
+struct SecondCopy {
+    segments: u32,
+    until: Time,
+}
+
+impl SecondCopy {
+    fn lacking(&self, store: &Store, group: GroupId) -> u32 {
+        self.segments.saturating_sub(store.size_of(group))
+    }
 }
 
 impl Space {
@@ -71,13 +89,30 @@ impl Space {
         }
     }
 
-    /// Whether a copy that is being caught up may take more space.
-    pub fn can_repair(&self, store: &Store) -> bool {
-        self.unreserved(store) > store.capacity_segments() / HELD_BACK / 2
+    pub fn keep_room(&mut self, now: Time, group: GroupId, segments: u32) {
+        self.second_copies.insert(group, SecondCopy { segments, until: now + KEEP_ROOM_FOR });
+    }
+
+    /// Whether the group's copy, which is being caught up, may take more space.
+    pub fn can_repair(&self, store: &Store, group: GroupId) -> bool {
+        let mut room =
+            self.unreserved(store).saturating_sub(store.capacity_segments() / HELD_BACK / 2);
+        // Those that are nearest to done go first, so one that has begun keeps its place.
+        let mut copies: Vec<_> =
+            self.second_copies.iter().map(|(id, copy)| (copy.lacking(store, *id), *id)).collect();
+        copies.sort_unstable();
+        for (lacking, id) in copies {
+            if id == group {
+                return room >= lacking.max(1);
+            }
+            room = room.checked_sub(lacking).unwrap_or(room);
+        }
+        room > 0
     }
 
     pub fn expire(&mut self, now: Time) {
         self.reserved.retain(|_, until| now < *until);
+        self.second_copies.retain(|_, copy| now < copy.until);
     }
 
     fn unreserved(&self, store: &Store) -> u32 {
@@ -85,6 +120,8 @@ impl Space {
     }
 
     fn for_tenants(&self, store: &Store) -> u32 {
-        self.unreserved(store).saturating_sub(store.capacity_segments() / HELD_BACK)
+        let owed = self.second_copies.iter().map(|(id, copy)| copy.lacking(store, *id));
+        let kept = owed.fold(store.capacity_segments() / HELD_BACK, u32::saturating_add);
+        self.unreserved(store).saturating_sub(kept)
     }
 }

@@ -144,7 +144,14 @@ pub struct Heartbeat {
     pub roomless_groups: u32,
     /// The few that have used the disk most in the last second, the busiest first.
     pub users: Vec<DiskUser>,
+    /// How many segments each group takes that it leads. Empty if that is what it last said.
+    pub sizes: Vec<(GroupId, u32)>,
+    /// Asks for [`ToNode::Quotas`] on these nodes.
+    pub quotas_wanted: Vec<NodeId>,
 }
+
+/// One segment of a disk in this many is kept from tenants, for repair and for reservations that were late.
+pub const HELD_BACK: u32 = 32;
 
 /// Counted in copies of blocks, for one round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -310,6 +317,9 @@ pub enum ToNode {
         /// To be echoed in the answer.
         number: u64,
     },
+    /// How many segments the primary may add to the groups of each of these home nodes while it is
+    /// not acting in them, so that it will have room to catch up.
+    Quotas(Vec<(NodeId, u32)>),
     /// The node has not been removed, so its disk is still its own.
     MayOpen {
         /// Echoes [`FromNode::AskToOpen`].

@@ -93,6 +93,11 @@ pub enum Lead {
         /// The segment's place in it.
         segment: u8,
     },
+    /// The group takes no writes until it has a second copy, so keep room for one.
+    KeepRoom {
+        /// How many segments the whole copy takes.
+        segments: u32,
+    },
     /// The group is active and clean without you: delete your copy.
     Release {
         /// The feed that this ends.

@@ -95,7 +95,7 @@ impl Groups {
         self.promotions.extend(standing.map(|promotion| (promotion.group, promotion)));
     }
 
-    /// A member with no room for an entry is about to miss a write, so it goes as a stale one does.
+    /// See [`Doubts::note_full`].
     pub fn hear_full(&mut self, state: &State, node: NodeId, id: GroupId) {
         let Some(group) = state.map.group(id).filter(|it| it.acting.contains(&node)) else {
             return;

@@ -25,6 +25,7 @@ mod overrule;
 mod progress;
 mod publish;
 mod queries;
+mod quotas;
 mod rebuild;
 mod reminders;
 mod roll_call;
@@ -126,6 +127,7 @@ pub struct Leader {
     overrule: overrule::Overrule,
     progress: progress::Progress,
     publisher: publish::Publisher,
+    quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
     stalls: stalls::Stalls,
     steps: steps::Steps,
@@ -161,6 +163,7 @@ impl Leader {
             overrule: Default::default(),
             progress: Default::default(),
             publisher: Default::default(),
+            quotas: Default::default(),
             rebuild: Default::default(),
             stalls: Default::default(),
             steps: Default::default(),
@@ -255,6 +258,7 @@ impl Leader {
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.layers.hear_epoch(node, heartbeat.epoch);
+                self.quotas.hear(world, node, &mut heartbeat);
                 self.progress.hear(node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {

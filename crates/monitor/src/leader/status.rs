@@ -72,6 +72,7 @@ impl Leader {
             warnings: (self.waits.warnings(world, &self.stalls))
                 .chain(warnings(state))
                 .chain(self.roomless(state))
+                .chain(self.quotas.warnings(world))
                 .chain(self.rebuild.warning.clone())
                 .collect(),
         }

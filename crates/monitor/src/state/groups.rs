@@ -150,7 +150,9 @@ impl State {
                 let members = nodes.into_iter().filter(|node| group.acting.contains(node));
                 members.for_each(|node| doubts.note_stale(node));
             }
-            GroupCommand::Full(node) if group.acting.contains(&node) => doubts.note_full(node),
+            GroupCommand::Full(node) if group.acting.contains(&node) => {
+                doubts.note_full(node, &group.acting)
+            }
             GroupCommand::Full(_) => {}
             GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
             GroupCommand::Slow(node) => doubts.note_slow(node, group),

@@ -237,7 +237,8 @@ impl Draft<'_> {
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
             let doubt = (!self.is_sound(node), self.doubts.is_behind(node));
-            let waits = (is_cut_off, self.is_slow(node), turn);
+            let gives_way = self.doubts.must_lead.is_some_and(|other| other != node);
+            let waits = (gives_way, is_cut_off, self.is_slow(node), turn);
             (doubt, waits, cuts, shunned_by, grade, slow_paths, is_too_soon, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));

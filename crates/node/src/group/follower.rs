@@ -133,6 +133,9 @@ impl Follower {
                 let granted = cx.space.reserve(cx.now, &cx.store, key, segment);
                 replica.tell_primary(cx, Follow::Reserved { key, segment, granted });
             }
+            Lead::KeepRoom { segments } if self.stage == Stage::CatchingUp => {
+                cx.space.keep_room(cx.now, replica.id, segments);
+            }
             Lead::Release { feed } if feed > self.feed && !replica.is_member(cx) => {
                 (self.stage, self.feed) = (Stage::Released, feed);
                 replica.work.abandon();
@@ -269,7 +272,7 @@ impl Follower {
     /// A copy that is being caught up may not take the last of the disk.
     fn must_leave_room(&self, cx: &Context, entry: &Entry) -> bool {
         self.stage == Stage::CatchingUp
-            && !cx.space.can_repair(&cx.store)
+            && !cx.can_repair(entry.key)
             && (entry.makes_chunk() || cx.store.segments_needed(entry.key, &entry.op).count() > 0)
     }
 

@@ -50,7 +50,8 @@ fn chunks_that_lack_a_slot_hold_up_none_that_has_one() {
     let guest = cluster.open(gateway(0), "disk");
     allocate(&mut cluster, guest, 0..800);
 
-    // Tenants take the room that the rebuild was planned for.
+    // Tenants take the room that the rebuild was planned for, as they can if no quota arrives.
+    cluster.cut(Route::default().only("Quotas"), Cut::Drops);
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
     cluster.cut(Route::default().only("AskChunks"), Cut::Drops);
     cluster.kill(NodeId(3));

@@ -9,6 +9,7 @@ mod deep;
 mod domains;
 mod forgotten;
 mod former;
+mod full;
 mod gateways;
 mod hindered;
 mod last_holders;

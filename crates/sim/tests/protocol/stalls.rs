@@ -207,26 +207,35 @@ fn a_substitute_that_has_no_room_makes_way_for_another() {
     assert_eq!(status.groups.stalled, 0, "{:?}", status.warnings);
 }
 
+/// How many groups take no writes in the end, if the others are sent `new_chunks` so long `after` two nodes die.
+fn stalled_beside(new_chunks: u64, after: Duration) -> u32 {
+    let (mut cluster, guest, written) = filled_and_two_dead(7, 820);
+    // Copying takes seconds, as it does with groups of a real size.
+    for node in cluster.nodes().skip(2).collect::<Vec<_>>() {
+        cluster.afflict(node, Some(DiskFault::SlowReads(millis(100))));
+    }
+    cluster.run_for(after);
+    for chunk in written..written + new_chunks {
+        let (map, key) = (cluster.map(), ChunkKey::at(VolumeId(1), chunk * CHUNK_SIZE));
+        if map.group(map.group_of(key)).unwrap().home.iter().all(|node| node.0 >= 2) {
+            cluster.submit(guest, Intent::Write, block(chunk, 0));
+        }
+    }
+    cluster.run_for(seconds(60));
+    cluster.status().expect("there is a quorum").groups.stalled
+}
+
+#[test]
+fn new_writes_to_other_groups_do_not_take_the_room_that_a_second_copy_needs() {
+    assert_eq!(stalled_beside(1800, millis(100)), 0);
+}
+
+/// The writes fill the disks before the monitors know of any death.
 #[test]
 #[should_panic = "known issue promises-11a"]
-fn new_writes_to_other_groups_do_not_take_the_room_that_a_second_copy_needs() {
-    let stalled_beside = |new_chunks: u64| {
-        let (mut cluster, guest, written) = filled_and_two_dead(7, 820);
-        // Copying takes seconds, as it does with groups of a real size.
-        for node in cluster.nodes().skip(2).collect::<Vec<_>>() {
-            cluster.afflict(node, Some(DiskFault::SlowReads(millis(100))));
-        }
-        for chunk in written..written + new_chunks {
-            let (map, key) = (cluster.map(), ChunkKey::at(VolumeId(1), chunk * CHUNK_SIZE));
-            if map.group(map.group_of(key)).unwrap().home.iter().all(|node| node.0 >= 2) {
-                cluster.submit(guest, Intent::Write, block(chunk, 0));
-            }
-        }
-        cluster.run_for(seconds(60));
-        cluster.status().expect("there is a quorum").groups.stalled
-    };
-    assert_eq!(stalled_beside(0), 0, "there is room for every second copy");
-    let stalled = stalled_beside(1800);
+fn disks_that_were_full_before_two_nodes_died_have_room_for_second_copies() {
+    assert_eq!(stalled_beside(0, Duration::ZERO), 0, "there is room for every second copy");
+    let stalled = stalled_beside(1800, Duration::ZERO);
     assert!(stalled == 0, "known issue promises-11a: {stalled} groups take no writes");
 }
 

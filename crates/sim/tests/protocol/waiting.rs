@@ -1,6 +1,6 @@
 //! Requests that cannot be served must not pile up, and crowd out those that can.
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, Group, GroupId, NodeId, VolumeId};
+use ballast_map::{CHUNK_SIZE, ChunkKey, Group, GroupId, VolumeId};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Cluster, DiskFault, Notice, Route, Spec, gateway, millis, seconds};
 
@@ -87,26 +87,4 @@ fn writes_that_pass_one_that_waits_are_not_each_remembered() {
     assert_eq!(log.requests.items(), 2, "one for the lane, and one for all that has passed");
     s.await_answer(partial);
     s.history.check();
-}
-
-#[test]
-#[should_panic = "known issue own-6"]
-fn a_trim_that_would_let_a_full_node_catch_up_does_not_wait_for_it() {
-    let mut cluster =
-        Cluster::serving(Spec { nodes: 3, max_copies_per_node: 1, ..Spec::default() });
-    let (small, other) = (NodeId(0), NodeId(1));
-    cluster.refit(small, 64 << 20);
-    cluster.run_for(seconds(5));
-    cluster.create_volume("disk", CHUNKS * CHUNK_SIZE, false);
-    let guest = cluster.open(gateway(0), "disk");
-    cluster.kill(small);
-    for chunk in 0..CHUNKS {
-        assert!(cluster.perform(guest, Intent::Write, block(chunk, 0)).done().is_some());
-    }
-    cluster.start(small);
-    cluster.run_for(seconds(5));
-    cluster.kill(other);
-    cluster.submit(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
-    let is_answered = cluster.run_until(seconds(60), |it| it.waiting().next().is_none());
-    assert!(is_answered, "known issue own-6: the trim waits for the room that it would free");
 }

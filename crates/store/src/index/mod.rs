@@ -98,6 +98,12 @@ impl Index {
         self.len
     }
 
+    /// See [`Shard::size`]. Groups that still share a shard are taken to be equal.
+    pub fn size_of(&self, group: GroupId) -> u32 {
+        let size = |at: usize| self.shards[at].size() >> (self.group_bits - self.ranges[at].bits);
+        self.place_of(group.0.reverse_bits()).map_or(0, size)
+    }
+
     pub fn get(&self, key: ChunkKey) -> Chunk {
         if let Some((_, chunk)) = self.latest.get().filter(|(latest, _)| *latest == key) {
             return chunk;

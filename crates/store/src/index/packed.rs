@@ -112,6 +112,15 @@ pub fn pack(chunk: &Chunk) -> Body {
     body
 }
 
+/// How many segments are stored, by a body that is sound.
+pub fn count_extents(mut body: &[u8]) -> u32 {
+    take_version(&mut body);
+    match *body {
+        [MASKS, a, b, ..] => u16::from_le_bytes([a, b]).count_ones(),
+        _ => 1,
+    }
+}
+
 pub fn unpack(mut body: &[u8]) -> Option<Chunk> {
     if body == REMOVED {
         return Some(Chunk::default());

@@ -18,6 +18,8 @@ pub struct Shard {
     /// For each leaf, a key that is no greater than any of its own. They are apart, to be searched quickly.
     starts: Vec<ChunkKey>,
     leaves: Vec<Leaf>,
+    chunks: u32,
+    extents: u32,
 }
 
 #[derive(Debug, Default)]
@@ -29,6 +31,11 @@ struct Leaf {
 impl Shard {
     pub fn is_empty(&self) -> bool {
         self.leaves.is_empty()
+    }
+
+    /// The room that it takes, in segments. A disk has room for as many chunks as segments.
+    pub fn size(&self) -> u32 {
+        self.chunks.max(self.extents)
     }
 
     /// The packed body of the chunk.
@@ -49,16 +56,24 @@ impl Shard {
 
     /// Sets or removes a chunk, and says whether it was there before.
     pub fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> bool {
+        let (before, after) = (self.replace(key, body), body.map(packed::count_extents));
+        self.chunks = self.chunks + u32::from(after.is_some()) - u32::from(before.is_some());
+        self.extents = self.extents + after.unwrap_or(0) - before.unwrap_or(0);
+        before.is_some()
+    }
+
+    /// Returns how many extents the chunk had, if it was there.
+    fn replace(&mut self, key: ChunkKey, body: Option<&[u8]>) -> Option<u32> {
         if let Some(body) = body
             && self.leaves.last().is_none_or(|leaf| leaf.last < key)
         {
             self.append(key, body);
-            return false;
+            return None;
         }
         let at = self.place_of(key);
-        let Some(leaf) = self.leaves.get_mut(at) else { return false };
+        let leaf = self.leaves.get_mut(at)?;
         self.starts[at] = self.starts[at].min(key);
-        let was_there = leaf.set(key, body);
+        let before = leaf.set(key, body);
         if leaf.bytes.is_empty() {
             self.starts.remove(at);
             self.leaves.remove(at);
@@ -67,7 +82,7 @@ impl Shard {
             self.starts.insert(at + 1, start);
             self.leaves.insert(at + 1, upper);
         }
-        was_there
+        before
     }
 
     /// The leaf in which the chunk belongs, if there is any.
@@ -98,7 +113,7 @@ impl Leaf {
         self.last = key;
     }
 
-    fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> bool {
+    fn set(&mut self, key: ChunkKey, body: Option<&[u8]>) -> Option<u32> {
         let mut records = Records::new(&self.bytes);
         let (before, mut next) = loop {
             let before = records.clone();
@@ -109,15 +124,15 @@ impl Leaf {
         };
         let (start, mut end) = (self.offset_of(&before), self.offset_of(&records));
         let old = next.take_if(|(found, _)| *found == key).map(|(_, old)| old);
+        let old_extents = old.map(packed::count_extents);
         if let (Some(old), Some(body)) = (old, body)
             && old.len() == body.len()
         {
             self.bytes[end - body.len()..end].copy_from_slice(body);
-            return true;
+            return old_extents;
         }
         // The record after it is packed again, since its key is a step from another.
-        let was_there = old.is_some();
-        if was_there {
+        if old.is_some() {
             next = records.next();
             end = self.offset_of(&records);
         }
@@ -128,7 +143,7 @@ impl Leaf {
         }
         self.bytes.reserve_exact(middle.bytes.len().saturating_sub(end - start));
         self.bytes.splice(start..end, middle.bytes);
-        was_there
+        old_extents
     }
 
     /// Gives up its upper half, and says where that starts.

@@ -152,6 +152,11 @@ impl Store {
         state.extents.available().min(self.capacity_segments().saturating_sub(chunks))
     }
 
+    /// About how many of [`Store::free_segments`] another copy of the group would take.
+    pub fn size_of(&self, group: GroupId) -> u32 {
+        self.core.state.index.size_of(group)
+    }
+
     /// The segments of the chunk for which an entry would take new space.
     pub fn segments_needed(&self, key: ChunkKey, op: &Op) -> impl Iterator<Item = u8> {
         self.core.state.lacking(key, op.stored_segments())

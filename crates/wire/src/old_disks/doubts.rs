@@ -12,6 +12,9 @@ pub struct Doubts {
     pub stale: Members,
     /// Those of `stale` against which nothing is known but that they had no room for an entry.
     pub only_full: Members,
+    /// The backup of a group of two, which had no room for an entry. It is a witness, so to have it
+    /// lead withdraws that entry, which cannot have been acknowledged.
+    pub must_lead: Option<NodeId>,
     /// They have restarted with no proof that their disks had not gone back, and the group has not
     /// been active since, so they are no witnesses.
     pub unproved: Members,
@@ -62,9 +65,15 @@ impl Doubts {
         self.only_full.retain(|other| *other != node);
     }
 
-    /// A member has no room for an entry. It is about to miss a write, so it goes as a stale one does.
-    pub fn note_full(&mut self, node: NodeId) {
-        if !self.stale.contains(&node) {
+    /// A member has no room for an entry. It is about to miss a write, so it goes as a stale one does,
+    /// unless the group cannot do without it and the entry can be withdrawn.
+    pub fn note_full(&mut self, node: NodeId, acting: &Members) {
+        if self.stale.contains(&node) {
+            return;
+        }
+        if acting[1..] == [node] && !self.unproved.contains(&node) {
+            self.must_lead = Some(node);
+        } else {
             self.stale.push(node);
             add(&mut self.only_full, node);
         }
@@ -105,6 +114,7 @@ impl Doubts {
         }
         self.stale.retain(|node| acting.contains(node));
         self.only_full.retain(|node| self.stale.contains(node));
+        self.must_lead.take_if(|node| !acting.contains(node));
         self.unproved.retain(|node| acting.contains(node));
         self.passed_over.retain(|node| acting.contains(node));
     }

@@ -289,7 +289,7 @@ impl Primary {
             }
         };
         let op = Op::Write(blocks);
-        self.find_room(cx, replica, key, &op)?;
+        self.find_room_for_tenant(cx, replica, key, &op)?;
         Ok(op)
     }
 }

@@ -16,6 +16,7 @@ use super::replicate::Stream;
 use crate::context::Context;
 use crate::group::Replica;
 use crate::retained::weight;
+use crate::space::ASK_TO_KEEP_ROOM;
 
 /// The most bytes that may be unacknowledged.
 const MAX_WINDOW: usize = 2 << 20;
@@ -49,6 +50,7 @@ pub(super) struct Feed {
     began: Time,
     /// When it was last heard from or prompted.
     prompted: Time,
+    next_keep_room: Time,
     /// How many feeds in a row had ended before this one.
     failures: u8,
     /// Its node had no room to follow it, and may not have for long.
@@ -99,11 +101,13 @@ impl Feed {
             live_from: None,
             began: cx.now,
             prompted: cx.now,
+            next_keep_room: cx.now,
             was_quit: false,
             failures: previous.map_or(0, |feed| (feed.failures + 1).min(MAX_DOUBLINGS)),
         };
         feed.stream.is_bystander = is_bystander;
         feed.offer(cx, replica);
+        feed.ask_to_keep_room(cx, replica);
         feed.advance(cx, replica);
         feed
     }
@@ -120,6 +124,16 @@ impl Feed {
             is_resuming: replica.is_resuming,
         };
         replica.lead(cx, self.node(), Lead::Learn(Box::new(learn)));
+    }
+
+    fn ask_to_keep_room(&mut self, cx: &mut Context, replica: &Replica) {
+        let layout = cx.layout(replica.id);
+        let is_needed = layout.emergency && layout.learner(self.node()).is_none_or(|it| it.wanted);
+        if is_needed && self.state != State::Complete && cx.now >= self.next_keep_room {
+            self.next_keep_room = cx.now + ASK_TO_KEEP_ROOM;
+            let segments = cx.store.size_of(replica.id);
+            replica.lead(cx, self.node(), Lead::KeepRoom { segments });
+        }
     }
 
     pub fn node(&self) -> NodeId {
@@ -251,6 +265,7 @@ impl Feed {
             self.state = State::Ended { at: cx.now };
             return;
         }
+        self.ask_to_keep_room(cx, replica);
         // The offer may have been lost, or the news that a catch-up is over.
         let patience = (self.prompted - self.began).clamp(PROMPT_AFTER.0, PROMPT_AFTER.1);
         let is_due = self.state != State::Complete && cx.now - self.prompted >= patience;

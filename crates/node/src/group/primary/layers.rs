@@ -93,7 +93,7 @@ impl Primary {
                 })
             }
         };
-        self.find_room(cx, replica, target, &op)?;
+        self.find_room_for_tenant(cx, replica, target, &op)?;
         Ok((target, op))
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
-use ballast_map::{CHUNK_SEGMENTS, COPIES, ChunkKey, NodeId, Time};
+use ballast_cast::Cast;
+use ballast_map::{CHUNK_SEGMENTS, COPIES, ChunkKey, NodeId, NodeState, Time};
 use ballast_store::Segment;
 use ballast_wire::replica::Lead;
 use ballast_wire::{Op, Position};
@@ -12,6 +13,7 @@ use super::Primary;
 use super::admit::Obstacle;
 use crate::context::Context;
 use crate::group::Replica;
+use crate::quotas::Verdict;
 use crate::space::RESERVATION;
 
 /// By chunk and segment.
@@ -65,6 +67,30 @@ pub(super) fn new_segments(
 }
 
 impl Primary {
+    /// As [`Primary::find_room`], and on the home nodes that have yet to catch up. See [`crate::quotas`].
+    pub(super) fn find_room_for_tenant(
+        &mut self,
+        cx: &mut Context,
+        replica: &Replica,
+        key: ChunkKey,
+        op: &Op,
+    ) -> Result<(), Obstacle> {
+        let mut absent = cx.layout(replica.id).home.clone();
+        absent
+            .retain(|it| !replica.acting.contains(it) && cx.map().state_of(*it) != NodeState::Lost);
+        let segments = if absent.is_empty() { 0 } else { new_segments(cx, replica, key, op).len() };
+        if segments == 0 {
+            return self.find_room(cx, replica, key, op);
+        }
+        match absent.iter().map(|node| cx.quotas.check(cx.now, *node)).max() {
+            Some(Verdict::Full) => return Err(Obstacle::NoSpace),
+            Some(Verdict::Wait) => return Err(Obstacle::Wait),
+            Some(Verdict::Room) | None => self.find_room(cx, replica, key, op)?,
+        }
+        absent.into_iter().for_each(|node| cx.quotas.spend(node, segments.exact()));
+        Ok(())
+    }
+
     pub(super) fn find_room(
         &mut self,
         cx: &mut Context,

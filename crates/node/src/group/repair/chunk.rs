@@ -476,7 +476,7 @@ impl ChunkRepair {
     /// A member's copy may be mended with the last of the disk.
     fn has_room_for(&self, cx: &Context, patch: &Blocks) -> bool {
         self.purpose != Purpose::CatchUp
-            || cx.space.can_repair(&cx.store)
+            || cx.can_repair(self.key)
             || cx.store.segments_needed_to_patch(self.key, patch).next().is_none()
     }
 
@@ -525,7 +525,7 @@ impl ChunkRepair {
     fn relabel(&self, cx: &mut Context, version: Position) -> bool {
         let ours = cx.store.version(self.key);
         ours == version
-            || ((ours != Position::ZERO || cx.space.can_repair(&cx.store))
+            || ((ours != Position::ZERO || cx.can_repair(self.key))
                 && cx.store.set_version(self.key, version).is_ok())
     }
 
@@ -543,7 +543,7 @@ impl ChunkRepair {
 
     /// Whether fetching would be wasted, for want of space to put the blocks in.
     pub fn lacks_room(&self, cx: &Context) -> bool {
-        if !self.has_been_compared() || cx.space.can_repair(&cx.store) {
+        if !self.has_been_compared() || cx.can_repair(self.key) {
             return false;
         }
         let (missing, segments) = (self.needed.without(self.fresh), cx.store.segments(self.key));

@@ -45,7 +45,7 @@ impl Survey {
     pub fn next_chunk(&mut self, cx: &Context) -> Option<ChunkKey> {
         self.todo.pop_front().or_else(|| {
             let key = *self.roomless.first()?;
-            let may_go_on = cx.space.can_repair(&cx.store) || cx.map().deleted.contains(key.volume);
+            let may_go_on = cx.can_repair(key) || cx.map().deleted.contains(key.volume);
             may_go_on.then(|| self.roomless.pop_first())?
         })
     }

@@ -292,9 +292,10 @@ impl Work {
     /// with the rest. Comparing those is what frees room.
     pub(super) fn set_aside_roomless(&mut self, cx: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
-        let is_log_stuck = self.log_lacks_room && !cx.space.can_repair(&cx.store);
-        let waits =
-            |it: &mut ChunkRepair| it.lacks_room(cx) || is_log_stuck && it.has_been_compared();
+        let is_log_stuck = |key| self.log_lacks_room && !cx.can_repair(key);
+        let waits = |it: &mut ChunkRepair| {
+            it.lacks_room(cx) || is_log_stuck(it.key) && it.has_been_compared()
+        };
         for chunk in self.chunks.extract_if(.., waits).collect::<Vec<_>>() {
             chunk.free_if_gone(cx);
             survey.roomless.insert(chunk.key);

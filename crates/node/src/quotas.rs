@@ -1,0 +1,87 @@
+//! Keeps tenants from filling a group beyond what a home node that is not acting could catch up with.
+//!
+//! Such a node is not asked for room, and may be down. Its groups have many primaries, so the leading
+//! monitor adds up their sizes and gives each primary a *quota* of new segments. A primary that has had
+//! no answer goes on without one, so that writes never depend on the monitors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{NodeId, Time};
+
+/// A quota that is older is asked for again, and used meanwhile.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// How long writes wait for an answer.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// By then other primaries' heartbeats have told of what was trimmed before the first refusal.
+const SURELY_FULL: Duration = Duration::from_millis(300);
+/// How long a refusal is passed on without asking again.
+const REFUSAL_LASTS: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Quotas {
+    all: BTreeMap<NodeId, Quota>,
+    to_ask: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+struct Quota {
+    /// Nothing while the monitors have not answered.
+    left: Option<u32>,
+    told: Time,
+    /// Since when a question has been unanswered.
+    asked: Option<Time>,
+    /// When the first of an unbroken row of refusals came.
+    full_since: Option<Time>,
+}
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    Room,
+    Wait,
+    Full,
+}
+
+impl Quotas {
+    /// Whether a group of which `node` lacks a copy may grow.
+    pub fn check(&mut self, now: Time, node: NodeId) -> Verdict {
+        let quota = self.all.entry(node).or_default();
+        let is_full = quota.full_since.is_some_and(|since| quota.told - since >= SURELY_FULL);
+        if is_full && now - quota.told < REFUSAL_LASTS {
+            return Verdict::Full;
+        }
+        if quota.left.is_none_or(|left| left == 0) || now - quota.told >= RENEW_AFTER {
+            match quota.asked {
+                Some(asked) if now - asked < PATIENCE => {}
+                Some(_) => *quota = Quota { asked: Some(now), ..Quota::default() },
+                None => quota.asked = Some(now),
+            }
+            if quota.asked == Some(now) {
+                self.to_ask.insert(node);
+            }
+        }
+        if quota.left == Some(0) { Verdict::Wait } else { Verdict::Room }
+    }
+
+    pub fn spend(&mut self, node: NodeId, segments: u32) {
+        if let Some(left) = self.all.get_mut(&node).and_then(|quota| quota.left.as_mut()) {
+            *left = left.saturating_sub(segments);
+        }
+    }
+
+    pub fn has_questions(&self) -> bool {
+        !self.to_ask.is_empty()
+    }
+
+    pub fn take_questions(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.to_ask).into_iter().collect()
+    }
+
+    pub fn hear(&mut self, now: Time, node: NodeId, segments: u32) {
+        if let Some(quota) = self.all.get_mut(&node) {
+            let full_since = (segments == 0).then(|| quota.full_since.unwrap_or(now));
+            *quota = Quota { left: Some(segments), told: now, asked: None, full_since };
+        }
+    }
+}
