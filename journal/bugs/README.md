@@ -90,6 +90,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
 - [own-6](own-6-room-for-an-absent-node.md): a node could not catch up with what was written in its absence, and a full member held up a group of two
 - [promises-11a](promises-11a-room-for-a-second-copy.md): tenants took the room of a second copy. Open: disks that were full beforehand have none
+- [store-5](store-5-trims-filled-the-index.md): trims filled the index, while the disks showed as empty
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
 - [node2-5](node2-5-a-block-without-its-checksum.md): open: a block whose checksum every member has lost

@@ -5,17 +5,18 @@
 **Cause.** A copy took its room as it went, and came before tenants only for the last 64th of the disk. Several copies could each be half made, and between them fill it.
 
 **Fix.** The primary of a stalled group tells its learner how large the group is, and repeats that while it waits. The learner keeps that much from tenants and from other repair (`node/src/space.rs`).
-A copy that would not fit is not begun, so the group soon turns to another node and leaves nothing behind.
+A copy that would not fit is not begun, so the group soon turns to another node and leaves nothing behind. A second copy may also take seven eighths of what is held back from tenants, where other repair may take half.
 
 **Test.** `new_writes_to_other_groups_do_not_take_the_room_that_a_second_copy_needs` sends the writes once the groups have stalled, and fails without the fix.
+The first reproducer passed in one run of three before, and now in three of three, with waits of 1.8 to 4.1 s.
 
 **Cost.** There is one new message. While a second copy is being made, first writes to its node's other groups can get ENOSPC before the disk is full.
 
 **What is left, and why.** If the disks were full before the deaths, the room does not exist. `disks_that_were_full_before_two_nodes_died…` shows that, and is expected to fail. Its writes land
-within 16 ms of the deaths, before the monitors know of them. The five live disks then have 123 segments for repair, and the 40 stalled groups need 339. There are only two ways to have that room:
+within 16 ms of the deaths, before the monitors know of them. The five live disks then have 208 segments free in all, and the 40 stalled groups need 339. There are only two ways to have that room:
 
 - **Take it from healthy groups,** by deleting their third copies. That buys service with a copy, just when nodes are dying.
-- **Never give it to tenants.** Two deaths among N equal nodes need 2 / ((N − 1)(N − 2)) of every disk: a third with four nodes, a tenth with six, and from 13 up about the 64th that is kept already.
+- **Never give it to tenants.** Two deaths among N equal nodes need 2 / ((N − 1)(N − 2)) of every disk: a third with four nodes, a tenth with six, and from ten up about the 32nd that is kept already.
   Small clusters would refuse writes with that much free, and a third death would need more again.
 
 We do neither. `status` warns of disks that are nearly full, and says which groups wait for room. Deleting a volume or adding a node ends the wait.

@@ -42,7 +42,7 @@ use std::net::SocketAddr;
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
 use ballast_wire::control::{Listing, Migration, ToGateway};
-use ballast_wire::{Blocks, Machine, MapFeed, MapMessage, Message, Tempo};
+use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
 use catalogue::{Catalogue, Topic};
 use commands::Commands;
@@ -216,6 +216,11 @@ impl Gateway {
         match in_flight.handle_reply(lane, now, from, reply) {
             None => {}
             Some(Answered::Fenced(piece)) => layering.send(lane, in_flight, now, piece),
+            // A trim hides a parent's lost blocks as it does any others.
+            Some(Answered::Done(piece, Err(CommandError::Unreadable))) if piece.precedes_trim() => {
+                let lost = Blocks::filled(divide::span_of(&piece.range), Checksum::DAMAGED);
+                self.pass_through(now, piece, &lost);
+            }
             Some(Answered::Done(piece, result)) => self.finish(now, piece, result),
             Some(Answered::Read(piece, blocks)) if piece.path.is_some() => {
                 layering.remember(&piece, &blocks);

@@ -107,6 +107,11 @@ impl Piece {
         matches!(self.work, Work::Read { .. })
     }
 
+    /// Whether it is the read that comes before a clone's trim.
+    pub fn precedes_trim(&self) -> bool {
+        self.path.as_ref().is_some_and(|path| matches!(path.then.as_deref(), Some(Write::Zero(_))))
+    }
+
     /// What it costs a disk.
     pub fn cost(&self) -> u32 {
         match &self.work {
@@ -153,7 +158,8 @@ impl Piece {
 pub struct Path {
     pub view: Arc<View>,
     pub depth: usize,
-    /// A partial write to a clone, for which this read finds the rest of the block.
+    /// A partial write to a clone, for which this read finds the rest of the block, or a trim, for
+    /// which it finds whether there is anything to hide.
     pub then: Option<Box<Write>>,
 }
 

@@ -296,7 +296,7 @@ impl Session {
             inquiry: self.inquiry,
             mark: cx.store.mark(),
             epoch: cx.map().epoch,
-            used_segments: cx.store.used_segments(),
+            used_segments: cx.store.taken_segments(),
             latest_volume: cx.store.latest_volume(),
             faulty: cx.store.is_faulty(),
             lacks_space: cx.store.lacks_space(),

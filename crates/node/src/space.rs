@@ -95,8 +95,9 @@ impl Space {
 
     /// Whether the group's copy, which is being caught up, may take more space.
     pub fn can_repair(&self, store: &Store, group: GroupId) -> bool {
-        let mut room =
-            self.unreserved(store).saturating_sub(store.capacity_segments() / HELD_BACK / 2);
+        // Other repair leaves half of what is held back, and second copies an eighth.
+        let held_back = store.capacity_segments() / HELD_BACK;
+        let mut room = self.unreserved(store).saturating_sub(held_back / 8);
         // Those that are nearest to done go first, so one that has begun keeps its place.
         let mut copies: Vec<_> =
             self.second_copies.iter().map(|(id, copy)| (copy.lacking(store, *id), *id)).collect();
@@ -107,7 +108,7 @@ impl Space {
             }
             room = room.checked_sub(lacking).unwrap_or(room);
         }
-        room > 0
+        room > held_back / 2 - held_back / 8
     }
 
     pub fn expire(&mut self, now: Time) {

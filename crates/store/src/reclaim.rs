@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use ballast_map::{SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
+use ballast_map::{ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
 use ballast_wire::Blocks;
 
 use crate::Store;
@@ -54,6 +54,12 @@ impl Store {
         }
         self.discard();
         self.reclaim.discarding.is_some() || !self.core.state.thinned.is_empty()
+    }
+
+    /// Takes a chunk that had nothing left but holes when it was last changed. It keeps its place in
+    /// the index until an entry frees it, since its version must be the same on every copy.
+    pub fn poll_emptied(&mut self) -> Option<ChunkKey> {
+        self.core.state.emptied.pop_first()
     }
 
     /// `page` is empty after an error.

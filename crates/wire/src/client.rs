@@ -121,6 +121,8 @@ pub enum Write {
     },
     /// Makes whole blocks read as zeroes.
     Zero(Span),
+    /// The same, for blocks of a clone that read as zeroes in its ancestors, and so need hide nothing.
+    Erase(Span),
     /// Makes this block read as damaged. It is how a flattening copies one that is lost.
     Damage(u16),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.

@@ -120,7 +120,7 @@ pub struct Heartbeat {
     pub mark: Mark,
     /// Of the node's map.
     pub epoch: Epoch,
-    /// How much of the disk holds data.
+    /// How much of the disk is taken: by data, or by chunks, if there are more of those.
     pub used_segments: u32,
     /// The highest-numbered that has a chunk on the disk.
     pub latest_volume: VolumeId,

@@ -15,13 +15,13 @@ use crate::script::Outcome;
 
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
-    ("store-5", "trim_fills_index.py", Always("a neighbour gets ENOSPC")),
     ("own-10", "bystander.py", Sometimes),
 ];
 
 #[derive(Clone, Copy)]
 enum Expected {
     /// The script must fail, with these words in its last line.
+    #[allow(dead_code, reason = "there is not always an open bug of this kind")]
     Always(&'static str),
     /// It is a race, or depends on the machine's speed. The test only reports what it saw.
     Sometimes,

@@ -227,7 +227,7 @@ impl InFlight {
         }
         let mut piece = self.take_piece(number);
         // Zeroing what is not there need not pass through the log, and so fences nothing.
-        let is_zero = matches!(piece.work, Work::Write(Write::Zero(_)));
+        let is_zero = matches!(piece.work, Work::Write(Write::Zero(_) | Write::Erase(_)));
         let fenced = if is_zero { Epoch(0) } else { piece.first_epoch };
         self.groups.acknowledge(piece.key, (position, proof), fenced);
         if let Work::Fence { sums_only } = piece.work {

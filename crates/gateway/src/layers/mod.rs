@@ -113,11 +113,13 @@ impl Layering {
         let view = lane.volumes[piece.volume].layers.view.clone().expect("it is layered");
         let mut path = Path { view, depth: 0, then: None };
         if let Work::Write(write) = &piece.work {
-            if !(matches!(write, Write::Partial { .. }) && path.has_more()) {
+            if !(matches!(write, Write::Partial { .. } | Write::Zero(_)) && path.has_more()) {
                 return self.launch_write(lane, in_flight, now, piece);
             }
-            path.then = Some(Box::new(write.clone()));
-            piece.work = Work::Read { sums_only: false, salvage: None };
+            // A trim asks only whether the ancestors have anything for it to hide.
+            let is_trim = matches!(write, Write::Zero(_));
+            (path.depth, path.then) = (is_trim.into(), Some(Box::new(write.clone())));
+            piece.work = Work::Read { sums_only: is_trim, salvage: None };
         }
         self.read_from(lane, in_flight, now, piece, path);
     }

@@ -124,8 +124,12 @@ impl Layering {
             }
             piece.begin_again();
             piece.key.volume = path.view.levels[0].volume;
-            piece.work =
-                Work::Write(with_base(lane.session.checksum_key(), piece.key, *write, blocks));
+            let needs_no_mask = |sum: &Checksum| sum.is_blank() && !is_beneath(*sum);
+            piece.work = Work::Write(match *write {
+                Write::Zero(span) if blocks.sums.iter().all(needs_no_mask) => Write::Erase(span),
+                Write::Zero(span) => Write::Zero(span),
+                partial => with_base(lane.session.checksum_key(), piece.key, partial, blocks),
+            });
             self.launch_write(lane, in_flight, now, piece);
             return None;
         }

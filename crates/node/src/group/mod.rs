@@ -13,7 +13,7 @@ mod replica;
 mod salvage;
 mod table;
 
-use ballast_map::{GroupId, NodeId, VolumeId};
+use ballast_map::{ChunkKey, GroupId, NodeId, VolumeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
 use ballast_wire::layers::Census;
@@ -207,6 +207,12 @@ impl Group {
     pub fn debts(&self) -> impl Iterator<Item = Debt> {
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         primary.into_iter().flat_map(|primary| primary.debts())
+    }
+
+    pub fn free_if_empty(&mut self, cx: &mut Context, key: ChunkKey) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.free_if_empty(cx, &mut self.replica, key);
+        }
     }
 
     pub fn handle_census(&mut self, cx: &mut Context, census: &Census) {

@@ -12,6 +12,8 @@ use crate::repairs::Part;
 
 /// How many of a released group's chunks are freed at a time.
 const REMOVE_STEP: usize = 1024;
+/// How many chunks that trims have emptied are looked at in a tick.
+const FREE_STEP: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Groups {
@@ -144,7 +146,7 @@ impl Groups {
 
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        let mut busy = false;
+        let mut busy = self.free_emptied(cx);
         for slot in self.all.values_mut() {
             if slot.group.tick(cx) {
                 slot.stir(&mut self.stirred);
@@ -152,6 +154,17 @@ impl Groups {
             }
         }
         busy
+    }
+
+    /// Returns whether there may be more.
+    fn free_emptied(&mut self, cx: &mut Context) -> bool {
+        for _ in 0..FREE_STEP {
+            let Some(key) = cx.store.poll_emptied() else { return false };
+            if let Some(group) = self.stir(key.group(cx.store.group_bits())) {
+                group.free_if_empty(cx, key);
+            }
+        }
+        true
     }
 
     fn warn_primaries(&self, cx: &mut Context) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, VolumeId};
-use ballast_monitor::admin::{Order, Setting};
+use ballast_monitor::admin::{Order, Setting, SnapshotOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Cluster, Connection, Cut, Route, Spec, gateway, millis, seconds};
 
@@ -97,4 +97,39 @@ fn a_group_of_two_withdraws_a_write_for_which_its_backup_has_no_room() {
     assert_eq!(fill(&mut cluster, guest, old.iter().copied()), old);
     assert!(cluster.perform(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS).done().is_some());
     cluster.history.check();
+}
+
+fn free_segments(cluster: &mut Cluster) -> u32 {
+    cluster.run_for(seconds(3));
+    cluster.node(SMALL).unwrap().store().free_segments()
+}
+
+#[test]
+fn trimming_a_clone_takes_room_only_where_its_parent_has_data() {
+    let (mut cluster, parent) = with_a_small_node(16);
+    fill(&mut cluster, parent, [7].into_iter());
+    for order in [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["clone".into()])] {
+        cluster.order(Order::Snapshot { volume: "disk".into(), name: "s".into(), order });
+    }
+    let (guest, before) = (cluster.open(gateway(0), "clone"), free_segments(&mut cluster));
+    fill(&mut cluster, guest, [9].into_iter());
+    assert!(cluster.perform(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS).done().is_some());
+    assert_eq!(
+        free_segments(&mut cluster),
+        before - 2,
+        "one chunk hides the parent's, and one was written"
+    );
+    [7, 9].into_iter().for_each(|at| _ = cluster.perform(guest, Intent::Read, block(at, 0)));
+    cluster.history.check();
+}
+
+#[test]
+fn a_chunk_that_is_trimmed_in_parts_is_freed() {
+    let (mut cluster, guest) = with_a_small_node(16);
+    let before = free_segments(&mut cluster);
+    for chunk in fill(&mut cluster, guest, 0..32) {
+        assert!(cluster.perform(guest, Intent::Zero, block(chunk, 0)).done().is_some());
+    }
+    assert_eq!(free_segments(&mut cluster), before);
+    assert!(cluster.is_clean());
 }

@@ -265,18 +265,24 @@ fn trims_that_make_more_chunks_than_a_member_has_room_for_are_refused_and_hold_n
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(64);
     let mut cluster = Cluster::serving(Spec { nodes: 4, store, disk_bytes, ..Spec::default() });
-    cluster.create_volume(VOLUME, 200 * CHUNK_SIZE, false);
+    cluster.create_volume(VOLUME, 20 * CHUNK_SIZE, false);
+    let parent = cluster.open(gateway(0), VOLUME);
+    (0..20).for_each(|at| _ = cluster.perform(parent, Intent::Write, block(at, 0)));
     cluster.order(about_snapshot(SnapshotOrder::Create));
-    cluster.order(about_snapshot(SnapshotOrder::Clone(vec!["clone".into()])));
-    let guest = cluster.open(gateway(0), "clone");
     for first in (0..200).step_by(20) {
-        let chunks = (first..first + 20).map(|at| block(at, 0).start..block(at + 1, 0).start);
+        let name = format!("clone-{first}");
+        cluster.order(about_snapshot(SnapshotOrder::Clone(vec![name.clone()])));
+        let guest = cluster.open(gateway(0), &name);
+        let chunks = (0..20).map(|at| block(at, 0).start..block(at + 1, 0).start);
         let trims: Vec<_> = chunks.map(|it| cluster.submit(guest, Intent::Zero, it)).collect();
         assert!(cluster.run_until(seconds(1), |it| it.waiting().next().is_none()));
         let is_refused = trims.iter().any(|it| cluster.history.request(*it).done().is_none());
         assert!(is_refused || first < 100);
     }
     assert!(cluster.is_clean(), "a member was dropped for want of room");
+    cluster.run_for(seconds(1));
+    let status = cluster.status().expect("there is a quorum");
+    assert!(status.used_bytes * 10 > status.capacity_bytes * 8, "the disks show as empty");
 }
 
 #[test]

@@ -15,7 +15,8 @@ use crate::index::packed::{self, Body};
 use crate::index::{Chunk, Mapping, unpack};
 use crate::layout::Extent;
 
-/// Beyond this, a segment that is trimmed piecemeal keeps its extent until it is trimmed again.
+/// Beyond this, a segment that is trimmed piecemeal keeps its extent until it is trimmed again, and
+/// such a chunk its place in the index.
 const MAX_THINNED: usize = 1 << 16;
 
 /// A chunk that is being changed.
@@ -84,6 +85,10 @@ impl State {
         let mut open = Open { key, chunk: Chunk { version: version(before.version), ..before } };
         if open.chunk.exists() {
             edit(self, &mut open);
+            let is_empty = open.chunk.segments == [Mapping::Absent; CHUNK_SEGMENTS];
+            if is_empty && key.layer == 0 && self.emptied.len() < MAX_THINNED {
+                self.emptied.insert(key);
+            }
         } else if before.exists() {
             (0..CHUNK_SEGMENTS.exact::<u8>())
                 .for_each(|at| self.remap(&mut open, at, Mapping::Absent));

@@ -42,6 +42,8 @@ pub struct State {
     pub dirty: Dirty,
     /// Segments that have lost some blocks, and may have none left. No checkpoint keeps these.
     pub thinned: BTreeSet<SegmentKey>,
+    /// Nor these: chunks of a bottom layer that have been left with nothing but holes.
+    pub emptied: BTreeSet<ChunkKey>,
     pub incarnation: Incarnation,
     pub checksum_key: ChecksumKey,
     pub rewrites: Arc<Rewrites>,
@@ -69,6 +71,7 @@ impl State {
             claims,
             dirty,
             thinned,
+            emptied: BTreeSet::new(),
             incarnation,
             checksum_key: ChecksumKey::default(),
             rewrites: Arc::default(),

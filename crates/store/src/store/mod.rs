@@ -145,6 +145,11 @@ impl Store {
         self.core.state.extents.used().min(self.capacity_segments())
     }
 
+    /// Those that are not free: the used ones, or one for each chunk if that is more.
+    pub fn taken_segments(&self) -> u32 {
+        self.capacity_segments() - self.free_segments()
+    }
+
     /// How many more can be stored, each in a chunk of its own.
     pub fn free_segments(&self) -> u32 {
         let state = &self.core.state;

@@ -74,7 +74,7 @@ impl Waiting {
         match &self.write {
             Write::Blocks(blocks) => blocks.data.len(),
             Write::Partial { .. } | Write::Overlay { .. } => BLOCK_SIZE,
-            Write::Zero(_) | Write::Damage(_) | Write::Fence => 0,
+            Write::Zero(_) | Write::Erase(_) | Write::Damage(_) | Write::Fence => 0,
         }
     }
 
@@ -83,7 +83,7 @@ impl Waiting {
             + match &self.write {
                 Write::Blocks(blocks) | Write::Overlay { whole: blocks, .. } => blocks.data.len(),
                 Write::Partial { data, .. } => data.len(),
-                Write::Zero(_) | Write::Damage(_) | Write::Fence => 0,
+                Write::Zero(_) | Write::Erase(_) | Write::Damage(_) | Write::Fence => 0,
             }
     }
 }
@@ -269,7 +269,7 @@ impl Primary {
         }
         let blocks = match write {
             Write::Fence => return Ok(Op::Noop),
-            Write::Zero(span) => return Ok(Op::Zero(*span)),
+            Write::Zero(span) | Write::Erase(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
             Write::Overlay { .. } | Write::Damage(_) => {
                 unreachable!("one without a stack is refused")
@@ -327,7 +327,7 @@ fn check(
                 && usize::from(*offset) + usize::from(*len) <= BLOCK_SIZE,
             whole.is_writable(secret, key),
         ),
-        Write::Zero(span) => (span.is_valid(), true),
+        Write::Zero(span) | Write::Erase(span) => (span.is_valid(), true),
         Write::Damage(block) => {
             (stack.is_some_and(|it| it.is_for_flattening()) && Span::block(*block).is_valid(), true)
         }

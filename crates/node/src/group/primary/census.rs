@@ -85,9 +85,12 @@ impl Count {
         };
         let CensusTopic::Changes { ref layers, first, last } = self.topic else {
             let mut bytes = BTreeMap::new();
+            // A chunk that only masks costs nothing until chunks are what fills the disk.
+            let least = usize::from(cx.store.taken_segments() > cx.store.used_segments());
             for key in chunks_from(0) {
                 let stored = cx.store.segments(key).into_iter().filter(|it| *it == Segment::Stored);
-                *bytes.entry(key.layer).or_default() += stored.count() as u64 * SEGMENT_SIZE;
+                *bytes.entry(key.layer).or_default() +=
+                    stored.count().max(least) as u64 * SEGMENT_SIZE;
             }
             self.found.extend(bytes);
             return true;

@@ -71,7 +71,9 @@ impl Primary {
         let merges = &mut self.admission.stack_merges;
         let op = match write {
             Write::Fence => Op::Noop,
-            Write::Zero(span) => zero(*span),
+            // A block that a clone has must never become absent: an overlay may have been made from it.
+            Write::Erase(span) if numbers.is_empty() => Op::Zero(*span),
+            Write::Zero(span) | Write::Erase(span) => zero(*span),
             Write::Damage(block) => {
                 Op::Write(Blocks::filled(Span::block(*block), Checksum::DAMAGED))
             }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ballast_map::{ChunkKey, Epoch, ReclaimPlan, SEGMENT_BLOCKS, Span, Time, VolumeId};
 use ballast_store::{Layer, Segment, Want};
-use ballast_wire::{Blocks, Checksum, Entry, Op};
+use ballast_wire::{Blocks, Checksum, Entry, Op, Position};
 
 use super::Primary;
 use super::admit::Obstacle;
@@ -236,6 +236,17 @@ impl Primary {
             Some(Task::Later) | None => {}
         }
         cx.wakeups.at(cx.now + SCAN_EVERY, replica.id);
+    }
+
+    /// Frees a chunk that several trims have emptied between them.
+    pub fn free_if_empty(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {
+        if self.is_active(cx, replica)
+            && cx.store.version(key) != Position::ZERO
+            && cx.store.segments(key).iter().all(|segment| *segment == Segment::Absent)
+            && !replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::WHOLE))
+        {
+            _ = self.propose_in_background(cx, replica, key, Op::Zero(Span::WHOLE));
+        }
     }
 
     fn free_layer(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {
