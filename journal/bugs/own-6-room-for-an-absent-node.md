@@ -15,7 +15,7 @@ It is a witness, so it keeps its own log, and the entry is withdrawn. No member 
 The first takes the place of a test that was expected to fail. That one required twice as much to be written as the absent node could hold, and the new one requires all that it can hold.
 `chunks_that_lack_a_slot…` now drops the quotas, so that its rebuild still runs out of room.
 
-**Cost.** Heartbeats have two more fields, and there is one new message. A dead node limits its groups to its own size until they have a new home or it is declared lost.
+**Cost.** Heartbeats have one more field, and there is one new message. A dead node limits its groups to its own size until they have a new home or it is declared lost.
 Near that limit a first write may wait for the monitor, for at most 250 ms, and the first refusal takes 300 ms.
 
 **What cannot be mended.** Open volumes must work with every monitor down, so a primary that has no answer goes on without a quota. And a full member that has restarted unproved cannot show that the entry was never acknowledged, so its group waits.

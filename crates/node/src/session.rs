@@ -9,7 +9,9 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{Epoch, GroupId, Lineage, NodeState, Time, Version};
 use ballast_store::{OtherKey, Ticket};
-use ballast_wire::control::{Boot, DiskAge, FromNode, Heartbeat, Rejection, Stall, ToNode};
+use ballast_wire::control::{
+    Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
+};
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
 
@@ -38,7 +40,7 @@ pub(crate) struct Session {
     next_report: Time,
     next_stalls: Time,
     next_quotas: Time,
-    /// The last [`Heartbeat::sizes`] that was not empty.
+    /// The last [`RoomReport::sizes`] that was not empty.
     told_sizes: Vec<(GroupId, u32)>,
 }
 
@@ -291,6 +293,10 @@ impl Session {
     }
 
     fn heartbeat(&mut self, cx: &mut Context, groups: &Groups) -> Heartbeat {
+        let room = RoomReport {
+            sizes: self.new_sizes(cx, groups),
+            quotas_wanted: cx.quotas.take_questions(),
+        };
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,
@@ -308,8 +314,7 @@ impl Session {
             scrub: cx.repairs.scrub.status(groups.scrub_part(cx)),
             lost_blocks: groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect(),
             users: cx.scheduler.users(cx.now),
-            sizes: self.new_sizes(cx, groups),
-            quotas_wanted: cx.quotas.take_questions(),
+            room: (room != RoomReport::default()).then(|| Box::new(room)),
             roomless_groups: groups
                 .iter()
                 .filter(|it| it.replica.work.lacks_room())

@@ -144,6 +144,13 @@ pub struct Heartbeat {
     pub roomless_groups: u32,
     /// The few that have used the disk most in the last second, the busiest first.
     pub users: Vec<DiskUser>,
+    /// Unless there is nothing to tell or ask.
+    pub room: Option<Box<RoomReport>>,
+}
+
+/// What a primary tells and asks so that room is kept for absent nodes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoomReport {
     /// How many segments each group takes that it leads. Empty if that is what it last said.
     pub sizes: Vec<(GroupId, u32)>,
     /// Asks for [`ToNode::Quotas`] on these nodes.

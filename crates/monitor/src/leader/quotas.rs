@@ -26,18 +26,19 @@ pub struct Quotas {
 
 impl Quotas {
     pub fn hear(&mut self, world: &mut World, from: NodeId, heartbeat: &mut Heartbeat) {
+        let Some(report) = heartbeat.room.take() else { return };
         let state = world.state;
         if self.sizes.len() != state.map.groups.len() {
             self.sizes = vec![0; state.map.groups.len()];
         }
-        for (id, size) in std::mem::take(&mut heartbeat.sizes) {
+        for (id, size) in report.sizes {
             let group = state.map.group(id);
             // A size from before a split would be that of both children.
             if group.is_some_and(|it| it.primary() == from && it.interval <= heartbeat.epoch) {
                 self.sizes[id.0 as usize] = size;
             }
         }
-        let mut nodes = std::mem::take(&mut heartbeat.quotas_wanted);
+        let mut nodes = report.quotas_wanted;
         nodes.sort_unstable();
         nodes.dedup();
         let quotas: Vec<_> =
