@@ -16,6 +16,6 @@ A clone of the state would take as long as encoding it. Replaying the log onto t
 **Tests.** `tests/quorum/large_state.rs` holds the jobs back while orders go on. Its two tests of that fail when the state is encoded at once. So does `a_long_log_hardly_adds…` when the log is copied. They replace a script that could only report.
 The other `quorum` tests, the simulator's stories and 600 seeds were also run with every state counted as large.
 
-**Reproducer.** The script, on real processes with 1.8 million snapshots: no election in the filling or in three backups, which took 3.3 s each.
+**Reproducer.** The script, on real processes with 1.8 million snapshots: no election in the filling, in three backups of 3 to 4 s each, in refilling an emptied monitor, which took 55 s, or in removing one.
 
-**Cost.** A large monitor applies each entry twice, and took 3.2 GB of memory instead of 1.7.
+**Cost.** A large monitor applies each entry twice, and took about 3.3 GB of memory instead of 1.7.
