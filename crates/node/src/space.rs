@@ -27,7 +27,7 @@ const ALLOWANCE: RangeInclusive<u32> = 2..=64;
 pub(crate) const RESERVATION: Duration = Duration::from_millis(250);
 /// How long room is kept for a second copy after its primary last asked, and how often it does.
 const KEEP_ROOM_FOR: Duration = Duration::from_secs(2);
-pub(crate) const ASK_TO_KEEP_ROOM: Duration = Duration::from_millis(500);
+pub(crate) const ASK_TO_KEEP_ROOM: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Space {

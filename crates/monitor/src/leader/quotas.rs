@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GroupId, NodeId, NodeState, Time};
+use ballast_map::{CHUNK_SEGMENTS, GroupId, NodeId, NodeState, Time};
 use ballast_wire::control::{HELD_BACK, Heartbeat, ToNode};
 
 use super::World;
@@ -53,14 +53,14 @@ impl Quotas {
     fn quota(&self, state: &State, node: NodeId) -> Option<u32> {
         let capacity = state.nodes.get(&node)?.capacity_segments;
         let group = |id: GroupId| &state.map.groups[id.0 as usize];
-        let (mut needed, mut primaries) = (0_u32, Vec::new());
+        let (mut sizes, mut primaries) = (Vec::new(), Vec::new());
         for id in state.groups_of(node).filter(|id| group(*id).home.contains(&node)) {
-            needed = needed.saturating_add(self.sizes.get(id.0 as usize).copied().unwrap_or(0));
+            sizes.push(self.sizes.get(id.0 as usize).copied().unwrap_or(0));
             primaries.push(group(id).primary());
         }
         primaries.sort_unstable();
         primaries.dedup();
-        let left = (capacity - capacity / HELD_BACK).saturating_sub(needed);
+        let left = (capacity - capacity / HELD_BACK).saturating_sub(plausible_total(sizes));
         Some(left.div_ceil(2 * primaries.len().max(1).clamped::<u32>()))
     }
 
@@ -78,5 +78,24 @@ impl Quotas {
                 state.name_of(node.into())
             )
         })
+    }
+}
+
+/// Hashing keeps groups alike, so no primary can stop others' writes by claiming that its own is huge.
+fn plausible_total(mut sizes: Vec<u32>) -> u32 {
+    sizes.sort_unstable();
+    let median = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
+    let most = median.saturating_add(CHUNK_SEGMENTS.exact()).saturating_mul(4);
+    sizes.into_iter().map(|size| size.min(most)).fold(0, u32::saturating_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_group_counts_for_little_more_than_the_others() {
+        assert_eq!(plausible_total(vec![900, 1000, 1100]), 3000);
+        assert!(plausible_total(vec![900, 1000, u32::MAX]) < 6000);
     }
 }

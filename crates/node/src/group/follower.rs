@@ -133,7 +133,10 @@ impl Follower {
                 let granted = cx.space.reserve(cx.now, &cx.store, key, segment);
                 replica.tell_primary(cx, Follow::Reserved { key, segment, granted });
             }
-            Lead::KeepRoom { segments } if self.stage == Stage::CatchingUp => {
+            // It holds up other groups' writes, so the primary's word alone is not enough.
+            Lead::KeepRoom { segments }
+                if self.stage == Stage::CatchingUp && cx.layout(replica.id).emergency =>
+            {
                 cx.space.keep_room(cx.now, replica.id, segments);
             }
             Lead::Release { feed } if feed > self.feed && !replica.is_member(cx) => {
