@@ -23,6 +23,14 @@ They keep a current disk away for a minute, use `declare-lost` and `salvage`, wa
 The seventh failure was under overload, where a tenant's write of 30 MiB took 62 s, past the play's 60. We found no starvation in that: with no fault such a write takes 24 to 28 s on those disks, in which each of eight deep tenants writes a little less.
 Two new plays were wrong at first. One left out `--yes`, and was corrected. The other counted neighbours' reads as if they cost what writes do, and was dropped.
 
+Some plays were then repeated on the fixes that followed, with new seeds. This is not a whole check of any later commit.
+
+| commit | plays that passed | what failed |
+| --- | --- | --- |
+| `8b275b7` | 19 of 20, among them those for last-1 and vms-4, and own-2 with members that restart twice | own-2, where the gateway restarts too: the read is still stale |
+| `6308dee` | 15 of 16. With UDP cut between a rack and everyone else, requests waited 20 s, against 17 s at `b3ee08c` | promises-11a |
+| `dc73bbf` | 8 of 9. That cut cost 1.3 s, on a quieter machine | promises-11a: 9 groups took no writes |
+
 ### The tests that had been eased
 
 | test | what it demands now | what that showed |
