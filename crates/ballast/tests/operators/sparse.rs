@@ -35,7 +35,7 @@ impl Pool {
 /// One volume fills the pool, and is deleted while the nodes are up, or `is_down`.
 fn deleting_makes_room(is_down: bool) {
     if !has_namespaces() {
-        return eprintln!("skipped: it needs namespaces");
+        return crate::needs::skip("it needs namespaces");
     }
     let cluster = Options { nodes: 3, disk_size: 1024 * MIB, ..options() }.start().unwrap();
     let (nodes, pool) = (cluster.names("node"), Pool::new(&cluster.scratch("pool")));
