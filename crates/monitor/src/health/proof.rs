@@ -25,8 +25,8 @@ const SLACK: Duration = Duration::from_micros(500);
 const OPERATIONS_IN_A_PROBE: u32 = 4;
 /// A queue that a probe has met is taken to stand for so many times that wait.
 const QUEUE_LASTS: u32 = 25;
-/// No load explains a probe that takes this long.
-const HUNG: Duration = Duration::from_secs(2);
+/// No load explains a probe that takes this long, though a disk that is flat out may have a queue of seconds.
+const HUNG: Duration = Duration::from_secs(20);
 /// How much of its weight each probe has after the next.
 const KEPT: f64 = 15.0 / 16.0;
 
@@ -118,8 +118,10 @@ impl Proof {
             Duration::ZERO
         };
         self.of_probes += if bars.is_busy { proven / judgement::BUSY_DISCOUNT } else { proven };
-        if is_queueing {
-            self.queues_until = self.queues_until.max(now + (own * QUEUE_LASTS).min(SUSPENSION));
+        if is_queueing || bars.is_busy {
+            // It must last until the next answer, which may be as slow.
+            let lasts = (own * QUEUE_LASTS).min(SUSPENSION).max(own * 2);
+            self.queues_until = self.queues_until.max(now + lasts);
         }
         (self.path, self.alone, self.unfinished) = (took - own, timing.alone, Duration::ZERO);
         self.seconds = self.seconds * KEPT + own.as_secs_f64();
@@ -177,5 +179,35 @@ impl Proof {
 
     pub fn total(&self) -> Duration {
         self.of_probes + self.of_peers + self.unfinished
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STANDARD: Standard = Standard {
+        path: Duration::ZERO,
+        alone: Duration::from_millis(4),
+        operations_per_second: 250,
+        bytes_per_second: 4 << 20,
+    };
+
+    fn is_explained(seconds: u64, mib_per_second: u64, alone_ms: u64) -> bool {
+        let (took, alone) = (Duration::from_secs(seconds), Duration::from_millis(alone_ms));
+        let bytes = (seconds * mib_per_second) << 20;
+        STANDARD.explains(ProbeTiming { took, operations: seconds * 50, bytes, alone }, 1.0)
+    }
+
+    #[test]
+    fn a_queue_of_seconds_is_no_hang_while_the_disk_keeps_pace() {
+        assert!(is_explained(3, 4, 4));
+        assert!(!is_explained(3, 1, 4));
+        assert!(!is_explained(30, 4, 4));
+    }
+
+    #[test]
+    fn work_does_not_explain_a_disk_that_is_slow_when_empty() {
+        assert!(!is_explained(1, 4, 500));
     }
 }
