@@ -19,6 +19,9 @@ A second of total silence voids what the peers have said. Verdicts are rationed.
 | `not_when_a_rack_loses_its_datagrams` | 6 of 6 | 0 of 6 |
 | `a_hung_disk_is_not_reported_as_a_cut` | a cut on 12 of 12 | 0 of 12 |
 
+The overloads of `saturation.rs` were run on 16 seeds each. One had a verdict, on a disk with a queue of 2.5 s: we had taken 2 s for a hang, and had counted its peers' waits between two answers. Both are mended.
+On four other kinds of hardware, 71 of 80 sick nodes were caught within 10 s, the same as before.
+
 On real processes, on a busy machine, the scripts for the slow path, the floods and the lost datagrams each ran once, and nobody was sidelined.
 
 **Cost.** Probes' answers and heartbeats have new fields. A node that lags sends 40 pings a second, and up to twice a second starts nothing on its disk until that is empty, for at most 250 ms.
@@ -29,5 +32,6 @@ A ninth sick host in one minute waits for its verdict, and lags meanwhile. These
 | 50 ms slow, reads or writes alone, bandwidth collapse, slow link | 2.0 s | 2.0 s |
 | few operations | 5.5 s | 5.9 s |
 | short stalls | 2.6 s | 4.0 s |
+| some operations, among disks of 5 ms (two seeds) | 2.1 s | 5.3 s |
 | starved processor | 1.0 s | 1.4 s |
 | lossy link | 10.2 s | 2.3 s |

@@ -3,10 +3,13 @@
 **How it showed.** Nine disks of 1,200 operations a second were flat out. One node died as another returned from a pause of 23 s, and some groups took no writes for up to 35 s.
 
 **Cause.** Repair yields to tenants who are late, and under overload they all are. So it ran at its floor, with one slice at the disk at a time, and a source had six reads under way.
-Each of those waited behind 20 to 80 ms of tenants' work, and most fetched one block.
+Each of those waited behind 20 to 80 ms of tenants' work, and most fetched one block. And when the paused node returned, its groups gave up the substitutes that they had begun, and all waited for its one disk.
 
 **Fix.** While a node has a standing queue, repair for a group on one copy is not paced, goes to the disk at once, and may have eight times as many pieces under way. A node with no queue paces it as before.
+A group that takes no writes keeps a substitute that has begun, beside a node that returns.
 
-**Test.** `under_overload_a_second_fault_stops_no_group_for_long` fails without the fix: the last group waited 36 s. With it, eight seeds took 5.5 to 6.5 s.
+**Test.** `under_overload_a_second_fault_stops_no_group_for_long` fails without the fix: the last group waited 36 s. Eight seeds took 5.5 to 6.5 s with the first half of it, and 1.5 to 2.1 s with both.
 
-**Cost.** Other tenants of those nodes get less while it lasts: about a quarter less in all, for a second or two, in the simulator.
+On real processes, with a debug build on a busy machine, the longest wait was 12.8 and 7.4 s with the first half, and 5.6 and 3.5 s with both. The overload alone makes waits of about a second.
+
+**Cost.** Other tenants of those nodes get less while it lasts: about a quarter less in all, for a second or two, in the simulator. A substitute's copy may be needed only until the node that returned has caught up.

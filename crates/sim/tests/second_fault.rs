@@ -33,7 +33,7 @@ fn under_overload_a_second_fault_stops_no_group_for_long() {
         let began = cluster.now();
         load.run(&mut cluster, seconds(1));
         while has_group_on_one_copy(&cluster) {
-            assert!(cluster.now() - began < seconds(10), "seed {seed}: a group is still stopped");
+            assert!(cluster.now() - began < seconds(5), "seed {seed}: a group is still stopped");
             load.run(&mut cluster, millis(100));
         }
         println!("seed {seed}: the last group waited {:?}", cluster.now() - began);

@@ -287,6 +287,14 @@ impl Draft<'_> {
         // A node that has lagged for seconds may go on for ever without a verdict, but it is better
         // than none.
         let is_prompt = |node| !fleet.standing(node).lagged_long && !self.is_slow(node);
+        // While the group takes no writes, a substitute that has begun goes on beside a node that returns.
+        let is_away = |node: NodeId| !group.home.contains(&node);
+        if self.is_stalled() && group.learners.iter().any(|it| it.wanted && is_away(it.node)) {
+            let has_begun = |node| is_away(node) && group.learner(node).is_some();
+            let counts =
+                |node| is_prompt(node) && (has_begun(node) || group.acting.contains(&node));
+            self.recruit(id, &mut learners, counts);
+        }
         self.recruit(id, &mut learners, is_prompt);
         self.recruit(id, &mut learners, |_| true);
         learners
