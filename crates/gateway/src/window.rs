@@ -28,6 +28,9 @@ const MEMORY: Duration = Duration::from_millis(100);
 /// the busiest node passes for stalled, and is sent more. That time is kept within [`PATIENCE`].
 const ROUND_TRIPS: u32 = 4;
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
+/// A queue lengthens round trips gradually, and a stall all at once. So unless its node reports a
+/// queue, an answer adds at most this to them, and no more than the time since the last.
+const MAX_RISE: Duration = Duration::from_millis(10);
 /// The part of its cost by which an answer widens the window.
 const GROWTH: f64 = 0.25;
 /// A window that is so many times what is outstanding limits nothing, and is forgotten.
@@ -43,7 +46,7 @@ pub struct Window {
     heard: Time,
     /// Through the node that has the queue, if one has.
     round_trip: Duration,
-    /// The groups that owe answers to pieces which were sent under a limit.
+    /// The groups that owe answers.
     debtors: FxHashMap<Flow, Debtor>,
 }
 
@@ -59,7 +62,7 @@ struct Debtor {
 pub struct Room {
     stamp: Stamp,
     pub cost: u32,
-    /// Nothing if there was no limit.
+    /// Nothing if the window does not know of the piece.
     flow: Option<Flow>,
 }
 
@@ -92,6 +95,12 @@ impl Window {
             .is_some_and(|it| !is_recent(it.silent_since) && is_recent(it.last_sent))
     }
 
+    /// Whether a command may pass a full window. Until a node names a limit, the groups that have
+    /// filled it may just have stalled, and one that owes nothing must not wait for them.
+    pub fn spares(&self, flow: Flow) -> bool {
+        !self.has_limit() && !self.debtors.contains_key(&flow)
+    }
+
     /// The group that owes every answer, if one does.
     pub fn sole_debtor(&self) -> Option<Flow> {
         (self.debtors.len() == 1).then(|| self.debtors.keys().next().copied()).flatten()
@@ -102,7 +111,7 @@ impl Window {
         self.debtors.get_mut(&flow).expect("the group is stalled").set_aside.push(command);
     }
 
-    /// A piece is being sent. Its `flow` matters only under a limit.
+    /// A piece is being sent.
     pub fn take(&mut self, cost: u32, flow: Option<Flow>) -> Room {
         let stamp = self.outstanding.add(cost);
         if let Some(flow) = flow {
@@ -133,7 +142,8 @@ impl Window {
         let kept = share::fading(elapsed, round_trip.max(MEMORY));
         self.answered = self.answered * kept + f64::from(cost);
         if allows.is_some() || self.size.is_none() {
-            self.round_trip = round_trip.max(self.round_trip * 7 / 8);
+            let most = allows.map_or(self.round_trip + elapsed.min(MAX_RISE), |_| round_trip);
+            self.round_trip = round_trip.min(most).max(self.round_trip * 7 / 8);
         }
         let widened = self.size.map(|size| size + f64::from(cost) * GROWTH);
         self.size = match allows.map(f64::from) {

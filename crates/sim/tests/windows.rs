@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
+use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, VolumeId};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
@@ -122,4 +122,41 @@ fn large_floods_on_narrow_links_get_nobody_sidelined() {
     let Ok(Reply::Events(mut events)) = answer else { panic!("the monitors answered {answer:?}") };
     events.retain(|event| [EventKind::Down, EventKind::Sidelined].contains(&event.kind));
     assert!(events.is_empty(), "{events:?}");
+}
+
+/// There is no overload here, so no node names a limit.
+#[test]
+fn a_deep_queue_for_stalled_groups_does_not_use_up_the_opening() {
+    for (depth, blocks) in [(250, 1), (1000, 1), (8, 64), (1, 1024)] {
+        let mut cluster = Cluster::serving(Spec::default());
+        cluster.create_volume("disk", 64 * CHUNK_SIZE, false);
+        let guest = cluster.open(gateway(0), "disk");
+        let write = |cluster: &mut Cluster, chunk: u32, first: u64, blocks: u64| {
+            let start = u64::from(chunk) * CHUNK_SECTORS + first * BLOCK_SECTORS;
+            cluster.submit(guest, Intent::Write, start..start + blocks * BLOCK_SECTORS)
+        };
+        let group = |chunk| cluster.map().group_of(ChunkKey::new(VolumeId(1), chunk));
+        let members = |chunk| &cluster.map().group(group(chunk)).unwrap().acting;
+        let backup = members(0)[1];
+        let (stalled, sound): (Vec<_>, Vec<_>) =
+            (0..64).partition(|chunk| members(*chunk).contains(&backup));
+        cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|it| cluster.kill(it));
+
+        // A short stall comes first, whose round trip must not pass for a queue's.
+        cluster.cut(Route::towards(backup), Cut::Holds);
+        write(&mut cluster, 0, 0, 1);
+        cluster.run_for(millis(400));
+        cluster.mend_all();
+        cluster.run_for(millis(300));
+        cluster.cut(Route::towards(backup), Cut::Holds);
+        for (number, chunk) in (0..depth).zip(stalled[..6].iter().cycle()) {
+            write(&mut cluster, *chunk, number * blocks, blocks);
+        }
+        cluster.run_for(millis(1));
+        let beside: Vec<_> = (0..8).map(|at| write(&mut cluster, sound[0], at, 1)).collect();
+        cluster.run_for(millis(200));
+        let is_done = |number| cluster.history.request(number).done().is_some();
+        assert!(beside.into_iter().all(is_done), "they wait behind {depth} of {blocks} blocks");
+        assert_eq!(cluster.waiting().count() as u64, depth);
+    }
 }

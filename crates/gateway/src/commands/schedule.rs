@@ -121,11 +121,13 @@ impl Commands {
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
             let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));
-            if !is_clear && backlog.window.has_limit() {
+            let has_limit = backlog.window.has_limit();
+            if !is_clear && has_limit {
                 lane.batch_timer.handle_overload(now);
             }
-            let is_clear = (is_clear || self.is_behind_one_group(lane, slot))
-                && self.stalled_flow(lane, slot).is_none();
+            let is_clear =
+                (is_clear || self.is_spared(lane, slot) || self.is_behind_one_group(lane, slot))
+                    && !(has_limit && self.stalled_flow(lane, slot).is_some());
             if !is_excess && is_clear {
                 self.send_whole(lane, launch, now, slot);
             } else if !is_excess {
@@ -241,25 +243,30 @@ impl Commands {
         }
     }
 
-    /// The same, but only if its volume's window has a limit. That spares the usual case the look-up.
-    fn limited_flow(&self, lane: &Lane, slot: JobSlot) -> Option<Flow> {
+    /// That of the command's next piece, if it is to send one.
+    fn next_flow(&self, lane: &Lane, slot: JobSlot) -> Option<Flow> {
         let job = &self.jobs[slot.0];
-        let matters = lane.volumes[job.volume].backlog.window.has_limit() && job.error.is_none();
-        (matters && !job.is_divided()).then(|| self.route(lane, job).flow)
+        (job.error.is_none() && !job.is_divided()).then(|| self.route(lane, job).flow)
+    }
+
+    /// See [`Window::spares`](crate::window::Window::spares).
+    fn is_spared(&self, lane: &Lane, slot: JobSlot) -> bool {
+        let window = &lane.volumes[self.jobs[slot.0].volume].backlog.window;
+        self.next_flow(lane, slot).is_some_and(|flow| window.spares(flow))
     }
 
     /// Whether all that is in the command's way is for one other group, which may just have stalled.
     fn is_behind_one_group(&self, lane: &Lane, slot: JobSlot) -> bool {
         let backlog = &lane.volumes[self.jobs[slot.0].volume].backlog;
         let Some(debtor) = backlog.window.sole_debtor() else { return false };
-        let is_for_debtor = |slot: &JobSlot| self.limited_flow(lane, *slot) == Some(debtor);
+        let is_for_debtor = |slot: &JobSlot| self.next_flow(lane, *slot) == Some(debtor);
         !is_for_debtor(&slot) && backlog.queued.front().is_none_or(is_for_debtor)
     }
 
     /// The command's group, if that has stalled under the window.
     fn stalled_flow(&self, lane: &Lane, slot: JobSlot) -> Option<Flow> {
         let window = &lane.volumes[self.jobs[slot.0].volume].backlog.window;
-        self.limited_flow(lane, slot).filter(|flow| window.is_stalled(*flow))
+        self.next_flow(lane, slot).filter(|flow| window.is_stalled(*flow))
     }
 
     fn next_piece(
@@ -269,7 +276,7 @@ impl Commands {
         slot: JobSlot,
         max_blocks: u16,
     ) -> Option<Piece> {
-        let flow = self.limited_flow(lane, slot);
+        let flow = self.next_flow(lane, slot);
         let job = &mut self.jobs[slot.0];
         if job.is_divided() || job.error.is_some() {
             job.cursor = job.range.end;
