@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::{CHUNK_SIZE, NodeId, Peer};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
+use ballast_sim::check::{BLOCK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Spec, gateway, micros, seconds};
+use ballast_sim::world::{Cluster, Spec, gateway, micros, millis, seconds};
 
 const GATEWAYS: u32 = 4;
 const OVERLOAD: Duration = seconds(10);
@@ -107,4 +108,25 @@ fn a_node_that_returns_behind_a_narrow_link_is_not_felt() {
         load.run(&mut cluster, seconds(5));
         assert!(cluster.map().groups.iter().all(|it| it.is_whole()), "it has not caught up");
     }
+}
+
+#[test]
+fn a_node_that_is_further_away_than_the_others_catches_up_as_soon() {
+    let spec =
+        Spec { nodes: 3, max_copies_per_node: 1, max_retained_bytes: 64 << 20, ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    cluster.create_volume("disk", CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    cluster.perform(guest, Intent::Write, 0..BLOCK_SECTORS);
+    let far = cluster.map().groups[0].acting[2];
+    cluster.network.port(far).delay = micros(800);
+    cluster.pause(far);
+    (0..3000).for_each(|_| _ = cluster.perform(guest, Intent::Write, 0..BLOCK_SECTORS));
+    cluster.resume(far);
+    // Nothing is paced unless there is a tenant.
+    for _ in 0..50 {
+        cluster.perform(guest, Intent::Write, 0..BLOCK_SECTORS);
+        cluster.run_for(millis(100));
+    }
+    assert!(cluster.map().groups[0].is_whole());
 }
