@@ -31,6 +31,9 @@ const BUSY: u32 = 4;
 const STARVED: u32 = 16;
 /// How long after the last wait for a node it is forgiven, at first and at most.
 const HOLD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(40));
+/// A primary that gave up the lead may stall the group whenever it has it back. So each time it goes
+/// without for so many times as long, up to this.
+const RESIGNATION: (u32, Duration) = (8, Duration::from_secs(6 * 3600));
 /// How long a group's last change counts.
 const MEMORY: Duration = Duration::from_secs(90);
 
@@ -39,6 +42,8 @@ pub struct Stalls {
     claims: BTreeMap<(GroupId, Waiter, NodeId), Claim>,
     /// When each node was last named by each primary, in any group.
     named: BTreeMap<(NodeId, NodeId), Time>,
+    /// When each primary last gave up a group's lead for naming a member, and for how long.
+    resigned: BTreeMap<(GroupId, NodeId), (Time, Duration)>,
     /// When each node in a group's doubts was last waited for. A new leader starts afresh.
     held: BTreeMap<(GroupId, NodeId), Time>,
     /// When each group was last changed, and how often it has been lately.
@@ -118,6 +123,7 @@ impl Stalls {
         self.last_round = now;
         self.changed.retain(|_, (last, _)| now - *last < MEMORY);
         self.cured.retain(|_, (last, _)| now - *last < MEMORY);
+        self.resigned.retain(|_, (last, hold)| now - *last < *hold * 2 + MEMORY);
         self.named.retain(|_, last| now - *last < HOLD.1);
         self.claims.retain(|(id, ..), claim| {
             now - claim.last < FRESH && state.map.groups[id.0 as usize].interval == claim.interval
@@ -149,8 +155,13 @@ impl Stalls {
         due.truncate(MOST_CHANGES.0.max(state.map.groups.len() / MOST_CHANGES.1));
         for (id, (_, interval, mut changes)) in due {
             // That clears the other members, so it goes last.
-            let own = GroupCommand::Slow(state.map.groups[id.0 as usize].primary());
-            changes.sort_by_key(|change| *change == own);
+            let primary = state.map.groups[id.0 as usize].primary();
+            changes.sort_by_key(|change| *change == GroupCommand::Slow(primary));
+            if changes.contains(&GroupCommand::PassOver(primary))
+                && self.awaited(id).next().is_some()
+            {
+                self.note_resignation(now, id, primary);
+            }
             tracing::info!(group = %id, ?changes, "this group makes no progress, so it is changed");
             self.changed.insert(id, (now, count(&self.changed, id).saturating_add(1)));
             if changes.iter().any(|change| matches!(change, GroupCommand::Slow(_))) {
@@ -160,7 +171,13 @@ impl Stalls {
         }
     }
 
-    /// Gives the lead to a third member, if only the primary has anything against `node`.
+    fn note_resignation(&mut self, now: Time, id: GroupId, primary: NodeId) {
+        let earlier = self.resigned.get(&(id, primary));
+        let hold = earlier.map_or(HOLD.0, |(_, hold)| (*hold * RESIGNATION.0).min(RESIGNATION.1));
+        self.resigned.insert((id, primary), (now, hold));
+    }
+
+    /// Gives the lead to another member, if only the primary has anything against `node`.
     fn second_opinion(
         &self,
         state: &State,
@@ -210,8 +227,11 @@ impl Stalls {
                     }
                     false => HOLD.1,
                 };
-                let is_still_cut = shunned.contains(&node) && !doubts.slow.contains(&node);
-                if now - last >= hold.min(HOLD.1) && !is_still_cut {
+                let has_resigned =
+                    self.resigned.get(&(id, node)).is_some_and(|(at, hold)| now - *at < *hold);
+                let must_not_lead =
+                    (has_resigned || shunned.contains(&node)) && !doubts.slow.contains(&node);
+                if now - last >= hold.min(HOLD.1) && !must_not_lead {
                     commands.push(Command::Group(id, group.interval, GroupCommand::Forgive(node)));
                 } else {
                     self.held.insert((id, node), last);

@@ -350,3 +350,21 @@ fn a_lagging_node_that_goes_deaf_but_still_beats_is_found_down() {
     assert_served(&mut cluster, &guests, seconds(1));
     assert!(cluster.run_until(seconds(10), |it| !it.map().is_alive(deaf)));
 }
+
+/// No other primary can confirm this stall, and it returns whenever the first has the lead back.
+#[test]
+fn a_primary_that_alone_cannot_feed_a_member_has_the_lead_back_ever_more_seldom() {
+    let (mut cluster, guests) =
+        serving(Spec { nodes: 5, max_copies_per_node: 1, ..Spec::default() });
+    excuse_everyone(&mut cluster);
+    let acting = cluster.map().groups[0].acting.clone();
+    cluster.cut(Route::between(acting[0], acting[2]).only("Append"), Cut::Drops);
+    let mut stalls = 0;
+    for _ in 0..300 {
+        let began = cluster.now();
+        assert_served(&mut cluster, &guests, seconds(5));
+        stalls += u32::from(cluster.now() - began > seconds(1));
+        cluster.run_for(seconds(1));
+    }
+    assert!((1..=3).contains(&stalls), "{stalls} stalls");
+}
