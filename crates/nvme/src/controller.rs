@@ -133,9 +133,9 @@ impl Controller {
         self.listener.is_some()
     }
 
-    /// Whether one ever has.
-    pub fn has_listened(&self) -> bool {
-        self.has_listened
+    /// Whether one ever has, or the host has chosen events and so is about to send one.
+    pub fn takes_events(&self) -> bool {
+        self.has_listened || self.wanted_events != 0
     }
 
     /// Answers that command with an event that means nothing, so that a live host sends another.

@@ -239,6 +239,20 @@ fn a_proxy_that_nobody_has_declared_lands_no_dead_nvme_hosts_write_on_its_succes
     new.assert_holds(0, b"new");
 }
 
+/// Linux chooses its events before any I/O, but asks for the first one in the background.
+#[test]
+fn nor_if_the_proxy_holds_the_hosts_first_request_for_an_event() {
+    let cluster = start();
+    let (host, uri) = (nvme::export(&cluster, 64 * MIB), cluster.uri(0, "disk"));
+    let (mut admin, mut proxy) = host.open().unwrap();
+    admin.ask(Entry::new(0x09, 0).with(40, &[0x0b]).with(45, &[1]), &[]).unwrap();
+    let mut new = Raw::open(&uri).unwrap();
+    assert_eq!(new.write(0, b"new"), 0);
+    proxy.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
+    assert!(proxy.completion().is_err(), "the dead host's write was done");
+    new.assert_holds(0, b"new");
+}
+
 #[test]
 fn an_nvme_host_that_answers_an_event_goes_on_writing_even_behind_a_declared_proxy() {
     let cluster = start();

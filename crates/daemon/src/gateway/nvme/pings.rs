@@ -43,7 +43,7 @@ impl Ping {
 }
 
 impl Pings {
-    /// Nothing if the host has never asked for an event, and so cannot be pinged.
+    /// Nothing if the host takes no events, and so cannot be pinged.
     pub fn ask(&self) -> Option<Ping> {
         let mut counts = Some(self.counts()).filter(|it| it.is_possible)?;
         counts.wanted = counts.sent + 1;
@@ -63,7 +63,7 @@ impl Pings {
     /// Notes what the host has done, and returns the ping that is due.
     pub fn poll_send(&self, controller: &mut Controller) -> Option<(Ticket, Reply)> {
         let mut counts = self.counts();
-        counts.is_possible = controller.has_listened();
+        counts.is_possible = controller.takes_events();
         if controller.is_listening() {
             counts.answered = counts.sent;
         }

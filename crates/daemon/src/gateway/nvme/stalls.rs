@@ -3,6 +3,9 @@
 //! When a command times out, Linux reconnects and sends it again. Without the kernel's multipath it
 //! does so five times, and then fails it. But the time that it spends in reconnecting is not counted.
 //! So a host that has given up on a command gets a new controller only once the volume answers there.
+//!
+//! By default Linux also gives up after sixty attempts to connect, and a controller resets that count.
+//! So a host that seems to have the defaults is let in before then, at the price of one retry.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,6 +25,9 @@ use super::controllers::{Names, names};
 pub const MIN_WAIT: Duration = Duration::from_secs(2);
 /// Linux waits a minute for a controller. It counts its attempts too, so each should be long.
 const HOLD_LIMIT: Duration = Duration::from_secs(45);
+/// Linux's default is 10 s between attempts. A host that is connected as we advise rests for one.
+const LONG_REST: Duration = Duration::from_secs(7);
+const MAX_LONG_RESTS: u32 = 50;
 const HANG_UP_POLL: Duration = Duration::from_millis(100);
 /// A host that has not tried to connect for so long has gone.
 const KEEP: Duration = Duration::from_secs(600);
@@ -33,7 +39,22 @@ pub struct Stalls(Mutex<FxHashMap<Names, Stall>>);
 struct Stall {
     /// The oldest command's, by the number of its queue.
     ranges: BTreeMap<u16, Range<u64>>,
+    /// When the host's last controller, or its last attempt to get one, ended.
     heard: Instant,
+    long_rests: u32,
+}
+
+impl Stall {
+    fn new(now: Instant) -> Self {
+        Self { ranges: BTreeMap::new(), heard: now, long_rests: 0 }
+    }
+
+    /// The host tries to connect. Returns whether it is to be held.
+    fn handle_attempt(&mut self, now: Instant) -> bool {
+        let rest = now - std::mem::replace(&mut self.heard, now);
+        self.long_rests += u32::from(rest >= LONG_REST);
+        rest < KEEP && self.long_rests < MAX_LONG_RESTS
+    }
 }
 
 impl Stalls {
@@ -41,7 +62,7 @@ impl Stalls {
     pub fn note(&self, connect: &Connect, range: Range<u64>) {
         let (mut all, heard) = (self.all(), Instant::now());
         all.retain(|_, stall| stall.heard.elapsed() < KEEP);
-        let stall = all.entry(names(connect)).or_insert(Stall { ranges: BTreeMap::new(), heard });
+        let stall = all.entry(names(connect)).or_insert(Stall::new(heard));
         stall.ranges.insert(connect.queue, range);
     }
 
@@ -52,11 +73,12 @@ impl Stalls {
         claim: &Claim,
         socket: &Socket,
     ) -> Result<(), Status> {
-        let ranges = self.all().get_mut(&names(connect)).map(|stall| {
-            stall.heard = Instant::now();
-            stall.ranges.clone()
-        });
-        let Some(ranges) = ranges else { return Ok(()) };
+        let names = names(connect);
+        let ranges = self
+            .all()
+            .get_mut(&names)
+            .and_then(|stall| stall.handle_attempt(Instant::now()).then(|| stall.ranges.clone()));
+        let ranges = ranges.unwrap_or_default();
         // A read or a write is shorter than a chunk, so its two ends cover its groups.
         let ends =
             ranges.into_values().flat_map(|range| [range.start, range.end.saturating_sub(1)]);
@@ -66,11 +88,16 @@ impl Stalls {
             }
         };
         tokio::select! {
-            () = answered => drop(self.all().remove(&names(connect))),
-            () = sleep(HOLD_LIMIT) => return Err(Status::Busy),
-            () = hung_up(socket) => return Err(Status::Busy),
+            biased;
+            () = answered => {
+                self.all().remove(&names);
+                return Ok(());
+            }
+            () = sleep(HOLD_LIMIT) => {}
+            () = hung_up(socket) => {}
         }
-        Ok(())
+        self.all().entry(names).and_modify(|stall| stall.heard = Instant::now());
+        Err(Status::Busy)
     }
 
     fn all(&self) -> MutexGuard<'_, FxHashMap<Names, Stall>> {
@@ -81,5 +108,28 @@ impl Stalls {
 async fn hung_up(socket: &Socket) {
     while far_end(socket) == FarEnd::Open {
         sleep(HANG_UP_POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many attempts are held, of a thousand, if the host rests for so many seconds before each.
+    fn held(rest: u64) -> usize {
+        let mut stall = Stall::new(Instant::now());
+        let attempt = |_: &u32| stall.handle_attempt(stall.heard + Duration::from_secs(rest));
+        (0..1000).take_while(attempt).count()
+    }
+
+    #[test]
+    fn only_a_host_with_the_defaults_is_let_in_and_before_its_attempts_run_out() {
+        assert!((40..59).contains(&held(10)));
+        assert_eq!(held(1), 1000);
+    }
+
+    #[test]
+    fn a_host_that_has_long_been_away_is_not_held() {
+        assert_eq!(held(KEEP.as_secs()), 0);
     }
 }
