@@ -56,6 +56,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-15, trust-10a, quorum-5](operator-15-renewals-were-taken-on-trust.md): renewals were reported that had failed, or that nobody would accept
 - [operator-23, operator-R, trust-10c](operator-23-cinder-miscounted-attachments.md): Cinder cut off a running instance, and four smaller faults
 - [gateway3-1, gateway3-2, gateway3-3](gateway3-small-faults.md): a trim filled a hole, Cinder's watcher gave up, and `status` named the wrong cause
+- [gateway4-1 to gateway4-5](gateway4-fixes-that-cost-too-much.md): waits behind a stalled group, a slow return, a stall that recurred, and two faults of NVMe
 - [node-9, node-8, node-11](node-9-a-scrub-ended-unfinished.md): a scrub ended with copies unchecked, or never ended
 - [own-1](own-1-two-members-disagreed.md): two members disagreed, and reads got either
 - [layers-5, node-7, layers-11b](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings

@@ -11,3 +11,5 @@ Each was found by reading, and confirmed by its test, which fails without the fi
 gateway3-3 is what was left of [node-3](node-3-refused-after-a-salvage.md). The wait itself, and the nodes that can be salvaged, were already shown.
 
 **Cost.** None. If `cinder-volume` dies while the watcher waits, the host stays allowed, as before.
+
+**Attacked.** All three were read, and nothing was found.

@@ -22,3 +22,5 @@ listeners first, and if one still fails it logs that and keeps its guests. A wro
 without reading it, and the next opens none of those files (`setup.rs`). The secrets are read for each connection, so a reload no longer needs them. A log that cannot be opened goes to the standard error.
 `reload::a_configuration_that_is_spoilt_after_the_last_check_costs_no_guest` and `reload::nor_does_any_file_that_the_configuration_names` both fail without that.
 The program itself is still found by its path, so it must not be replaced in the middle of a reload.
+
+**Attacked again.** The second fix was read, for a file that the next program still needs and for a secret that might reach the log. Nothing was found.

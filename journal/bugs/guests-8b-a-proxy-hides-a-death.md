@@ -31,3 +31,7 @@ A host that never sends one is in the position of an NBD client.
 **Afterwards.** The first reproducer speaks NBD, and sees what it did before.
 
 **Cost.** An NVMe queue's first write after another client's arrival waits for a round trip of the admin queue, and Linux raises a udev event. Behind a declared proxy, such a host no longer has to reconnect.
+
+**Attacked.** The proof was checked independently, and holds. We looked for anything that a server can make an NBD client send, in the protocol and in TLS, and for an answer that suits both worlds.
+Acknowledging the old write and dropping it is a wrong answer in the first. Failing it, or closing its connection, is safe but breaks P29. So what is proved is that no default keeps both P28 and P29.
+The NVMe fix missed a host whose first request for an event was still in the proxy, which is [gateway4-4](gateway4-fixes-that-cost-too-much.md).

@@ -16,3 +16,5 @@ a quarter of the group's rate of writes, and one entry in sixteen round trips. I
 
 **Attacked.** A seed found a group still on two copies a minute after all requests had ceased, since its learner was a little slower than the members and got twenty entries a second. A primary that has no tenants now sends at once.
 `returns::a_slower_node_makes_up_at_once_…` failed before.
+
+**Attacked.** A return was tried on slow disks, from further away, and while the other backup starved. A node that was a little slower than the others took 85 s and not 1.4, which is [gateway4-2](gateway4-fixes-that-cost-too-much.md). The least pace now rises with time.

@@ -21,4 +21,7 @@ once.
 
 **Second fix.** Every copy of a flattening writes the same bytes to the same layer, so two gateways may do it at once. Its export is now shared, and the second waits for nobody.
 When it is finished the export is deleted, and nodes refuse its passes. If it had several holders, the parent is kept until that map has reached every acting member, so a late copier never reads layers that are being freed.
-`layers::nor_does_a_flattening_end_a_gateway_that_is_cut_off` fails without that, and `a_copy_that_arrives_after…` fails if the passes are not refused. No story has a node that lacks the map. A gateway that returns may copy some blocks again.
+`layers::nor_does_a_flattening_end_a_gateway_that_is_cut_off` fails without that, and `a_copy_that_arrives_after…` fails if the passes are not refused. A gateway that returns may copy some blocks again.
+
+**Attacked again.** A member was kept from the map that ended the flattening, while the first gateway was still copying. The parent stayed until it had that map.
+`a_parent_stays_until_every_member_refuses…` fails without the wait.

@@ -16,3 +16,6 @@ A list of barred lanes was not kept, because it would grow with every migration 
 `a_pass_ends_when_the_volume_is_no_longer_shared…`; and `the_pass_for_a_parent_ends_with_the_clone_or_its_grant`.
 
 **Cost.** A volume that moves from one running gateway to another begins an epoch, or two in a live migration, and then takes a few bytes of the map. The map, the stack and the monitors' state have changed.
+
+**Attacked.** By reading only: the lists were followed through reloads, migrations, the end of sharing, deleted parents and restores. No way was found to refuse an honest gateway or to keep a pass.
+A gateway that is flattening a clone keeps that pass until it has finished, even if the clone's grant is withdrawn meanwhile.

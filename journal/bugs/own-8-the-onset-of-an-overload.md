@@ -23,3 +23,5 @@ These were tried, and were no better: an opening of 16 requests (5 of 96, and a 
 
 **Cost.** An idle volume's burst of more than 32 requests takes a few more round trips. If a burst goes to a stalled group, what follows it waits 20 to 40 ms for every 32 requests.
 Under overload a stalled group holds its part of the window for four times as long, and at most 2 s.
+
+**Attacked.** Queues of up to 1,000 writes, small and large, were sent to stalled groups. Other groups' requests waited for up to 28 s, which is [gateway4-1](gateway4-fixes-that-cost-too-much.md) and is mended.

@@ -22,3 +22,7 @@ A primary is still believed in a group that has no three sound members, where it
 We have not built it: the harm that it would prevent is a few milliseconds for each group, and a mistake in it could lose data.
 
 **Why the fix stays.** Without it, one cut stops a gateway's writes for as long as it lasts. With it, a liar that holds a credential costs time.
+
+**Attacked.** A lying primary named both backups, all three members, and each backup in turn, for 400 reports, and no other node was left out. A member that every primary fails to feed is dropped after 5 s, if only one group shows it.
+A fault between one primary and one member stalled the group again and again, which is [gateway4-3](gateway4-fixes-that-cost-too-much.md). The argument about gateways was checked, and holds for one that has a large volume open.
+The leader could ignore a gateway that has none, but a liar can usually open one.

@@ -13,3 +13,5 @@ has been answered, and such a read also stays behind the old write (`nvme/stalls
 
 **Cost.** Availability: after a timeout, the host's requests to the volume's other groups wait too, where they used to be served between timeouts. A host that was connected without `--ctrl-loss-tmo -1`
 gives up after 60 attempts, which is about an hour; with multipath it used to wait for ever. A gateway that restarts or reloads forgets the note, which costs the command one more of its five retries.
+
+**Attacked.** That a host with Linux's defaults gave up after an hour was a new bug, and could be avoided: see [gateway4-5](gateway4-fixes-that-cost-too-much.md).

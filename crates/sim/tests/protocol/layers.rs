@@ -1,6 +1,6 @@
 //! A snapshot is one moment and never changes, and a clone never shows what it should hide.
 
-use ballast_map::{CHUNK_SIZE, Peer, Time};
+use ballast_map::{CHUNK_SIZE, Peer, Time, VolumeId};
 use ballast_monitor::admin::{
     Key, NodeOrder, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
@@ -364,6 +364,39 @@ fn a_copy_that_arrives_after_another_gateway_has_finished_the_flattening_changes
     s.run_for(seconds(1));
     s.read(block(0, 0));
     s.write(block(0, 0));
+    s.read(block(0, 0));
+    s.end();
+}
+
+/// That member would still serve the first gateway's reads, of layers that were being freed.
+#[test]
+fn a_parent_stays_until_every_member_refuses_the_gateway_that_lost_the_flattening() {
+    let mut s = Script::exclusive();
+    let [_, _, c, ..] = s.cast;
+    move_to_a_clone(&mut s);
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Delete });
+    s.kill(gateway(1));
+    s.run_for(seconds(20));
+    let copies = s.hold(Route::out_of(gateway(0)).only("Blocks"));
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.until_sent(copies);
+    // A holder of the clone would keep the parent by itself.
+    let first = s.guest;
+    s.hang_up(first);
+    s.run_for(millis(100));
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    let copies = s.hold(Route::out_of(gateway(1)).only("Blocks"));
+    s.restart(gateway(1));
+    s.run_for(seconds(14));
+    s.until_sent(copies);
+    let news = ["Delta", "Whole"].map(|kind| s.lose(Route::towards(c).only(kind)));
+    s.mend(copies);
+    let has_gone = |it: &Cluster| it.map().deleted.contains(VolumeId(1));
+    assert!(!s.run_until(seconds(1), has_gone), "the parent went too soon");
+    news.into_iter().for_each(|route| s.mend(route));
+    assert!(s.run_until(seconds(5), has_gone));
+    s.guest = s.open(gateway(1), "clone");
     s.read(block(0, 0));
     s.end();
 }
