@@ -59,7 +59,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [gateway4-1 to gateway4-5](gateway4-fixes-that-cost-too-much.md): waits behind a stalled group, a slow return, a stall that recurred, and two faults of NVMe
 - [node-9, node-8, node-11](node-9-a-scrub-ended-unfinished.md): a scrub ended with copies unchecked, or never ended
 - [own-1](own-1-two-members-disagreed.md): two members disagreed, and reads got either
-- [layers-5, node-7, layers-11b](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings
+- [layers-5, node-7, layers-11b, node3-1](layers-5-one-block-stopped-all-reclaiming.md): one lost block stopped other volumes' merges and flattenings
 - [trust-2, node-12](trust-2-request-ids-had-no-bound.md): request ids had no bound, and could fail every disk
 - [guests-6](guests-6-tls-swallowed-a-request.md): NBD over TLS swallowed a request
 - [guests-11, guests-13b, guests-13c](guests-11-13-a-reload-dropped-or-kept-the-wrong-guests.md): a reload dropped guests that it should keep, and kept some that it should drop
@@ -109,13 +109,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined
-- [last-1](last-1-a-disk-that-garbled-its-reads.md): a disk that garbled its reads for a while lost the last good copy
+- [last-1](last-1-a-disk-that-garbled-its-reads.md): narrowed: a disk that garbled its reads for a while lost the last good copy
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
 - [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
-- [last-1](last-1-a-disk-that-garbled-its-reads.md): open: a disk that garbles its reads for a while can lose the last good copy
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck

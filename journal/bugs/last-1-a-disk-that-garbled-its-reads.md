@@ -1,4 +1,4 @@
-# last-1: a disk that garbled its reads for a while lost the last good copy
+# last-1: a disk that garbled its reads for a while lost the last good copy (narrowed)
 
 This is what remained of [node2-1](node2-1-a-disk-that-read-nothing.md).
 
@@ -16,4 +16,9 @@ and there is no other reproducer. The first used to flip bits on the disk itself
 
 **Cost.** One more read of a sector after each that finds damage. A rotten label can hold up a drain for an hour, if some block is good nowhere.
 
-**What counts as rot.** A disk that reads its label right, and the same block wrong at every try for 30 s, has lost that block. Nothing that it can be asked tells that from a fault which will pass, and a drain must end.
+**Still open.** A disk that reads its label right, and the same block wrong at every try for 30 s, is taken to have lost that block. Nothing that it can be asked tells that from a fault which will pass.
+If no other copy is good, a drain or a move then deletes that one, and a merge or a flattening goes on without it.
+
+**Attacked.** The story with `DiskFault::Garbles` is not as strict as the one that it replaced, in which only some blocks were wrong. That form is back as `and_on_one_that_garbles_only_those_blocks`, and is expected to fail.
+A fix is left to try, since it need not tell the two faults apart: a former holder could keep its copy until the lost block is overwritten or an operator removes the node.
+A disk that garbles every page of checksums under 400 MB of writes does not overflow its image (`a_disk_that_garbles_every_page_…`, in the store).

@@ -18,3 +18,8 @@ and the flattening then goes block by block and writes a mark of damage for each
 It costs a new kind of answer and of write. `flatten --wait` still ends with an error while the block is sought. If the parent's block is mended after all, the flattened clone's is not.
 
 **Attacked.** A merge took a block for lost, and freed its one good copy, while that disk failed every read for a time. That is mended as [node2-1](node2-1-a-disk-that-read-nothing.md).
+
+The mark of damage was attacked too. One that came late overwrote the good bytes that a second gateway had copied meanwhile, and the clone lost a block that its parent had got back (**node3-1**).
+The primary now writes a mark only where the clone's bottom layer has nothing, at the cost of one read. `a_late_mark_of_damage_spares_…` failed before.
+A mark that raced a guest's write and the restart of each member did no harm (`a_mark_of_damage_spares_a_guests_write_…`). By reading, only a flattening's pass can send one, and that may write any bytes there anyway.
+The search that precedes a mark ends as a drain's does, and so shares what is left of [last-1](last-1-a-disk-that-garbled-its-reads.md).

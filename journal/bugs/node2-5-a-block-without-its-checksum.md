@@ -20,3 +20,7 @@ It has not been built. One bit for each block would take 320 MB of memory on a d
 A node that is away briefly does not need it, since it replays the entries that it missed.
 
 **Tests.** `a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` is the first run, and is expected to fail. `it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence` is the second.
+
+**Attacked.** The argument was checked independently. It holds for what is stored today, and does not show that no fix is possible. The test had gained its trim to fit the argument,
+so its first form is back beside it as `so_does_one_that_missed_no_trim`, also expected to fail. Two fixes are left to try, and neither is small. Both hold the members' unverified bytes against the returning node's checksum, which shows that the block has not been overwritten.
+To rule out a trim as well, each chunk could record the position of its last one, which mends that first form, or a trim could spoil the bytes that it leaves, which mends both and costs writes.

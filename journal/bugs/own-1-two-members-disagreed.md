@@ -34,3 +34,6 @@ To compare two members at every read would not stop the first, who can rewrite b
 **Attacked.** At first the disk kept none, and a member that restarted gave out its false bytes. `scrubs::a_dispute_outlives_a_restart` failed so, and now passes. The journal has one more kind of record.
 
 That record was attacked in turn. A disputed block was overwritten, and both members lost power at twelve moments afterwards. It could be read each time (`scrubs::a_dispute_that_a_write_has_settled…`).
+
+The table was checked independently against the code of catch-ups and mends, with the marks of damage that merges and flattenings write. No other way to a dispute was found, so no fix is left to try within the faults that are promised.
+The guarantees exclude an attacker and a process that lies, and do not name faulty memory. A bit that flips in a block or in its checksum makes damage, and no dispute. `an_outsider_that_is_ahead_…` fails if the interval is not compared.

@@ -40,7 +40,7 @@ use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GatewayId, GroupId, Lineage, Map, MonitorId, NodeId, Peer, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
-use ballast_wire::client::{Refusal, Request};
+use ballast_wire::client::{Refusal, Reminder, Request};
 use ballast_wire::control::Rejection;
 use ballast_wire::layers::is_barred;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
@@ -200,6 +200,7 @@ impl Node {
         }
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
+            (Peer::Gateway(_), Message::Reminder(reminder)) => self.reminder(from, reminder),
             (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
             (Peer::Monitor(_), Message::ToNode(message)) => {
                 self.session.handle(&mut self.cx, &mut self.groups, message)
@@ -276,6 +277,18 @@ impl Node {
             if self.session.is_serving() {
                 self.start(gateway, turn, request);
             }
+        }
+    }
+
+    fn reminder(&mut self, from: Peer, reminder: Reminder) {
+        let Reminder { group, interval, acknowledged, proof } = reminder;
+        let cx = &mut self.cx;
+        if !self.session.is_serving() || interval > cx.map().epoch {
+            self.held.push(cx, from, interval, Message::Reminder(reminder));
+        } else if !cx.store.is_faulty()
+            && let Some(group) = self.groups.stir(group)
+        {
+            group.replica.heed_gateway(cx, acknowledged, proof);
         }
     }
 

@@ -42,6 +42,19 @@ pub struct Request {
     pub action: Action,
 }
 
+/// What a gateway last saw a group acknowledge, shown unasked to members that may have forgotten it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reminder {
+    /// The group.
+    pub group: GroupId,
+    /// Its interval, as the gateway knows it. A node holds the reminder until it has that map.
+    pub interval: Epoch,
+    /// As in a [`Request`].
+    pub acknowledged: Position,
+    /// The same.
+    pub proof: Pass,
+}
+
 /// How much a gateway's tenants would feel a delay. It is only advice, and changes no outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Haste {
@@ -123,7 +136,7 @@ pub enum Write {
     Zero(Span),
     /// The same, for blocks of a clone that read as zeroes in its ancestors, and so need hide nothing.
     Erase(Span),
-    /// Makes this block read as damaged. It is how a flattening copies one that is lost.
+    /// Makes this block read as damaged, if it is absent. It is how a flattening copies one that is lost.
     Damage(u16),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,

@@ -79,6 +79,8 @@ pub enum Message {
     },
     /// Between the transports of two processes. No machine sees it.
     Keys(keys::KeyMessage),
+    /// Gateway to node. It has no answer.
+    Reminder(client::Reminder),
 }
 
 impl Message {

@@ -2,15 +2,17 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Epoch, GroupId};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Map, Members, NodeId};
 use ballast_wire::Position;
-use ballast_wire::client::Pass;
+use ballast_wire::client::{Pass, Reminder};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Groups {
     bits: u8,
     given_up: Epoch,
+    /// The latest incarnation of any node. They are numbered in one series.
+    last_boot: Incarnation,
     notes: FxHashMap<GroupId, Notes>,
 }
 
@@ -18,6 +20,8 @@ pub struct Groups {
 struct Notes {
     acknowledged: Position,
     proof: Pass,
+    /// [`Groups::last_boot`], when that was acknowledged.
+    last_boot: Incarnation,
     /// The primary committed a write of ours while it held this map, so nothing more can land from
     /// any gateway that had ended by then.
     fenced: Epoch,
@@ -44,9 +48,10 @@ impl Groups {
         (position, proof): (Position, Pass),
         fenced: Epoch,
     ) {
+        let last_boot = self.last_boot;
         let notes = self.notes_mut(key);
         if position >= notes.acknowledged {
-            (notes.acknowledged, notes.proof) = (position, proof);
+            (notes.acknowledged, notes.proof, notes.last_boot) = (position, proof, last_boot);
         }
         notes.fenced = notes.fenced.max(fenced);
     }
@@ -83,15 +88,42 @@ impl Groups {
         }
     }
 
+    /// What to tell whom, in the groups of which a member has just restarted. An idle lane would
+    /// otherwise keep its proofs to itself, while others were served from old disks.
+    pub fn follow_restarts(&mut self, map: &Map) -> Vec<(NodeId, Reminder)> {
+        let last_boot = map.nodes.values().map(|it| it.incarnation).max().unwrap_or_default();
+        let before = std::mem::replace(&mut self.last_boot, last_boot);
+        let mut reminders = Vec::new();
+        if last_boot <= before {
+            return reminders;
+        }
+        let booted_after =
+            |node, boot| map.nodes.get(&node).is_some_and(|it| it.incarnation > boot);
+        for (&group, &Notes { acknowledged, proof, last_boot, .. }) in &self.notes {
+            let Some(layout) = map.group(group) else { continue };
+            let members = layout.acting.iter().copied();
+            let restarted: Members = members.filter(|it| booted_after(*it, last_boot)).collect();
+            // It takes two old disks to forget a write.
+            if acknowledged != Position::ZERO
+                && restarted.len() >= 2
+                && restarted.iter().any(|it| booted_after(*it, before))
+            {
+                let reminder = Reminder { group, interval: layout.interval, acknowledged, proof };
+                reminders.extend(restarted.into_iter().map(|node| (node, reminder)));
+            }
+        }
+        reminders
+    }
+
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
     /// that are unsettled, are dealt out among them.
     pub fn split(&mut self, bits: u8, writes: impl Iterator<Item = (u64, ChunkKey)>) {
         if bits <= self.bits {
             return;
         }
-        for (parent, Notes { acknowledged, proof, fenced, .. }) in std::mem::take(&mut self.notes) {
+        for (parent, notes) in std::mem::take(&mut self.notes) {
             for child in (parent.0..1 << bits).step_by(1 << self.bits) {
-                let notes = Notes { acknowledged, proof, fenced, ..Notes::default() };
+                let notes = Notes { unsettled: VecDeque::new(), ..notes };
                 self.notes.insert(GroupId(child), notes);
             }
         }

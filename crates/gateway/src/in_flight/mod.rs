@@ -374,6 +374,9 @@ impl InFlight {
     pub fn send_due(&mut self, lane: &mut Lane, now: Time) {
         if std::mem::take(&mut self.has_new_map) {
             self.retry_overtaken(lane, now);
+            for (node, reminder) in self.groups.follow_restarts(lane.feed.map()) {
+                lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
+            }
         }
         while let Some(&Reverse((due, number))) = self.timers.peek()
             && (due <= now || !self.pieces.contains_key(&number))

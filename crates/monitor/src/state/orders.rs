@@ -268,7 +268,7 @@ impl State {
     }
 
     /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left.
-    fn give_up_writes(&mut self) {
+    pub(super) fn give_up_writes(&mut self) {
         let epoch = self.step.epoch;
         self.change_settings(|settings| settings.given_up = epoch);
     }

@@ -124,6 +124,9 @@ impl State {
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
         self.note_rewrite(Rewrite::Restored(backup));
         self.map.lagging.clone().into_iter().for_each(|id| self.set_lagging(id, false));
+        if !missing.is_empty() {
+            self.give_up_writes();
+        }
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
         self.cuts.clear();
         self.detours.clear();
@@ -357,6 +360,17 @@ mod tests {
         for (id, group) in restored.map.all_groups() {
             assert!((0..4).all(|node| group.informs(NodeId(node))), "group {id} is {group:?}");
         }
+    }
+
+    #[test]
+    fn gateways_proofs_are_void_only_if_a_node_is_forgotten() {
+        let backup = cluster();
+        let options = RestoreOptions { forget_missing: true, ..RestoreOptions::default() };
+        let are_void = |nodes| {
+            let restored = restore_from(backup.clone(), &inventories(&backup)[..nodes], options);
+            restored.unwrap().0.map.settings.given_up != backup.map.settings.given_up
+        };
+        assert_eq!([3, 2].map(are_void), [false, true]);
     }
 
     #[test]

@@ -87,9 +87,7 @@ impl Group {
             return cx.refuse(receipt, Refusal::Busy);
         }
         if replica.has_missed(cx, acknowledged) {
-            if replica.heed_proof(cx, acknowledged, proof) {
-                replica.pass_on_proof(cx, acknowledged, proof);
-            }
+            replica.heed_gateway(cx, acknowledged, proof);
             return cx.refuse(receipt, Refusal::Busy);
         }
         match (action, &mut self.role) {

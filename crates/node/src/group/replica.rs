@@ -256,6 +256,13 @@ impl Replica {
         is_proved
     }
 
+    /// The same for a proof that the other members may not have been shown.
+    pub fn heed_gateway(&mut self, cx: &mut Context, acknowledged: Position, proof: Pass) {
+        if self.heed_proof(cx, acknowledged, proof) {
+            self.pass_on_proof(cx, acknowledged, proof);
+        }
+    }
+
     /// Gives the copy up if it has gone on without that write, so that it serves nobody. Until then,
     /// peering may yet take the write back from another's tail.
     pub(super) fn act_on_proof(&mut self, cx: &mut Context) {
@@ -271,7 +278,7 @@ impl Replica {
         cx.store.set_lacks(self.id, None);
     }
 
-    pub(super) fn pass_on_proof(&self, cx: &mut Context, acknowledged: Position, proof: Pass) {
+    fn pass_on_proof(&self, cx: &mut Context, acknowledged: Position, proof: Pass) {
         for member in self.other_members(cx) {
             self.send(cx, member, Body::Forgotten { acknowledged, proof });
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ballast_map::{CHUNK_SIZE, NodeId, Span};
+use ballast_map::{CHUNK_SIZE, NodeId, Peer, Span};
 use ballast_monitor::admin::{
     NodeOrder, Order, Query, Reply, Request, SnapshotOrder, Status, VolumeOrder,
 };
@@ -281,6 +281,23 @@ fn and_on_one_that_garbles_what_it_reads_for_minutes() {
     s.assert_read_without(c);
 }
 
+/// For those two minutes nothing tells it from rot, but the copy need not have been deleted.
+#[test]
+#[should_panic = "known issue last-1"]
+fn and_on_one_that_garbles_only_those_blocks() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    // A second call puts them right.
+    let garble = |s: &mut Script| (1..=8).for_each(|stamp| s.rot(c, stamp));
+    garble(&mut s);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(120));
+    garble(&mut s);
+    s.run_for(seconds(70));
+    assert!(s.seen().lost_blocks.is_empty(), "known issue last-1: the good copy has been deleted");
+    s.assert_read_without(c);
+}
+
 #[test]
 fn or_that_garbles_its_checksums_too_and_is_written_meanwhile() {
     let mut s = Script::exclusive().with_rot_on(2);
@@ -364,27 +381,37 @@ fn a_block_is_mended_from_one_members_checksum_and_anothers_bytes() {
 #[test]
 #[should_panic = "known issue node2-5"]
 fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
-    let mut s = without_checksum_after_trimming(2);
+    let mut s = without_checksum_after_trimming(Some(2));
+    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+}
+
+/// One record for each chunk, of its last trim, would be enough for this.
+#[test]
+#[should_panic = "known issue node2-5"]
+fn so_does_one_that_missed_no_trim() {
+    let mut s = without_checksum_after_trimming(None);
     assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
 }
 
 #[test]
 fn it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence() {
-    let mut s = without_checksum_after_trimming(0);
+    let mut s = without_checksum_after_trimming(Some(0));
     assert_eq!(s.seen().lost_blocks.len(), 1);
     let guest = s.guest;
     assert!(s.perform(guest, Intent::Read, block(0, 0)).done().is_none());
 }
 
-/// The third node misses a write, and a trim of one block. The others then lose the first block's checksum.
-fn without_checksum_after_trimming(trimmed: u64) -> Script {
+/// The third node misses a write, and perhaps a trim of one block. The others then lose the first block's checksum.
+fn without_checksum_after_trimming(trimmed: Option<u64>) -> Script {
     let mut s = Script::exclusive().with_rot_on(0).without_spares();
     let [a, b, c, ..] = s.cast;
     s.kill(c);
     s.until_active(&[a, b]);
     s.write(block(0, 1));
-    let guest = s.guest;
-    assert!(s.perform(guest, Intent::Zero, block(0, trimmed)).done().is_some());
+    if let Some(trimmed) = trimmed {
+        let guest = s.guest;
+        assert!(s.perform(guest, Intent::Zero, block(0, trimmed)).done().is_some());
+    }
     s.run_for(seconds(2));
     for node in [a, b] {
         s.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
@@ -584,4 +611,52 @@ fn a_flattening_waits_for_the_one_good_copy_on_a_disk_that_fails_every_read_for_
     fail_every_read(&mut s, c, flatten);
     s.run_for(seconds(60));
     assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
+}
+
+#[test]
+fn a_late_mark_of_damage_spares_a_block_that_another_gateway_has_since_copied() {
+    let mut s = Script::exclusive();
+    clone_with_rot_on(&mut s, 3);
+    s.kill(gateway(1));
+    s.run_for(seconds(10));
+    let marks = s.hold(Route::out_of(gateway(0)).only("Damage"));
+    flatten(&mut s);
+    s.run_for(seconds(60));
+    // One disk reads the block right after all.
+    s.rot(s.cast[0], 2);
+    let monitors: Vec<_> = s.monitors().map(Peer::from).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    let reports = s.lose(Route::out_of(gateway(1)).only("Flattening"));
+    s.restart(gateway(1));
+    s.until_sent(Route::out_of(gateway(1)).only("Blocks"));
+    s.run_for(seconds(1));
+    s.mend(marks);
+    s.run_for(seconds(1));
+    s.mend(reports);
+    s.mend_all();
+    s.run_for(seconds(10));
+    s.kill(gateway(0));
+    let guest = s.open(gateway(1), "clone");
+    assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
+}
+
+#[test]
+fn a_mark_of_damage_spares_a_guests_write_and_outlives_its_primary() {
+    for victim in 0..3 {
+        let mut s = Script::exclusive();
+        let guest = clone_with_rot_on(&mut s, 3);
+        let marks = s.hold(Route::default().only("Damage"));
+        flatten(&mut s);
+        s.run_for(seconds(60));
+        assert!(s.perform(guest, Intent::Write, block(0, 1)).done().is_some());
+        let node = s.cast[victim];
+        s.hold(Route::default().only("Ack"));
+        s.mend(marks);
+        s.run_for(millis(2));
+        s.restart(node);
+        s.mend_all();
+        s.run_for(seconds(120));
+        assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
+        assert!(s.seen().lost_blocks.iter().all(|it| it.volume != "clone"));
+    }
 }

@@ -16,8 +16,17 @@ fn forget_a_write() -> (Script, [NodeId; 3]) {
     forget_a_write_and_start(3)
 }
 
+/// The gateway's proof comes only with its next request.
 fn forget_a_write_and_start(members: usize) -> (Script, [NodeId; 3]) {
     let mut s = Script::exclusive();
+    s.lose(Route::default().only("Reminder"));
+    let all = lose_power_and_a_write(&mut s);
+    all.into_iter().take(members).for_each(|node| s.start(node));
+    s.run_for(seconds(5));
+    (s, all)
+}
+
+fn lose_power_and_a_write(s: &mut Script) -> [NodeId; 3] {
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
     s.run_for(seconds(2));
@@ -28,9 +37,7 @@ fn forget_a_write_and_start(members: usize) -> (Script, [NodeId; 3]) {
     for (node, image) in images {
         s.replace_disk(node, Some(image));
     }
-    [a, b, c].into_iter().take(members).for_each(|node| s.start(node));
-    s.run_for(seconds(5));
-    (s, [a, b, c])
+    [a, b, c]
 }
 
 /// Whether a request is answered. It is for a block that was not forgotten, so that any answer is right.
@@ -176,12 +183,61 @@ fn a_proof_that_comes_during_peering_outlives_the_members_that_heard_it() {
     assert!(!is_served(&mut s, Intent::Read), "the group has gone on from old disks");
 }
 
+#[test]
+fn an_idle_gateway_shows_its_proof_unasked_and_need_not_outlast_the_gaps() {
+    for restarts in [0, 40] {
+        let mut s = Script::exclusive();
+        let members = lose_power_and_a_write(&mut s);
+        members.into_iter().for_each(|node| s.start(node));
+        for _ in 0..restarts {
+            s.run_for(seconds(2));
+            members.into_iter().for_each(|node| s.restart(node));
+        }
+        s.run_for(seconds(5));
+        if restarts == 0 {
+            change_gateways(&mut s);
+        }
+        assert!(!is_served(&mut s, Intent::Read), "the group has gone on");
+        assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+    }
+}
+
+#[test]
+fn its_proof_stops_no_group_that_has_kept_the_write() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    for _ in 0..3 {
+        [a, b, c].into_iter().for_each(|node| s.power_off(node));
+        [a, b, c].into_iter().for_each(|node| s.start(node));
+        s.until_sent(Route::default().only("Reminder"));
+        s.until_active(&[a, b, c]);
+    }
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+#[should_panic = "known issue own-2"]
+fn the_proof_counts_though_its_gateway_is_unheard_through_more_restarts_than_a_log_has_gaps() {
+    let (mut s, members) = forget_a_write();
+    for _ in 0..32 {
+        members.into_iter().for_each(|node| s.restart(node));
+        s.run_for(seconds(2));
+    }
+    assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+}
+
 /// Nothing that is kept can tell: this is just how things would stand had the write never been sent.
 #[test]
 #[should_panic = "known issue own-2"]
 fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {
-    let (mut s, _) = forget_a_write();
-    change_gateways(&mut s);
+    let mut s = Script::exclusive();
+    let members = lose_power_and_a_write(&mut s);
+    s.kill(gateway(0));
+    members.into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(1), VOLUME);
     assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
 }
 

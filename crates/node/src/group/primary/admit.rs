@@ -58,7 +58,7 @@ pub(super) enum Obstacle {
 impl Waiting {
     fn partial_block(&self) -> Option<u16> {
         match &self.write {
-            Write::Partial { block, .. } => Some(*block),
+            Write::Partial { block, .. } | Write::Damage(block) => Some(*block),
             Write::Overlay { whole, .. } => Some(whole.first),
             _ => None,
         }

@@ -74,8 +74,15 @@ impl Primary {
             // A block that a clone has must never become absent: an overlay may have been made from it.
             Write::Erase(span) if numbers.is_empty() => Op::Zero(*span),
             Write::Zero(span) | Write::Erase(span) => zero(*span),
+            // Another gateway may have copied the block since, if a disk has read it after all.
             Write::Damage(block) => {
-                Op::Write(Blocks::filled(Span::block(*block), Checksum::DAMAGED))
+                match merges.base(cx, replica, (key, stack), &numbers, *block) {
+                    Ok(base) if base.sums[0] == Checksum::HOLE => {
+                        Op::Write(Blocks::filled(Span::block(*block), Checksum::DAMAGED))
+                    }
+                    Ok(_) | Err(Obstacle::Unreadable) => return Ok((key, Op::Noop)),
+                    Err(obstacle) => return Err(obstacle),
+                }
             }
             Write::Blocks(blocks) => Op::Write(blocks.clone()),
             Write::Partial { block, offset, is_trim, data, .. } => {
