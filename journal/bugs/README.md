@@ -46,6 +46,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [vms-8, vms-4, vms-9](vms-8-qemu-saw-its-socket-close.md): QEMU saw its socket close, and lost pages, repeated writes or hung
 - [vms-9](vms-9-a-source-repeated-its-writes.md): a source that was left running repeated its writes, even with no keeper
 - [keeper-1](keeper-1-a-keeper-can-be-killed.md): open: two of QEMU's flaws return if a guest's keeper is killed
+- [vhost2-1](vhost2-1-a-late-write-passed-an-open-target.md): a source's late write landed on that of a migration's target
+- [vhost2-2 to vhost2-7](vhost2-2-what-keepers-brought.md): what an attack on the keepers and the note found
 - [guests2-3](guests2-3-many-volumes-took-all-the-mappings.md): one tenant's volumes used up the gateway's room for mappings
 - [guests2-1, guests2-2, part of vms-9](guests2-1-a-guest-waited-for-a-volume-that-had-moved-on.md): a vhost guest waited for a volume that had moved on, and a reload cancelled a stop
 - [guests-9a](guests-9a-flushes-were-free.md): a vhost guest's flushes slowed its whole lane

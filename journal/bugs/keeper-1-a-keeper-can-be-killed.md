@@ -15,3 +15,7 @@ In the first, a page is at risk from when we fill it until QEMU collects its mar
 over the memory, so every request of every migration would wait for seconds or minutes. That was not built.
 
 **Tests.** `they_reach_it_if_the_keeper_is_killed_too` and `such_a_guest_needs_no_help_when_its_keeper_is_killed_again` are expected to fail.
+
+**Attacked.** Both causes were checked against QEMU's source, and hold. But the first is not shown to be beyond mending, since holding answers looks sound: QEMU clears each mark as it collects it, which a gateway can see,
+`vhost_virtqueue_stop` marks the used ring as dirty by itself, and what is held when the rings stop can be left owed. Its cost is that a guest reads nothing for a whole pass of every migration, with a keeper or without.
+The tests in `migration.rs` that read while a pass is held up would all have to be replaced. It has not been tried.

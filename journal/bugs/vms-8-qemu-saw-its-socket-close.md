@@ -18,3 +18,6 @@ The gateway also watches QEMU's own socket, so that a slow keeper cannot hide th
 its three messages and its address. After a restart systemd notes the keepers as left-over processes. The unit's change has not been tried under a running systemd.
 
 **What is left** is what happens if the keeper is killed: [keeper-1](keeper-1-a-keeper-can-be-killed.md).
+
+**Attacked.** As an ordinary user, with four lanes: a replaced program, a reload while the keeper was stopped, no room to fork, 4,800 random messages with restarts among them, and the end of `ballast up` with its output piped.
+Keepers ended with their front ends, and held no pipe of `up`'s. `systemd-analyze verify` accepts the unit. It found [vhost2-1](vhost2-1-a-late-write-passed-an-open-target.md), and [vhost2-2 and vhost2-4 to vhost2-7](vhost2-2-what-keepers-brought.md).

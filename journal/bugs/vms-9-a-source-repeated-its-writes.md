@@ -14,4 +14,4 @@ The lobby also waits until all the rings have started before it judges them, whi
 **Cost.** Availability, and only after a keeper has been killed. If the volume is shared, or has been changed or opened since the guest's last request, a guest that only waits for its writes waits until it is paused and resumed.
 The log says so. Each volume that has been served leaves one link in the directory of sockets.
 
-**What it relies on.** With no note, a front end is believed, so the directory must not be emptied under a running QEMU whose keeper has been killed.
+**Attacked.** With the note removed, a guest that had left was believed. That is [vhost2-3](vhost2-2-what-keepers-brought.md), which has been mended.

@@ -8,6 +8,7 @@ use ballast_cast::Cast;
 use bytes::{Buf, TryGetError};
 
 use crate::block;
+use crate::claim::Holder;
 use crate::device::{Device, Watch};
 use crate::memory::{MAX_REGIONS, Region};
 use crate::message::{self, IS_REPLY, Message, VERSION, kind};
@@ -103,14 +104,14 @@ impl Device {
     /// Has the front end's keeper, if there is one, drop it. Otherwise a keeper takes the end of this
     /// connection for the end of the gateway, and connects again.
     pub fn refuse(&self) {
-        if self.kept.is_some() {
+        if self.holder.kept.is_some() {
             let _ = self.reply(kind::REFUSE, &[]);
         }
     }
 
     /// Has the keeper, if there is one, remember which volume the front end is about to be served.
     pub fn bind_to(&self, volume: u64) -> io::Result<()> {
-        self.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
+        self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
     }
 
     /// The volume to which an earlier device has bound the front end, which must get no other.
@@ -120,7 +121,7 @@ impl Device {
 
     /// The front end's own socket, if a keeper stands between.
     pub fn kept_socket(&self) -> Option<BorrowedFd<'_>> {
-        self.kept.as_ref().map(AsFd::as_fd)
+        self.holder.kept.as_ref().map(AsFd::as_fd)
     }
 
     fn step(&mut self) -> Result<bool, ControlError> {
@@ -216,7 +217,7 @@ impl Device {
         let of_queue = |queue: &Queue| [queue.kick.is_some(), queue.call.is_some()];
         let signals = self.queues.iter().flat_map(of_queue).filter(|&is_open| is_open).count();
         let unwatched = self.watches.iter().filter(|it| matches!(it, Watch::Remove(_))).count();
-        let sockets = self.back_channel.iter().chain(&self.kept).count();
+        let sockets = self.back_channel.iter().chain(&self.holder.kept).count();
         let files = signals + unwatched + self.inbox.files() + sockets;
         let mapped = self.memory.usage();
         Usage { files: mapped.files + files as u64, ..mapped }
@@ -233,7 +234,10 @@ impl Device {
             kind::GET_CONFIG => return self.get_configuration(body),
             kind::GET_VRING_BASE => return self.begin_stopping(body.try_get_u32_ne()?),
             kind::SET_LOG_BASE => return self.set_log(body, file()?),
-            kind::KEEP => (self.kept, self.served) = (Some(file()?), body.try_get_u64_ne().ok()),
+            kind::KEEP if self.holder.kept.is_none() && self.queues.is_empty() => {
+                self.holder = Arc::new(Holder::keeping(file()?));
+                self.served = body.try_get_u64_ne().ok();
+            }
             kind::SET_OWNER => self.slots = Slots::Offered,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,
             kind::SET_VRING_ERR => {}
@@ -331,13 +335,23 @@ impl Device {
         }
         queue.enabled |= features & feature::PROTOCOL == 0;
         if queue.ring.is_none() {
-            let by_index = features & feature::NOTIFY_BY_INDEX != 0;
-            // The guest chose the addresses, so bad ones are no reason to drop the front end.
-            if let Err(error) = queue.start(by_index, &self.memory) {
-                self.halt(index, error);
-            }
+            self.start_ring(index, features & feature::NOTIFY_BY_INDEX != 0)?;
         }
         self.greet(index);
+        Ok(())
+    }
+
+    fn start_ring(&mut self, index: usize, by_index: bool) -> Result<(), ControlError> {
+        let queue = &mut self.queues[index];
+        queue.claim = None;
+        if let Some(place) = self.memory.place_of(queue.layout.used) {
+            let claim = self.holder.claim((self.name.clone(), place), self.served.is_some());
+            queue.claim = Some(claim.ok_or(Invalid("a ring that its later connection has"))?);
+        }
+        // The guest chose the addresses, so bad ones are no reason to drop the front end.
+        if let Err(error) = queue.start(by_index, &self.memory) {
+            self.halt(index, error);
+        }
         Ok(())
     }
 

@@ -9,12 +9,13 @@ use ballast_gateway::{Answer, Command, CommandError};
 use slab::Slab;
 
 use crate::block::{self, Request, Status};
+use crate::claim::Holder;
 use crate::control::Slots;
 use crate::memory::{Memory, identity};
 use crate::message::{Inbox, Message};
 use crate::queue::Queue;
 use crate::quota::Share;
-use crate::ring::{Buffers, Chain, RingError};
+use crate::ring::{Buffers, Chain, Ring, RingError};
 
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
@@ -28,9 +29,8 @@ pub struct Device {
     /// Whether the front end has agreed on the protocol's features, with us or before a reload.
     pub(crate) has_negotiated: bool,
     pub(crate) socket: OwnedFd,
-    /// The front end's own socket, if the other end of ours is its keeper.
-    pub(crate) kept: Option<OwnedFd>,
-    /// What that socket was served before. It has stayed open since, so its running rings are a live guest's.
+    pub(crate) holder: Arc<Holder>,
+    /// What a keeper's front end was served before. Its socket has stayed open, so its running rings are a live guest's.
     pub(crate) served: Option<u64>,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
@@ -104,7 +104,7 @@ impl Device {
             slots,
             has_negotiated: false,
             socket,
-            kept: None,
+            holder: Arc::default(),
             served: None,
             inbox: Inbox::default(),
             back_channel: None,
@@ -121,7 +121,11 @@ impl Device {
     }
 
     /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
-    pub fn take(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
+    pub fn take(&mut self, admits: impl FnMut(usize) -> bool) -> Taken {
+        self.holder.clone().unless_replaced(|| self.take_next(admits)).unwrap_or(Taken::Nothing)
+    }
+
+    fn take_next(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
         for _ in 0..self.queues.len() {
             let queue = self.next_queue % self.queues.len();
             match self.take_from(queue, &mut admits) {
@@ -143,12 +147,16 @@ impl Device {
         let mut pending = self.pending.remove(tag.exact::<usize>());
         self.held -= pending.cost;
         self.queues[pending.queue].outstanding -= 1;
-        let result = match result {
-            Ok(Answer::Read(data)) => block::put_data(&data, &mut pending.writable, &self.memory),
-            Ok(_) => Ok(()),
-            Err(_) => Err(Status::Failed),
-        };
-        self.give_back(&pending, result);
+        self.holder.clone().unless_replaced(|| {
+            let result = match result {
+                Ok(Answer::Read(data)) => {
+                    block::put_data(&data, &mut pending.writable, &self.memory)
+                }
+                Ok(_) => Ok(()),
+                Err(_) => Err(Status::Failed),
+            };
+            self.give_back(&pending, result);
+        });
     }
 
     /// Interrupts the guest for what has been answered. Call it once for a batch.
@@ -203,6 +211,11 @@ impl Device {
         self.served.is_none()
             && !self.queues.iter().any(|queue| queue.shows_life(memory))
             && rings.any(|ring| ring.left_over(memory).any(is_write))
+    }
+
+    /// Whether the rings show that the guest has had some device before this one.
+    pub fn has_a_past(&self) -> bool {
+        self.queues.iter().flat_map(|queue| &queue.ring).any(Ring::has_been_served)
     }
 
     fn take_from(

@@ -9,6 +9,7 @@
 //! checksummed: whatever the copy caught is what all three replicas store.
 
 mod block;
+mod claim;
 mod control;
 mod device;
 mod dirty;

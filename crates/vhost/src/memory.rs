@@ -69,6 +69,9 @@ fn map(file: OwnedFd, offset: u64, size: u64) -> io::Result<MmapRegion> {
         .map_err(io::Error::other)
 }
 
+/// The [`identity`] of a file, and an offset in it.
+pub type Place = ((u64, u64), u64);
+
 /// Its device and inode.
 pub fn identity(file: &File) -> Option<(u64, u64)> {
     file.metadata().map(|it| (it.dev(), it.ino())).ok()
@@ -192,6 +195,14 @@ impl Memory {
             Some(region.guest + offset)
         };
         self.regions.iter().find_map(within).ok_or(BadAddress)
+    }
+
+    /// Where one of the front end's addresses is, in terms that every device would use.
+    pub fn place_of(&self, address: u64) -> Option<Place> {
+        self.files().find_map(|(region, file)| {
+            let offset = address.checked_sub(region.front_end).filter(|&at| at < region.size)?;
+            Some((identity(file)?, region.file_offset.wrapping_add(offset)))
+        })
     }
 
     pub fn check(&self, address: u64, len: usize) -> Result<(), BadAddress> {

@@ -3,6 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use crate::claim::Claim;
 use crate::memory::Memory;
 use crate::ring::{Layout, Ring, RingError};
 
@@ -18,6 +19,7 @@ pub struct Queue {
     /// Signalling this interrupts the guest.
     pub call: Option<OwnedFd>,
     pub ring: Option<Ring>,
+    pub claim: Option<Claim>,
     /// The guest has broken the ring, and is not served from it until it resets the device.
     pub broken: bool,
     /// The front end has stopped it before, as it does when the guest is paused or reset.
@@ -47,6 +49,7 @@ impl Queue {
     pub fn stop(&mut self, memory: &Memory) -> u16 {
         assert!(self.is_drained());
         self.announce(memory);
+        self.claim = None;
         if let Some(ring) = self.ring.take() {
             (self.base, self.has_stopped) = (ring.base(), true);
         }

@@ -90,6 +90,11 @@ impl Ring {
         self.inherited.iter().copied().chain(untaken).flat_map(|head| self.chain(head, memory))
     }
 
+    /// Whether any device has taken a request from it. For one moment in 65,536 this is not seen.
+    pub fn has_been_served(&self) -> bool {
+        self.used.index() != 0 || self.used.taken() != 0
+    }
+
     /// The head of the next chain. If there is none, the guest has been asked to kick.
     pub fn peek(&self, memory: &Memory) -> Result<Option<u16>, RingError> {
         let Layout { size, available, used, .. } = self.layout;

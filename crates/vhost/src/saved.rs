@@ -46,7 +46,7 @@ impl Device {
         while self.memory.report_more() {}
         self.check_memory().map_err(io::Error::other)?;
         let mut steps = Vec::new();
-        if let Some(socket) = &self.kept {
+        if let Some(socket) = &self.holder.kept {
             steps.push(step(kind::KEEP, &[], Some(socket))?);
         }
         if let Some(features) = self.features {

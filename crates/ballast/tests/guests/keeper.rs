@@ -2,20 +2,22 @@
 
 use std::fs;
 use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::thread;
 use std::time::Duration;
 
-use ballast_verify::cluster::Cluster;
+use ballast_verify::cluster::{Cluster, has_namespaces};
 use ballast_vhost::front_end::{FrontEnd, message, request, tell};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
+use crate::needs;
 use crate::qemu::vhost_device;
 use crate::raw::Raw;
 use crate::restart::{READ, await_log, boot, restart_while_paused};
 use crate::vhost::export;
-use crate::{MIB, eventually, options, path_of};
+use crate::{MIB, PROGRAM, eventually, options, path_of};
 
 const WRITE: &str = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct";
 
@@ -30,12 +32,16 @@ fn keepers(cluster: &Cluster) -> Vec<Pid> {
     fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
 }
 
-fn signal_keepers(cluster: &Cluster, signal: Signal) {
+pub fn signal_keepers(cluster: &Cluster, signal: Signal) {
     keepers(cluster).into_iter().for_each(|pid| kill_process(pid, signal).unwrap());
 }
 
+pub fn await_keepers(cluster: &Cluster, count: usize) {
+    eventually("the keepers to end", || (keepers(cluster).len() == count).then_some(()));
+}
+
 fn await_no_keeper(cluster: &Cluster) {
-    eventually("the keepers to end", || keepers(cluster).is_empty().then_some(()));
+    await_keepers(cluster, 0);
 }
 
 /// Once their gateway has ended, this is what the end of its container does.
@@ -50,6 +56,22 @@ fn ask(mut socket: &UnixStream, kind: u32) -> [u8; 8] {
     let mut answer = [0; 20];
     socket.read_exact(&mut answer).unwrap();
     answer[12..].try_into().unwrap()
+}
+
+/// Returns once the volume is open, as a front end that is starting does.
+pub fn ask_for_size(mut socket: &UnixStream) {
+    tell(socket, message::GET_CONFIG, &[0, 8, 0, 0, 0].map(u32::to_ne_bytes).concat(), None);
+    socket.read_exact(&mut [0; 32]).unwrap();
+}
+
+/// Restarts the gateway through a shell, which runs `line` with the gateway's command after it.
+fn restart_through(cluster: &Cluster, line: &str) {
+    let script = cluster.scratch("wrapper");
+    let text = format!("#!/bin/sh\n{line} {PROGRAM} \"$@\"\n");
+    fs::write(&script, text).unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.set_program("gateway-0", &script).unwrap();
+    cluster.restart("gateway-0").unwrap();
 }
 
 fn grow(cluster: &Cluster, machine: &mut Machine, mebibytes: u64) {
@@ -202,4 +224,47 @@ fn a_guest_never_gets_another_volume_that_has_taken_the_name_of_its_own() {
     await_log(&cluster, "another has its name");
     thread::sleep(Duration::from_secs(3));
     eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok()).assert_holds(0, b"new");
+}
+
+#[test]
+fn one_socket_has_few_keepers_however_often_it_is_connected_to() {
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    let connect = || {
+        let socket = UnixStream::connect(&path).unwrap();
+        ask_for_size(&socket);
+        socket
+    };
+    let sockets = Vec::from_iter((0..30).map(|_| connect()));
+    assert_eq!(keepers(&cluster).len(), 8);
+    drop(sockets);
+    await_no_keeper(&cluster);
+    eventually("a keeper", || (connect(), keepers(&cluster)).1.pop());
+}
+
+#[test]
+fn a_keeper_holds_no_lock_that_its_gateway_was_started_with() {
+    let cluster = options().start().unwrap();
+    let (path, lock) = (export(&cluster, MIB), cluster.scratch("lock"));
+    restart_through(&cluster, &format!("exec 9>{}; flock 9; exec", lock.display()));
+    let socket = eventually("the gateway", || UnixStream::connect(&path).ok());
+    ask_for_size(&socket);
+    cluster.kill("gateway-0").unwrap();
+    assert_eq!(keepers(&cluster).len(), 1);
+    let lock = fs::File::open(lock).unwrap();
+    eventually("the lock", || lock.try_lock().ok());
+}
+
+/// They could not outlive it, and each would be left as a zombie.
+#[test]
+fn a_gateway_that_is_its_containers_first_process_starts_no_keeper() {
+    if !has_namespaces() {
+        return needs::skip("it needs a namespace of processes");
+    }
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    restart_through(&cluster, "exec unshare --map-root-user --pid --kill-child --mount-proc");
+    let socket = eventually("the gateway", || UnixStream::connect(&path).ok());
+    ask_for_size(&socket);
+    assert_eq!(keepers(&cluster), []);
 }

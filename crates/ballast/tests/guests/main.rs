@@ -16,6 +16,9 @@ mod late;
 mod libvirt;
 mod machine;
 mod migration;
+#[path = "../common/needs.rs"]
+#[expect(dead_code, reason = "other test programs use the rest")]
+mod needs;
 mod nvme;
 mod nvme_linux;
 mod qemu;
@@ -23,6 +26,7 @@ mod raw;
 mod reconnect;
 mod reload;
 mod restart;
+mod rings;
 mod snapshots;
 mod space;
 mod tls;

@@ -20,6 +20,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+use super::keeper::Keepers;
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
 use super::{migration, reload, vhost_lobby};
@@ -170,14 +171,15 @@ impl Exports {
 }
 
 async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lanes: Arc<Lanes>) {
-    let mut waiting = JoinSet::new();
+    let (mut waiting, keepers) = (JoinSet::new(), Arc::new(Keepers::default()));
     loop {
         if waiting.len() == MAX_WAITING {
             waiting.join_next().await;
         }
         let (socket, export, lanes) = (accept(&listener).await, export.clone(), lanes.clone());
+        let keepers = keepers.clone();
         waiting.spawn(async move {
-            if let Err(error) = vhost_lobby::admit(socket, &export, slots, &lanes).await {
+            if let Err(error) = vhost_lobby::admit(socket, &export, &keepers, slots, &lanes).await {
                 // The protocol has no way to tell the front end why.
                 tracing::warn!(volume = export.volume, "refused a vhost-user-blk guest: {error}");
             }

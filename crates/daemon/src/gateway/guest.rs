@@ -66,6 +66,9 @@ pub trait Guest: Send {
     /// Another connection to its volume has arrived, which may be its client's successor.
     fn handle_arrival(&mut self, _route: Route) {}
 
+    /// Answers one [`Pulled::Succeeds`]. No write from before that can land on its own any more.
+    fn handle_arrived_again(&mut self) {}
+
     /// The name that its client gives on each of its connections, if it gives one.
     fn host(&self) -> Option<&str> {
         None
@@ -111,6 +114,9 @@ pub enum Pulled {
     Turn,
     /// It waits for room for its next request, or for one to be answered.
     Blocked,
+    /// It may have taken over from another connection just now, and must arrive as a newcomer does.
+    /// It takes no request until [`Guest::handle_arrived_again`].
+    Succeeds,
     /// It will send no more, and is closed once it is drained.
     Last,
 }

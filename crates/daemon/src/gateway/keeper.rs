@@ -1,43 +1,75 @@
 //! The process in which a [`Keeper`] runs. There is one for each vhost-user connection, and it ends
 //! with that connection.
 
-use std::io;
+use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{self, Command};
+use std::sync::Mutex;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use ballast_vhost::{Keeper, Slots};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::UnixStream;
-use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::exports::Export;
+use super::stream::{FarEnd, far_end};
 
 /// How the abstract address of a keeper that reconnects begins. Every release must agree on it.
 const ADDRESS: &str = "ballast-keeper-";
 
-/// Gives a front end's connection to a new keeper, and returns the gateway's connection to that.
-pub(super) async fn start(
-    front_end: &UnixStream,
-    export: &Export,
-    slots: Slots,
-) -> anyhow::Result<UnixStream> {
-    let (ours, theirs) = UnixStream::pair()?;
-    // Whatever has been installed since, this is the program that is running.
-    let mut child = Command::new("/proc/self/exe")
-        .arg0("ballast")
-        .args(["daemon", "keeper"])
-        .args((slots == Slots::Offered).then_some("--memory-slots"))
-        .args(["--".as_ref(), export.volume.as_ref(), export.socket.as_os_str()])
-        .stdin(front_end.as_fd().try_clone_to_owned()?)
-        .stdout(OwnedFd::from(theirs.into_std()?))
-        .spawn()?;
-    let status = spawn_blocking(move || child.wait()).await??;
-    ensure!(status.success(), "it ended with {status}");
-    Ok(ours)
+/// A VM needs one. Without a bound, one tenant could use up the machine's processes.
+const MAX_ON_A_SOCKET: usize = 8;
+const START_POLL: Duration = Duration::from_millis(1);
+
+/// The keepers that have been started for one socket, each as a pipe that it holds open.
+#[derive(Default)]
+pub(super) struct Keepers(Mutex<Vec<PipeReader>>);
+
+impl Keepers {
+    /// Gives a front end's connection to a new keeper, and returns the gateway's connection to that.
+    pub async fn start(
+        &self,
+        front_end: &UnixStream,
+        export: &Export,
+        slots: Slots,
+    ) -> anyhow::Result<UnixStream> {
+        // Each would also be left as a zombie.
+        ensure!(process::id() != 1, "none can outlive a container's first process");
+        let (ours, theirs) = UnixStream::pair()?;
+        // Whatever has been installed since, this is the program that is running.
+        let mut child = Command::new("/proc/self/exe")
+            .arg0("ballast")
+            .args(["daemon", "keeper"])
+            .args((slots == Slots::Offered).then_some("--memory-slots"))
+            .args(["--".as_ref(), export.volume.as_ref(), export.socket.as_os_str()])
+            .stdin(front_end.as_fd().try_clone_to_owned()?)
+            .stdout(OwnedFd::from(theirs.into_std()?))
+            .stderr(self.count_one()?)
+            .spawn()?;
+        // The child may have had the last process that we are allowed, so no thread can wait for it.
+        loop {
+            match child.try_wait()? {
+                Some(status) if status.success() => return Ok(ours),
+                Some(status) => bail!("it ended with {status}"),
+                None => sleep(START_POLL).await,
+            }
+        }
+    }
+
+    /// Counts one more for as long as the result is open.
+    fn count_one(&self) -> anyhow::Result<PipeWriter> {
+        let mut pipes = self.0.lock().expect("nothing panics while it holds the list");
+        pipes.retain(|pipe| far_end(pipe) == FarEnd::Open);
+        ensure!(pipes.len() < MAX_ON_A_SOCKET, "its socket has {MAX_ON_A_SOCKET} already");
+        let (reader, writer) = io::pipe()?;
+        pipes.push(reader);
+        Ok(writer)
+    }
 }
 
 /// Whether this connection is from the keeper of an earlier one.
@@ -50,9 +82,13 @@ pub(super) fn is_returning(socket: &UnixStream) -> bool {
 /// Keeps the front end on standard input, for the gateway on standard output and then for whichever
 /// listens at `path`. The process that was started ends at once, and a child of it goes on.
 pub fn run(volume: String, path: &Path, memory_slots: bool) -> anyhow::Result<()> {
+    // Whoever started the gateway may have left it a lock or a pipe, and wait for that to close.
+    // SAFETY: nothing here owns a descriptor yet.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0) };
+    let _counted = io::stderr().as_fd().try_clone_to_owned()?;
     let front_end = io::stdin().as_fd().try_clone_to_owned()?;
     let gateway = io::stdout().as_fd().try_clone_to_owned()?;
-    // It leaves the gateway's session, so that no signal to that reaches it, and closes those two.
+    // It leaves the gateway's session, so that no signal to that reaches it, and closes those three.
     // SAFETY: the process has one thread, and the name ends in a zero.
     unsafe {
         libc::prctl(libc::PR_SET_NAME, c"ballast-keeper".as_ptr());

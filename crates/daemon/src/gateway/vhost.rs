@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::thread;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ballast_gateway::{Answer, CommandError};
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
@@ -32,16 +32,26 @@ struct SavedStep {
     has_file: bool,
 }
 
+/// The target of a migration opens its volume long before the source lets go of the rings, and the
+/// source's gateway may then have writes under way. So a guest arrives again when its rings first run.
+#[derive(PartialEq)]
+enum Succession {
+    Due,
+    Begun,
+    Done,
+}
+
 pub struct Connection {
     device: Device,
     note: Note,
     /// There may be control messages.
     readable: bool,
+    succession: Succession,
 }
 
 impl Connection {
     pub fn new(device: Device) -> io::Result<Self> {
-        Ok(Self { note: Note::of(&device)?, device, readable: true })
+        Ok(Self { note: Note::of(&device)?, device, readable: true, succession: Succession::Due })
     }
 
     pub fn restore(guest: SavedGuest, size: u64) -> anyhow::Result<Self> {
@@ -54,7 +64,12 @@ impl Connection {
             file: has_file.then(|| files.next()).flatten(),
         };
         device.restore(steps.map(step).collect())?;
-        Ok(Self::new(device)?)
+        let succession = if device.is_running() { Succession::Done } else { Succession::Due };
+        Ok(Self { succession, ..Self::new(device)? })
+    }
+
+    fn is_succeeding(&self) -> bool {
+        self.succession != Succession::Done && self.device.is_running()
     }
 
     fn handle_messages(&mut self) -> io::Result<()> {
@@ -109,6 +124,13 @@ impl Guest for Connection {
         {
             tracing::error!("cannot note which vhost-user-blk guest has a volume: {error}");
         }
+        if self.is_succeeding() {
+            return Ok(match std::mem::replace(&mut self.succession, Succession::Begun) {
+                Succession::Due => Pulled::Succeeds,
+                _ if self.readable => Pulled::Turn,
+                _ => Pulled::Blocked,
+            });
+        }
         let (before, descriptors) = (self.held(), self.device.descriptors_read());
         for _ in 0..TURN_REQUESTS {
             let held = self.held();
@@ -160,6 +182,7 @@ impl Guest for Connection {
     }
 
     fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
+        ensure!(!self.is_succeeding(), "it is waiting for its earlier writes");
         let mut files = vec![self.device.as_fd().try_clone_to_owned()?];
         let step = |Step { kind, body, file }| {
             let has_file = file.is_some();
@@ -169,6 +192,10 @@ impl Guest for Connection {
         let state =
             serde_json::to_value(Vec::from_iter(self.device.save()?.into_iter().map(step)))?;
         Ok(Some(SavedGuest { volume, transport: TRANSPORT.into(), state, files }))
+    }
+
+    fn handle_arrived_again(&mut self) {
+        self.succession = Succession::Done;
     }
 
     fn is_migrating(&self) -> bool {

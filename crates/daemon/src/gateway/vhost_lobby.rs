@@ -24,7 +24,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::exports::Export;
-use super::keeper;
+use super::keeper::{self, Keepers};
 use super::lanes::{Claim, Lanes, OpenError};
 use super::vhost::{Connection, handle_message};
 use super::vhost_note::Note;
@@ -35,11 +35,12 @@ const OPEN_RETRY: Duration = Duration::from_millis(500);
 pub async fn admit(
     socket: UnixStream,
     export: &Export,
+    keepers: &Keepers,
     slots: Slots,
     lanes: &Lanes,
 ) -> anyhow::Result<()> {
     let volume = &export.volume;
-    let (socket, is_kept) = keep(socket, export, slots).await;
+    let (socket, is_kept) = keep(socket, export, keepers, slots).await;
     let mut device = Device::unopened(socket.as_fd().try_clone_to_owned()?, volume.into(), slots);
     if is_kept {
         // What a keeper says first decides what may be opened.
@@ -53,11 +54,16 @@ pub async fn admit(
 }
 
 /// Returns the socket on which to serve the front end, and whether a keeper is at its other end.
-async fn keep(socket: UnixStream, export: &Export, slots: Slots) -> (UnixStream, bool) {
+async fn keep(
+    socket: UnixStream,
+    export: &Export,
+    keepers: &Keepers,
+    slots: Slots,
+) -> (UnixStream, bool) {
     if keeper::is_returning(&socket) {
         return (socket, true);
     }
-    match keeper::start(&socket, export, slots).await {
+    match keepers.start(&socket, export, slots).await {
         Ok(socket) => (socket, true),
         Err(error) => {
             tracing::error!(
@@ -124,7 +130,7 @@ async fn may_have_left(
     is_in_doubt: bool,
 ) -> io::Result<bool> {
     let note = Note::of(device)?;
-    if device.bound_to().is_some() || !is_in_doubt && !note.exists() {
+    if device.bound_to().is_some() {
         return Ok(false);
     }
     // Until then there is no telling one that is starting from one that is reconnecting.
@@ -134,7 +140,8 @@ async fn may_have_left(
     }
     let is_vouched_for =
         claim.grant.borrow().as_ref().is_some_and(|it| note.vouches_for(device, it));
-    Ok((is_in_doubt || !is_vouched_for) && device.may_be_deserted())
+    let is_first = !note.exists() && !device.has_a_past();
+    Ok((is_in_doubt || !is_vouched_for && !is_first) && device.may_be_deserted())
 }
 
 fn number(claim: &Claim) -> u64 {

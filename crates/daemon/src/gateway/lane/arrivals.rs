@@ -8,7 +8,7 @@ use std::{io, mem};
 
 use ballast_gateway::ClientId;
 use ballast_map::Time;
-use ballast_wire::control::Arrival;
+use ballast_wire::control::{Arrival, AttachError};
 
 use super::{Lane, Seat, probe};
 
@@ -46,6 +46,32 @@ impl Lane {
             Newcomer::Here(client) => self.make_way_here(&volume, client),
             Newcomer::Elsewhere(_, arrival) => self.make_way_elsewhere(now, &volume, arrival),
         }
+    }
+
+    /// Opens a guest's volume once more, which puts it behind every write that is under way anywhere.
+    pub(super) fn arrive_again(&mut self, now: Time, client: ClientId) {
+        if let Some(seat) = self.seats.get(&client) {
+            self.heralds.insert(self.gateway.open(now, &seat.volume), client);
+            self.stirred = true;
+        }
+    }
+
+    pub(super) fn handle_herald(
+        &mut self,
+        now: Time,
+        herald: ClientId,
+        refusal: Option<AttachError>,
+    ) {
+        let Some(client) = self.heralds.remove(&herald) else { return };
+        self.gateway.close(now, herald);
+        self.stirred = true;
+        let Some(seat) = self.seats.get_mut(&client) else { return };
+        if let Some(refusal) = refusal {
+            tracing::warn!(volume = seat.volume, "a guest waits for its earlier writes: {refusal}");
+            return self.arrive_again(now, client);
+        }
+        seat.guest.handle_arrived_again();
+        self.wake(client);
     }
 
     fn make_way_here(&mut self, volume: &str, client: ClientId) {

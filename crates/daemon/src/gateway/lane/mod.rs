@@ -73,6 +73,8 @@ pub struct Lane {
     route: Route,
     /// Those who are not yet served, and until when each waits for others' probes.
     newcomers: Vec<(Newcomer, Time)>,
+    /// Clients that are being opened only so that these guests arrive again.
+    heralds: FxHashMap<ClientId, ClientId>,
     /// Guests with a write that waits for proof that their client is alive.
     withholding: BTreeSet<ClientId>,
     next_probe: Time,
@@ -118,6 +120,7 @@ impl Lane {
             starved: BTreeSet::new(),
             route,
             newcomers: Vec::new(),
+            heralds: FxHashMap::default(),
             withholding: BTreeSet::new(),
             next_probe: Time::NEVER,
             accounts: Accounts::new(pool),
@@ -415,6 +418,10 @@ impl Lane {
             self.to_pull.push(client);
         } else if seat.pulled == Pulled::Blocked && is_behind {
             self.starved.insert(client);
+        } else if seat.pulled == Pulled::Succeeds {
+            self.arrive_again(now, client);
+            // Its front end may be waiting for an answer meanwhile.
+            self.wake(client);
         }
         Ok(())
     }
@@ -451,6 +458,9 @@ impl Lane {
                 if seat.pulled == Pulled::Blocked {
                     self.wake(client);
                 }
+            }
+            Event::Opened { client, result } if self.heralds.contains_key(&client) => {
+                self.handle_herald(now, client, result.err());
             }
             Event::Opened { client, result } => {
                 let reply = self.reservations.get_mut(&client).and_then(|it| it.reply.take());

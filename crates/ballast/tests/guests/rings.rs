@@ -1,0 +1,126 @@
+//! A guest's rings pass from one vhost connection to another, with a write owed.
+
+use std::fs;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use ballast_verify::cluster::{Cluster, Options, has_namespaces};
+use ballast_vhost::front_end::{AVAILABLE, FrontEnd, USED, request};
+use rustix::process::Signal;
+
+use crate::keeper::{ask_for_size, await_keepers, signal_keepers};
+use crate::needs;
+use crate::raw::Raw;
+use crate::restart::await_log;
+use crate::vhost::export;
+use crate::{MIB, eventually, options, path_of};
+
+const DATA: u64 = 0x10000;
+
+fn offer_write(guest: &FrontEnd, data: &[u8]) {
+    guest.write(DATA, data);
+    guest.prepare(0, request::WRITE, 0, DATA, 4096);
+    guest.offer(0);
+}
+
+fn write(guest: &FrontEnd, data: &[u8]) {
+    offer_write(guest, data);
+    await_answers(guest);
+}
+
+fn await_answers(guest: &FrontEnd) {
+    let is_answered = || guest.index(USED) == guest.index(AVAILABLE);
+    eventually("the answers", || is_answered().then_some(()));
+    assert_eq!(guest.status(0), Some(0));
+}
+
+/// Returns a guest that has written through the first gateway, its socket, and the path of that.
+fn connect(cluster: &Cluster) -> (FrontEnd, UnixStream, String) {
+    let (guest, path) = (FrontEnd::default(), export(cluster, MIB));
+    let socket = UnixStream::connect(&path).unwrap();
+    ask_for_size(&socket);
+    guest.introduce(&socket);
+    write(&guest, b"one");
+    (guest, socket, path)
+}
+
+/// The target of a migration opens the volume long before its rings start. The source's gateway is only
+/// paused, which stands for any delay of its datagrams.
+#[test]
+fn a_sources_late_write_does_not_land_on_that_of_a_target_which_was_already_open() {
+    if !has_namespaces() {
+        return needs::skip("it cuts links, which needs a network namespace");
+    }
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let (guest, source, _) = connect(&cluster);
+    cluster.run("volume share disk").unwrap();
+    let there = path_of(&cluster, "gateway-1", "vhost");
+    let path = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
+    let target = UnixStream::connect(path.trim()).unwrap();
+    ask_for_size(&target);
+
+    cluster.cut(&["gateway-0"], &cluster.names("node")).unwrap();
+    offer_write(&guest, b"old");
+    thread::sleep(Duration::from_millis(100));
+    cluster.pause("gateway-0").unwrap();
+    drop(source);
+    // The guest resets its disk, so that the rings do not even show what is owed.
+    guest.write(AVAILABLE, &[0; 0x200]);
+    guest.introduce(&target);
+    write(&guest, b"new");
+    cluster.heal_links().unwrap();
+    cluster.resume("gateway-0").unwrap();
+    thread::sleep(Duration::from_secs(3));
+    guest.prepare(0, request::READ, 0, 0x2000, 4096);
+    guest.offer(0);
+    await_answers(&guest);
+    assert_eq!(guest.read(0x2000, 3), b"new");
+}
+
+/// Its old keeper comes back too, sooner or later.
+#[test]
+fn a_front_end_that_reconnects_with_its_old_socket_open_is_answered_once() {
+    for is_keeper_late in [false, true] {
+        let cluster = options().start().unwrap();
+        let (guest, _old, path) = connect(&cluster);
+        if is_keeper_late {
+            signal_keepers(&cluster, Signal::STOP);
+        }
+        cluster.restart("gateway-0").unwrap();
+        if !is_keeper_late {
+            write(&guest, b"two");
+        }
+        let new = eventually("the gateway", || UnixStream::connect(&path).ok());
+        ask_for_size(&new);
+        guest.introduce(&new);
+        write(&guest, b"two");
+        signal_keepers(&cluster, Signal::CONT);
+        await_keepers(&cluster, 1);
+        (0..50).for_each(|round| write(&guest, &[round]));
+        ask_for_size(&new);
+        Raw::open(&cluster.uri(0, "disk")).unwrap().assert_holds(0, &[49]);
+    }
+}
+
+/// As when a gateway's container is made anew, with an empty directory.
+#[test]
+fn a_guest_that_may_have_left_is_not_believed_for_want_of_a_note() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let (guest, socket, path) = connect(&cluster);
+    cluster.terminate("gateway-0").unwrap();
+    drop(socket);
+    offer_write(&guest, b"old");
+    let open = || eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
+    assert_eq!(open().write(0, b"new"), 0);
+    let is_closed = || !cluster.run("volume info disk").unwrap().contains("gateway-1");
+    eventually("the target to close", || is_closed().then_some(()));
+
+    fs::remove_file(Path::new(&path).with_extension("served")).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    let socket = eventually("the gateway", || UnixStream::connect(&path).ok());
+    guest.introduce(&socket);
+    await_log(&cluster, "may have migrated");
+    open().assert_holds(0, b"new");
+}
