@@ -3,7 +3,8 @@
 //! A short queue is not always enough: behind a narrow link, on a disk that stalls some time after it
 //! is written, or where processors are short. Only tenants' own latency shows all of these. So each
 //! request that is late takes a step off the pace, and each other one adds a little. The pace rests where
-//! at most one request in a hundred is late, which is what a promise about p99 allows.
+//! at most one request in a hundred is late, which is what a promise about p99 allows. It rises no faster
+//! at first: harm takes a while to show, and a pace that outran the signs of it would break the promise.
 //!
 //! A write touches three disks, so nodes see nearly the same lateness, each against a slightly different
 //! limit. Left alone, the strictest would sink to its floor, and the others take up what it gave. So each
@@ -14,24 +15,13 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::Time;
-use ballast_wire::share::fading;
 
 /// The share of requests that are late where the pace rests.
-pub(super) const LATE_SHARE: f64 = 0.01;
+const LATE_SHARE: f64 = 0.01;
 /// What a request that is just late takes off the pace. One that is later takes more, since it would
 /// cost more if there were too many such: up to this many times as much.
 const STEP: f64 = 0.08;
 const FAR_LATE: f64 = 2.5;
-/// In a quick start each request counts for so many, up or down. That halves at each fall, so the pace
-/// closes in on where it rests.
-const START_GAIN: i32 = 32;
-/// However many requests there are, a start takes this long to raise the pace by a factor of e. Harm
-/// takes a while to show, and what has been asked for meanwhile comes all the same.
-const START_RISE_TIME: Duration = Duration::from_millis(150);
-/// On slow hardware that takes longer: so many times the limit.
-const START_RISE_LIMITS: u32 = 120;
-/// A pace that a start has kept for about this long has done no harm, so no one fall goes far below it.
-const TRIAL: Duration = Duration::from_secs(2);
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
 /// late goes to its floor all the same.
 const PULL: f64 = 0.008;
@@ -40,19 +30,9 @@ const PULLS: u32 = 16;
 /// Peers hear of a pace in these parts.
 const PARTS: f64 = 256.0;
 
-/// How many late requests one counts for that has taken `latency`, which is no less than `limit`.
-pub(super) fn lateness(latency: Duration, limit: Duration) -> f64 {
-    latency.div_duration_f64(limit).min(FAR_LATE)
-}
-
 pub(super) struct Brake {
     pace: f64,
     range: RangeInclusive<f64>,
-    gain: i32,
-    /// When a start may next raise the pace.
-    next_rise: Time,
-    /// The pace that has stood its trial, and when that was reckoned.
-    proven: (f64, Option<Time>),
     /// When the pace began to fall for the requests that are late now, and how far they may take it.
     fall: (Time, f64),
     /// The last pace that a peer told of, and for how many more requests it counts.
@@ -61,20 +41,7 @@ pub(super) struct Brake {
 
 impl Brake {
     pub fn new(pace: f64, range: RangeInclusive<f64>) -> Self {
-        Self {
-            pace,
-            range,
-            gain: 1,
-            proven: (pace, None),
-            next_rise: Time(0),
-            fall: Default::default(),
-            peer: Default::default(),
-        }
-    }
-
-    /// For a pace that begins far below where it is likely to rest.
-    pub fn with_quick_start(self) -> Self {
-        Self { gain: START_GAIN, proven: (*self.range.start(), None), ..self }
+        Self { pace, range, fall: Default::default(), peer: Default::default() }
     }
 
     pub fn pace(&self) -> f64 {
@@ -90,10 +57,6 @@ impl Brake {
         self.peer = (f64::from(told) / PARTS, PULLS);
     }
 
-    pub fn is_starting(&self) -> bool {
-        self.gain > 1
-    }
-
     /// Whether it has done about all that it can.
     pub fn is_at_floor(&self) -> bool {
         self.pace <= 1.5 * self.range.start()
@@ -101,26 +64,14 @@ impl Brake {
 
     /// A request that is late beyond `limit` has taken `latency`. A pace that `is_in_use` may rise.
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration, is_in_use: bool) {
-        let (proven, then) = self.proven;
-        let kept = if self.is_starting() { fading(now - then.unwrap_or(now), TRIAL) } else { 0.0 };
-        self.proven = (self.pace - (self.pace - proven).max(0.0) * kept, Some(now));
         if latency > limit {
             if now - latency > self.fall.0 {
-                // One that has not risen since is still in its last fall, and has learnt nothing new.
-                if self.pace > 1.5 * self.fall.1.max(*self.range.start()) {
-                    self.gain = (self.gain / 2).max(1);
-                }
-                self.fall = (now, self.proven.0 / 2.0);
+                self.fall = (now, self.pace / 2.0);
             }
-            let kept = libm::pow(1.0 - STEP * lateness(latency, limit), self.gain.into());
-            self.pace = (self.pace * kept).max(self.fall.1);
-        } else if is_in_use && !self.is_starting() {
+            let lateness = latency.div_duration_f64(limit).min(FAR_LATE);
+            self.pace = (self.pace * (1.0 - STEP * lateness)).max(self.fall.1);
+        } else if is_in_use {
             self.pace *= 1.0 + STEP * LATE_SHARE;
-        } else if is_in_use && now >= self.next_rise {
-            let rise = STEP * LATE_SHARE * f64::from(self.gain);
-            self.pace *= 1.0 + rise;
-            let time = START_RISE_TIME.max(limit * START_RISE_LIMITS);
-            self.next_rise = self.next_rise.max(now - time / 16) + time.mul_f64(rise);
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);
@@ -168,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_pace_that_is_not_in_use_does_not_rise() {
-        let mut brake = Brake::new(1.0, 0.1..=100.0).with_quick_start();
+        let mut brake = Brake::new(1.0, 0.1..=100.0);
         (0..1000).for_each(|_| brake.observe(Time(0), LIMIT / 2, LIMIT, false));
         assert!(brake.pace() <= 1.0);
     }

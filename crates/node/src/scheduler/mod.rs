@@ -75,11 +75,9 @@ const STALL_IS_FELT: Duration = Duration::from_millis(500);
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
-/// How many times their usual p99 quiet tenants may take among floods, and their level during repair.
+/// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
 const REPAIR_LIMIT: f64 = 1.55;
-/// For a group that is slow or stalled until it is repaired.
-const URGENT_LIMIT: f64 = 1.9;
 /// What repair may add to a latency that it cannot be the cause of.
 const LIMIT_AT_FLOOR: f64 = 1.1;
 
@@ -212,8 +210,7 @@ impl Scheduler {
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
-        let known = self.tail.usual().zip(self.tail.level());
-        let Some((usual, level)) = known.filter(|_| !is_unsettled) else { return };
+        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled) else { return };
         if is_flooded {
             if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
                 self.flood_brake = Brake::new(1.0, FLOOD_PACES);
@@ -221,8 +218,7 @@ impl Scheduler {
             let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
             return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
         }
-        let limit = if now < self.urgent_until { URGENT_LIMIT } else { REPAIR_LIMIT };
-        self.pacer.observe(now, latency, level.mul_f64(limit));
+        self.pacer.observe(now, latency, usual.mul_f64(REPAIR_LIMIT));
         if self.pacer.brake().is_at_floor() {
             self.tail.add(now, latency.mul_f64(LIMIT_AT_FLOOR / REPAIR_LIMIT));
         }
@@ -357,8 +353,8 @@ impl Scheduler {
 
     /// A source has answered a question, which `took` so long there and back.
     pub fn note_answer(&mut self, now: Time, took: Duration) {
-        if let Some(level) = self.tail.level().filter(|_| now - took >= self.unsettled_until) {
-            self.pacer.observe_piece(now, took, level);
+        if let Some(usual) = self.tail.usual().filter(|_| now - took >= self.unsettled_until) {
+            self.pacer.observe_piece(now, took, usual);
         }
     }
 
@@ -374,8 +370,8 @@ impl Scheduler {
 
     /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
     pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
-        let level = self.tail.own_level().filter(|_| self.shares.has_tenants(now))?;
-        level.as_micros().try_into().ok()
+        let usual = self.tail.own().filter(|_| self.shares.has_tenants(now))?;
+        usual.as_micros().try_into().ok()
     }
 
     /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
@@ -432,12 +428,14 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
+        // A node that stalls its own disk lags, and then has no requests to tell it so.
         if self.pacer.is_under_way(now)
-            && let Some((waited, level)) =
-                self.device.wait_of_append(now, id).zip(self.tail.level())
+            && !self.shares.has_tenants(now)
+            && let Some((waited, usual)) =
+                self.device.wait_of_append(now, id).zip(self.tail.usual())
+            && waited > usual.mul_f64(REPAIR_LIMIT)
         {
-            let has_requests = self.shares.has_tenants(now);
-            self.pacer.observe_append(now, waited, level.mul_f64(REPAIR_LIMIT), has_requests);
+            self.pacer.observe(now, waited, usual.mul_f64(REPAIR_LIMIT));
         }
         self.device.finish(now, id, result, self.terms(now))
     }

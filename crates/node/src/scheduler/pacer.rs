@@ -33,7 +33,7 @@ pub(super) struct Pacer {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let brake = Brake::new(START, FLOOR..=f64::MAX).with_quick_start();
+        let brake = Brake::new(START, FLOOR..=f64::MAX);
         Self { brake, next_piece: Time(0), last_piece: None, last_request: Time(0), used: 0.0 }
     }
 }
@@ -59,30 +59,11 @@ impl Pacer {
     }
 
     /// A piece `took` so long on the links, and stands in for the tenant that might have been behind it.
-    /// Some are late only because they are large, so that counts only during the start.
+    /// Some are late only because they are large, so that does not count.
     pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
-        if self.brake.is_starting() || self.is_unfelt(now) && took <= limit {
+        if now - self.last_request > UNFELT_AFTER && took <= limit {
             self.observe(now, took, limit);
         }
-    }
-
-    /// An append has `waited` so long for the disk. A node that stalls its own disk lags, and then has few
-    /// requests or none to tell it so. And few requests would make a slow start.
-    pub fn observe_append(
-        &mut self,
-        now: Time,
-        waited: Duration,
-        limit: Duration,
-        has_requests: bool,
-    ) {
-        let (is_starting, is_late) = (self.brake.is_starting(), waited > limit);
-        if is_late && !has_requests || is_starting && (is_late || self.is_unfelt(now)) {
-            self.observe(now, waited, limit);
-        }
-    }
-
-    fn is_unfelt(&self, now: Time) -> bool {
-        now - self.last_request > UNFELT_AFTER
     }
 
     /// A request that has taken `latency` here had been kept waiting before, and so is late.
