@@ -4,11 +4,12 @@
 //! on page tables, and most of all in a virtual machine. Huge pages spare it that. But a fresh one
 //! can take several milliseconds to get, so no thread that serves requests ever asks for one. A
 //! thread of its own moves memory that is already in use into them. Whoever touches that memory
-//! waits for the copy, so it is moved a page at a time, only once, and only while the daemon is busy.
+//! waits for the copy, so it is moved only once, only while the daemon is busy, and so seldom that no
+//! p99 feels it. The heap grows when a node fails, which is the worst time to stand still.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, ptr, thread};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -27,8 +28,9 @@ const BUSY: Duration = Duration::from_millis(125);
 /// It is calm if it uses less than this. Once that has lasted so many periods, and again each time
 /// that it has lasted twice as long, the memory that it has freed goes back to the system.
 const CALM: (Duration, u32) = (Duration::from_millis(300), 4);
-/// The pause after each page, in which the daemon catches up.
-const PAUSE: Duration = Duration::from_millis(25);
+/// The pause after each page is this many times as long as its move took. A write passes through four
+/// daemons, so under one request in 200 then meets a move, and the p99 does not feel them.
+const PAUSE: u32 = 1000;
 
 /// Call it once, when a node or a gateway is ready to serve. What the host does not offer is left out.
 pub fn tune_heap() -> io::Result<()> {
@@ -45,7 +47,7 @@ pub fn tune_heap() -> io::Result<()> {
 }
 
 fn watch(has_huge_pages: bool) {
-    let (mut gathered, mut calm_periods) = (BTreeSet::new(), 0_u32);
+    let (mut gathered, mut calm_periods, mut next_move) = (BTreeSet::new(), 0_u32, Instant::now());
     loop {
         let before = process_time();
         thread::sleep(PERIOD);
@@ -53,8 +55,8 @@ fn watch(has_huge_pages: bool) {
         calm_periods = if used < CALM.0 { calm_periods.saturating_add(1) } else { 0 };
         if calm_periods >= CALM.1 && calm_periods.is_power_of_two() {
             release_freed();
-        } else if used >= BUSY && has_huge_pages {
-            gather(&mut gathered);
+        } else if used >= BUSY && has_huge_pages && Instant::now() >= next_move {
+            next_move = Instant::now() + gather(&mut gathered).unwrap_or_default() * PAUSE;
         }
     }
 }
@@ -72,19 +74,22 @@ fn process_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
 }
 
-/// Moves what is in use into huge pages, and adds their addresses to `gathered`.
-fn gather(gathered: &mut BTreeSet<usize>) {
+/// Moves one more page that is in use into a huge page, and adds its address to `gathered`. Returns how
+/// long that took, or nothing if there is none left.
+fn gather(gathered: &mut BTreeSet<usize>) -> Option<Duration> {
     let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     for page in maps.lines().filter_map(anonymous_range).flat_map(huge_pages_within) {
         if gathered.contains(&page) || !is_dense(page) {
             continue;
         }
+        let began = Instant::now();
         // A page that the disk is using is tried again later.
         if !collapse(page).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
             gathered.insert(page);
+            return Some(began.elapsed());
         }
-        thread::sleep(PAUSE);
     }
+    None
 }
 
 fn collapse(page: usize) -> io::Result<()> {
@@ -136,10 +141,18 @@ mod tests {
         let pattern = || (0..=u8::MAX).cycle().take(2 * HUGE_PAGE);
         let (used, untouched) = (pattern().collect::<Vec<_>>(), vec![0; 64 << 20]);
         let mut gathered = BTreeSet::new();
-        gather(&mut gathered);
+        while gather(&mut gathered).is_some() {}
         let page_of = |bytes: &[u8]| bytes.as_ptr().addr().next_multiple_of(HUGE_PAGE);
         assert!(is_dense(page_of(&used)));
         assert!(!gathered.contains(&page_of(&untouched[HUGE_PAGE..])));
         assert!(used.into_iter().eq(pattern()));
+    }
+
+    #[test]
+    fn a_heap_that_has_grown_is_moved_one_page_in_a_period() {
+        let (grown, mut gathered) = (vec![1_u8; 8 * HUGE_PAGE], BTreeSet::new());
+        gather(&mut gathered);
+        assert!(gathered.len() <= 1, "{} pages were moved", gathered.len());
+        std::hint::black_box(grown);
     }
 }
