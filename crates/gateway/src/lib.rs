@@ -59,6 +59,10 @@ use piece::Piece;
 use session::Session;
 pub use stats::{Counters, Latencies, VolumeStats};
 
+/// How much a lane answers from its cache before it looks for other work. No node holds those reads
+/// back, so in a boot storm every other guest would wait while all the clones were served.
+const TURN_BYTES: usize = 64 << 10;
+
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -360,9 +364,12 @@ impl Machine for Gateway {
         }
         self.talk_to_monitor(now);
         self.commands.report_traffic(&mut self.lane, now);
-        while let Some((piece, blocks)) =
-            self.layering.poll_answered(&mut self.lane, &mut self.in_flight, now)
+        let mut budget = TURN_BYTES;
+        while budget > 0
+            && let Some((piece, blocks)) =
+                self.layering.poll_answered(&mut self.lane, &mut self.in_flight, now)
         {
+            budget = budget.saturating_sub(blocks.data.len());
             self.pass_through(now, piece, &blocks);
         }
         if !self.flattenings.is_empty() {
