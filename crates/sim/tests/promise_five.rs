@@ -59,10 +59,20 @@ fn from_the_first_seconds_on_disks_that_stall_as_they_fill() {
 }
 
 #[test]
-#[should_panic = "known issue own-7"]
 fn on_slow_disks_at_three_fifths_of_their_peak() {
     let outcome = run(Case::Rebuild, Hardware::Slow, 3420.0, 6);
-    assert!(outcome.worst_window < 2.0, "known issue own-7: {outcome}");
+    assert!(outcome.worst_window < 2.0, "{outcome}");
+}
+
+/// Repair's own pieces then outnumber the requests, and must not outvote them.
+#[test]
+fn with_few_requests_behind_narrow_links() {
+    holds(Case::Rebuild, Hardware::Links, 63.0);
+}
+
+#[test]
+fn with_few_requests_on_disks_that_stall_as_they_fill() {
+    holds(Case::Rebuild, Hardware::Thin, 285.0);
 }
 
 /// Nine nodes with disks of 4 GiB, and the stores that the real program would give those.

@@ -77,7 +77,7 @@ const LAG_IS_FELT: Duration = Duration::from_millis(150);
 const MAX_TAIL: u32 = 32;
 /// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
-const REPAIR_LIMIT: f64 = 1.55;
+const REPAIR_LIMIT: f64 = 1.7;
 /// What repair may add to a latency that it cannot be the cause of.
 const LIMIT_AT_FLOOR: f64 = 1.1;
 
@@ -354,7 +354,7 @@ impl Scheduler {
     /// A source has answered a question, which `took` so long there and back.
     pub fn note_answer(&mut self, now: Time, took: Duration) {
         if let Some(usual) = self.tail.usual().filter(|_| now - took >= self.unsettled_until) {
-            self.pacer.observe_piece(now, took, usual);
+            self.pacer.stand_in(now, took, usual);
         }
     }
 
@@ -430,12 +430,12 @@ impl Scheduler {
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
         // A node that stalls its own disk lags, and then has no requests to tell it so.
         if self.pacer.is_under_way(now)
-            && !self.shares.has_tenants(now)
             && let Some((waited, usual)) =
                 self.device.wait_of_append(now, id).zip(self.tail.usual())
+            && (now - waited >= self.unsettled_until || !self.shares.has_tenants(now))
             && waited > usual.mul_f64(REPAIR_LIMIT)
         {
-            self.pacer.observe(now, waited, usual.mul_f64(REPAIR_LIMIT));
+            self.pacer.stand_in(now, waited, usual.mul_f64(REPAIR_LIMIT));
         }
         self.device.finish(now, id, result, self.terms(now))
     }

@@ -58,10 +58,10 @@ impl Pacer {
         self.last_request = now;
     }
 
-    /// A piece `took` so long on the links, and stands in for the tenant that might have been behind it.
-    /// Some are late only because they are large, so that does not count.
-    pub fn observe_piece(&mut self, now: Time, took: Duration, limit: Duration) {
-        if now - self.last_request > UNFELT_AFTER && took <= limit {
+    /// A piece on the links, or an append at the disk, `took` so long. While there are too few requests
+    /// to go by, it counts as the one that might have been behind it.
+    pub fn stand_in(&mut self, now: Time, took: Duration, limit: Duration) {
+        if now - self.last_request > UNFELT_AFTER {
             self.observe(now, took, limit);
         }
     }
@@ -136,7 +136,7 @@ mod tests {
             for _ in 0..1000 {
                 let now = pacer.next_piece();
                 pacer.charge(now, PIECE, PIECE);
-                pacer.observe_piece(now, took, 2 * PIECE);
+                pacer.stand_in(now, took, 2 * PIECE);
             }
             pacer.brake().pace()
         };
