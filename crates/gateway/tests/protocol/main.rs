@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment, Throttle};
-use ballast_map::{Change, Epoch, NodeId, Peer};
+use ballast_map::{Change, Epoch, NodeId, Peer, Span, VolumeId};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
 use ballast_wire::control::{FromGateway, Grant, Limits, ToGateway, Trouble};
-use ballast_wire::{Checksum, Machine};
+use ballast_wire::layers::{Level, View};
+use ballast_wire::{Blocks, Checksum, Machine};
 use bytes::Bytes;
 
 use rig::{BLOCK, INCARNATION, Rig, answer, grant};
@@ -265,4 +266,23 @@ fn two_deep_clients_that_overlap_take_turns_without_stopping_the_lane() {
         rig.wait(1);
         done += rig.results().len();
     }
+}
+
+/// Other guests of the lane wait for as long as a turn takes.
+#[test]
+fn reads_of_a_parent_that_share_one_answer_take_many_turns() {
+    let clone = Level { volume: VolumeId(1), ..Level::default() };
+    let parent = Level { volume: VolumeId(2), snapshot: Some(VolumeId(3)), ..Level::default() };
+    let view = View { levels: vec![clone, parent], is_paused: false };
+    let mut rig = Rig::open(Grant { view: Some(view.into()), ..grant() });
+    (0..6).for_each(|_| rig.submit(read(16)));
+    for (node, request) in rig.requests() {
+        let holes = Blocks::filled(Span { first: 0, count: 16 }, Checksum::HOLE);
+        rig.reply(node, &request, Outcome::Read(holes));
+    }
+    let (node, request) = rig.request();
+    rig.reply(node, &request, answer(&request, &[Some(1); 16]));
+    assert_eq!(rig.results().len(), 2);
+    rig.wait(10);
+    assert_eq!(rig.results().len(), 4);
 }

@@ -133,7 +133,7 @@ mod tests {
     fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
         let pace_after = |took| {
             let mut pacer = Pacer::default();
-            for _ in 0..1000 {
+            for _ in 0..4000 {
                 let now = pacer.next_piece();
                 pacer.charge(now, PIECE, PIECE);
                 pacer.stand_in(now, took, 2 * PIECE);
