@@ -119,6 +119,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
+- [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck
 
 ## What the fixes cost together

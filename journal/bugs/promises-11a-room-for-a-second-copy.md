@@ -20,3 +20,7 @@ within 16 ms of the deaths, before the monitors know of them. The five live disk
   Small clusters would refuse writes with that much free, and a third death would need more again.
 
 We do neither. `status` warns of disks that are nearly full, and says which groups wait for room. Deleting a volume or adding a node ends the wait.
+
+**Attacked.** The size that a primary gives was believed without bound, which is [mended](room2-1-flaws-in-keeping-room.md). The argument above was checked. Its formula is right, and no order of copying makes room that does not exist.
+But it shows that a fix is dear, and not that there is none: a cluster of four could keep a quarter of each disk from tenants. So the bug stays open, as a choice. The README's old advice of 85% was too high for small clusters:
+with four nodes, no group stayed stalled at 73% full, and ten did at 80%.

@@ -18,3 +18,6 @@ A chunk that several trims had emptied was never freed. And only segments were r
 **Cost.** There is one new kind of write. A clone's trim takes a read of checksums for each chunk and ancestor, and waits if the ancestor's group cannot be read.
 
 To hide data that a parent does have still takes a chunk, as the snapshots' page says. An emptied chunk keeps its place until its next trim if its primary changes in the moment before it is freed.
+
+**Attacked.** A trim that needs no mask was held back while partial and whole writes, a snapshot or a flattening passed it, and a clone of a clone was trimmed across its parent's mask and its grandparent's data (`protocol/layers.rs`).
+No wrong byte was read. By reading, freeing an emptied chunk changes no read or diff, since only a bottom layer with nothing but holes is freed.

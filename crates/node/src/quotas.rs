@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
 
-/// A quota that is older is asked for again, and used meanwhile.
+/// A quota that is older, or half spent, is asked for again, and used meanwhile.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 /// How long writes wait for an answer.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// The same, if the last quota was at least [`AMPLE`]: the node is then far from full.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(50);
+const AMPLE: u32 = 64;
 /// By then other primaries' heartbeats have told of what was trimmed before the first refusal.
 const SURELY_FULL: Duration = Duration::from_millis(300);
 /// How long a refusal is passed on without asking again.
@@ -28,6 +31,7 @@ pub(crate) struct Quotas {
 struct Quota {
     /// Nothing while the monitors have not answered.
     left: Option<u32>,
+    granted: u32,
     told: Time,
     /// Since when a question has been unanswered.
     asked: Option<Time>,
@@ -51,9 +55,11 @@ impl Quotas {
         if is_full && now - quota.told < REFUSAL_LASTS {
             return Verdict::Full;
         }
-        if quota.left.is_none_or(|left| left == 0) || now - quota.told >= RENEW_AFTER {
+        let is_low = quota.left.is_none_or(|left| left <= quota.granted / 2);
+        if is_low || now - quota.told >= RENEW_AFTER {
+            let patience = if quota.granted >= AMPLE { BRIEF_PATIENCE } else { PATIENCE };
             match quota.asked {
-                Some(asked) if now - asked < PATIENCE => {}
+                Some(asked) if now - asked < patience => {}
                 Some(_) => *quota = Quota { asked: Some(now), ..Quota::default() },
                 None => quota.asked = Some(now),
             }
@@ -81,7 +87,13 @@ impl Quotas {
     pub fn hear(&mut self, now: Time, node: NodeId, segments: u32) {
         if let Some(quota) = self.all.get_mut(&node) {
             let full_since = (segments == 0).then(|| quota.full_since.unwrap_or(now));
-            *quota = Quota { left: Some(segments), told: now, asked: None, full_since };
+            *quota = Quota {
+                left: Some(segments),
+                granted: segments,
+                told: now,
+                asked: None,
+                full_since,
+            };
         }
     }
 }

@@ -283,8 +283,8 @@ impl Session {
     }
 
     fn new_sizes(&mut self, cx: &Context, groups: &Groups) -> Vec<(GroupId, u32)> {
-        let led = groups.iter().map(|it| &it.replica).filter(|it| it.primary() == cx.id);
-        let sizes: Vec<_> = led.map(|it| (it.id, cx.store.size_of(it.id))).collect();
+        let sizes: Vec<_> =
+            groups.iter().filter_map(|it| Some((it.replica.id, it.size_if_led(cx)?))).collect();
         if sizes == self.told_sizes {
             return Vec::new();
         }

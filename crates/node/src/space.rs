@@ -17,7 +17,7 @@ use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GroupId, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::Entry;
-use ballast_wire::control::HELD_BACK;
+use ballast_wire::control::{HELD_BACK, largest_group_beside};
 
 /// A group's allowance is one segment in this many, within bounds: the cushion for all the groups
 /// of a node then stays a small part of its disk.
@@ -89,7 +89,10 @@ impl Space {
         }
     }
 
-    pub fn keep_room(&mut self, now: Time, group: GroupId, segments: u32) {
+    /// Hashing keeps groups alike, so a primary cannot take all the room by claiming that its own is huge.
+    pub fn keep_room(&mut self, now: Time, store: &Store, group: GroupId, segments: u32) {
+        let usual = store.taken_segments() / self.groups.max(1).clamped::<u32>();
+        let segments = segments.min(largest_group_beside(usual));
         self.second_copies.insert(group, SecondCopy { segments, until: now + KEEP_ROOM_FOR });
     }
 

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{
-    ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId, UnknownFormat,
-    Version, VolumeId, VolumeSet,
+    CHUNK_SEGMENTS, ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId,
+    UnknownFormat, Version, VolumeId, VolumeSet,
 };
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +160,11 @@ pub struct RoomReport {
 
 /// One segment of a disk in this many is kept from tenants, for repair and for reservations that were late.
 pub const HELD_BACK: u32 = 32;
+
+/// The most segments that a group is believed to take, where others take the `usual` number.
+pub fn largest_group_beside(usual: u32) -> u32 {
+    usual.saturating_add(CHUNK_SEGMENTS.exact()).saturating_mul(4)
+}
 
 /// Counted in copies of blocks, for one round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{CHUNK_SEGMENTS, GroupId, NodeId, NodeState, Time};
-use ballast_wire::control::{HELD_BACK, Heartbeat, ToNode};
+use ballast_map::{GroupId, NodeId, NodeState, Time};
+use ballast_wire::control::{HELD_BACK, Heartbeat, ToNode, largest_group_beside};
 
 use super::World;
 use crate::state::State;
@@ -85,7 +85,7 @@ impl Quotas {
 fn plausible_total(mut sizes: Vec<u32>) -> u32 {
     sizes.sort_unstable();
     let median = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
-    let most = median.saturating_add(CHUNK_SEGMENTS.exact()).saturating_mul(4);
+    let most = largest_group_beside(median);
     sizes.into_iter().map(|size| size.min(most)).fold(0, u32::saturating_add)
 }
 

@@ -137,7 +137,7 @@ impl Follower {
             Lead::KeepRoom { segments }
                 if self.stage == Stage::CatchingUp && cx.layout(replica.id).emergency =>
             {
-                cx.space.keep_room(cx.now, replica.id, segments);
+                cx.space.keep_room(cx.now, &cx.store, replica.id, segments);
             }
             Lead::Release { feed } if feed > self.feed && !replica.is_member(cx) => {
                 (self.stage, self.feed) = (Stage::Released, feed);

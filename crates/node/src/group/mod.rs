@@ -13,6 +13,7 @@ mod replica;
 mod salvage;
 mod table;
 
+use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GroupId, NodeId, VolumeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
@@ -205,6 +206,12 @@ impl Group {
     pub fn debts(&self) -> impl Iterator<Item = Debt> {
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         primary.into_iter().flat_map(|primary| primary.debts())
+    }
+
+    /// How many segments it takes with the writes that are under way, if this node leads it.
+    pub fn size_if_led(&self, cx: &Context) -> Option<u32> {
+        let Role::Primary(primary) = &self.role else { return None };
+        Some(cx.store.size_of(self.replica.id) + primary.segments_in_flight().exact::<u32>())
     }
 
     pub fn free_if_empty(&mut self, cx: &mut Context, key: ChunkKey) {

@@ -1,11 +1,16 @@
 //! On full disks, overwrites and trims go on, and a node that was away can come back.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, VolumeId};
-use ballast_monitor::admin::{Order, Setting, SnapshotOrder};
+use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
+use ballast_monitor::admin::{Order, Request, Setting, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
-use ballast_sim::world::{Cluster, Connection, Cut, Route, Spec, gateway, millis, seconds};
+use ballast_sim::world::{
+    Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
+};
+use ballast_wire::Message;
+use ballast_wire::replica::{Body, Envelope, Lead};
 
 use crate::script::block;
 
@@ -68,8 +73,9 @@ fn first_writes_beside_an_absent_node_do_not_depend_on_the_monitors() {
     assert_eq!(fill(&mut cluster, guest, 8..100).len(), 92);
 }
 
-#[test]
-fn a_group_of_two_withdraws_a_write_for_which_its_backup_has_no_room() {
+/// Groups of two have entries on the way to their backup, which has been filled meanwhile. Returns the
+/// route on which those are held, and some chunks that were written before.
+fn with_entries_for_a_full_backup() -> (Cluster, Connection, Route, Vec<u64>) {
     let (mut cluster, guest) = with_a_small_node(16);
     let other = NodeId(1);
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(3600))));
@@ -90,6 +96,12 @@ fn a_group_of_two_withdraws_a_write_for_which_its_backup_has_no_room() {
     cluster.run_for(millis(500));
     let free = cluster.node(SMALL).unwrap().store().free_segments() as usize;
     assert!(free < one_in_each.len(), "{free} segments are room for all that is late");
+    (cluster, guest, late, old)
+}
+
+#[test]
+fn a_group_of_two_withdraws_a_write_for_which_its_backup_has_no_room() {
+    let (mut cluster, guest, late, old) = with_entries_for_a_full_backup();
     cluster.mend(late);
     let began = cluster.now();
     assert!(cluster.run_until(seconds(60), is_idle), "{}", cluster.describe());
@@ -97,6 +109,144 @@ fn a_group_of_two_withdraws_a_write_for_which_its_backup_has_no_room() {
     assert_eq!(fill(&mut cluster, guest, old.iter().copied()), old);
     assert!(cluster.perform(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS).done().is_some());
     cluster.history.check();
+}
+
+#[test]
+fn it_does_so_though_either_member_or_the_leader_is_killed() {
+    for victim in 0..3 {
+        let (mut cluster, _, late, _) = with_entries_for_a_full_backup();
+        cluster.mend(late);
+        cluster.run_for(millis(1));
+        let leader = cluster.leader().expect("there is a leader");
+        let victim: Peer = [SMALL.into(), NodeId(1).into(), leader.into()][victim];
+        cluster.kill(victim);
+        cluster.start(victim);
+        assert!(cluster.run_until(seconds(1), is_idle), "{}", cluster.describe());
+    }
+}
+
+#[test]
+#[should_panic = "known issue own-6"]
+fn it_does_so_though_the_backup_has_lost_power() {
+    let (mut cluster, _, late, _) = with_entries_for_a_full_backup();
+    cluster.power_off(SMALL);
+    cluster.start(SMALL);
+    cluster.mend(late);
+    assert!(cluster.run_until(seconds(60), is_idle), "known issue own-6: the writes wait for room");
+}
+
+#[test]
+#[should_panic = "known issue own-6"]
+fn a_trim_does_not_wait_for_a_node_whose_groups_were_overfilled_while_the_monitors_were_down() {
+    let (mut cluster, guest) = with_a_small_node(1);
+    let monitors: Vec<_> = cluster.monitors().collect();
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(1));
+    monitors.iter().for_each(|it| cluster.kill(*it));
+    assert_eq!(fill(&mut cluster, guest, 0..CHUNKS).len() as u64, CHUNKS);
+    monitors.iter().for_each(|it| cluster.start(*it));
+    cluster.start(SMALL);
+    cluster.run_for(seconds(5));
+    cluster.kill(NodeId(1));
+    cluster.submit(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
+    let is_answered = cluster.run_until(seconds(60), is_idle);
+    assert!(is_answered, "known issue own-6: the trim waits for the room that it would free");
+}
+
+/// The disks fail every write, as sparse ones do whose file system is full.
+#[test]
+#[should_panic = "known issue store-6"]
+fn a_volume_whose_guest_has_gone_can_be_deleted_while_its_writes_wait() {
+    let (mut cluster, guest) = with_a_small_node(1);
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        cluster.afflict(node, Some(DiskFault::Errors { reads: 0.0, writes: 1.0 }));
+    }
+    cluster.submit(guest, Intent::Write, block(0, 0));
+    cluster.run_for(seconds(1));
+    cluster.hang_up(guest);
+    cluster.run_for(seconds(60));
+    let delete = Order::Volume { name: "disk".into(), order: VolumeOrder::Delete };
+    let answer = cluster.ask(Request::Order(delete));
+    assert!(answer.is_ok(), "known issue store-6: {answer:?}");
+}
+
+fn roomy(nodes: u32) -> (Cluster, Connection) {
+    let mut cluster = Cluster::serving(Spec::as_shipped(nodes, 1 << 30));
+    cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "disk");
+    (cluster, guest)
+}
+
+/// Writes to new chunks, many at once. All must succeed. Returns the longest wait.
+fn flood(cluster: &mut Cluster, guest: Connection, chunks: &[u64]) -> Duration {
+    let mut longest = Duration::ZERO;
+    for batch in chunks.chunks(32) {
+        let submit = |at: &u64| cluster.submit(guest, Intent::Write, block(*at, 0));
+        let writes: Vec<_> = batch.iter().map(submit).collect();
+        assert!(cluster.run_until(seconds(30), is_idle));
+        for write in writes.into_iter().map(|it| cluster.history.request(it)) {
+            let Some((end, Ok(()))) = write.answer else { panic!("there is room for {write}") };
+            longest = longest.max(end - write.start);
+        }
+    }
+    longest
+}
+
+#[test]
+fn first_writes_beside_an_absent_node_hardly_wait_while_there_is_plenty_of_room() {
+    for (nodes, monitors_killed) in [(3, 0), (3, 3), (6, 0), (6, 3)] {
+        let (mut cluster, guest) = roomy(nodes);
+        cluster.kill(NodeId(0));
+        cluster.run_for(seconds(2));
+        flood(&mut cluster, guest, &Vec::from_iter(0..100));
+        let monitors: Vec<_> = cluster.monitors().take(monitors_killed).collect();
+        monitors.into_iter().for_each(|it| cluster.kill(it));
+        let longest = flood(&mut cluster, guest, &Vec::from_iter(100..2600));
+        assert!(longest < millis(70), "{longest:?} with {monitors_killed} monitors killed");
+    }
+}
+
+#[test]
+fn a_flood_does_not_outrun_the_quotas() {
+    for megabytes in [128, 512] {
+        let (mut cluster, guest) = roomy(3);
+        cluster.refit(SMALL, megabytes << 20);
+        cluster.run_for(seconds(5));
+        cluster.kill(SMALL);
+        cluster.run_for(seconds(2));
+        for first in (0..4096).step_by(128) {
+            (first..first + 128)
+                .for_each(|at| _ = cluster.submit(guest, Intent::Write, block(at, 0)));
+            assert!(cluster.run_until(seconds(30), is_idle));
+        }
+        cluster.start(SMALL);
+        assert!(cluster.becomes_clean(seconds(120)), "a node of {megabytes} MiB cannot catch up");
+    }
+}
+
+#[test]
+fn a_primary_that_asks_for_all_of_a_learners_room_denies_none_to_other_groups() {
+    let (mut cluster, guest) = roomy(6);
+    let liar = NodeId(2);
+    flood(&mut cluster, guest, &Vec::from_iter(0..500));
+    cluster.cut(Route::out_of(liar).only("Answer"), Cut::Drops);
+    [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    cluster.run_for(seconds(1));
+
+    let map = cluster.map().clone();
+    let stalled = map.all_groups().filter(|(_, it)| it.primary() == liar && it.emergency);
+    let mut lies = 0;
+    for (group, layout) in stalled {
+        let body = Body::Lead(Lead::KeepRoom { segments: u32::MAX });
+        let lie = Message::Replica(Envelope { group, interval: layout.interval, body });
+        layout.learners.iter().for_each(|it| cluster.inject(liar, it.node, lie.clone()));
+        lies += 1;
+    }
+    assert!(lies > 0);
+    cluster.run_for(millis(1));
+    let group_of = |at| map.group(map.group_of(ChunkKey::at(VolumeId(1), at * CHUNK_SIZE)));
+    let is_others = |at: &u64| group_of(*at).is_some_and(|it| !it.involves(liar) && !it.emergency);
+    flood(&mut cluster, guest, &Vec::from_iter((500..1000).filter(is_others)));
 }
 
 fn free_segments(cluster: &mut Cluster) -> u32 {

@@ -400,3 +400,64 @@ fn a_parent_stays_until_every_member_refuses_the_gateway_that_lost_the_flattenin
     s.read(block(0, 0));
     s.end();
 }
+
+/// A trim that needs no mask is kept from its primary while `order` is carried out and its chunk is written.
+fn late_erase(order: Option<Order>, is_written_first: bool) {
+    let mut s = Script::exclusive();
+    move_to_a_clone(&mut s);
+    if is_written_first {
+        s.write(block(0, 1));
+    }
+    let erases = s.hold(Route::out_of(gateway(0)).only("Erase"));
+    let trim = s.attempt(s.guest, Intent::Zero, block(0, 1).start..block(0, 2).end);
+    assert!(!s.is_answered(trim));
+    let (leader, began) = (s.leader().expect("there is a leader"), s.now());
+    let is_snapshot = matches!(order, Some(Order::Snapshot { .. }));
+    let key = order.map(|order| s.send_admin(leader, Request::Order(order)));
+    s.run_for(millis(100));
+    s.try_to(Intent::Write, block(0, 1).start..block(0, 1).start + 1);
+    s.try_to(Intent::Write, block(0, 3));
+    s.mend(erases);
+    s.await_answer(trim);
+    s.run_for(seconds(2));
+    assert!(key.is_none_or(|key| s.answer(key).is_some_and(|answer| answer.is_ok())));
+    let all = block(0, 0).start..block(0, 3).end;
+    if is_snapshot {
+        let now = s.now();
+        s.history.genealogy.note_snapshot("clone@t", began..now);
+        let reader = s.open(gateway(1), "clone@t");
+        s.perform(reader, Intent::Read, all.clone());
+    }
+    s.read(all);
+    s.end();
+}
+
+#[test]
+fn a_trim_that_needs_no_mask_may_be_overtaken_by_writes_a_snapshot_or_a_flattening() {
+    let snapshot =
+        Order::Snapshot { volume: "clone".into(), name: "t".into(), order: SnapshotOrder::Create };
+    let flatten = Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten };
+    for order in [None, Some(snapshot), Some(flatten)] {
+        [false, true].into_iter().for_each(|is_written| late_erase(order.clone(), is_written));
+    }
+}
+
+#[test]
+fn a_trim_hides_a_grandparents_block_beside_one_that_its_parent_has_trimmed() {
+    let mut s = Script::exclusive();
+    s.write(block(0, 1));
+    move_to_a_clone(&mut s);
+    s.try_to(Intent::Zero, block(0, 0));
+    let began = s.now();
+    for order in [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["child".into()])] {
+        s.order(Order::Snapshot { volume: "clone".into(), name: "t".into(), order });
+    }
+    let now = s.now();
+    s.history.genealogy.note_snapshot("clone@t", began..now);
+    s.history.genealogy.note_clone("clone@t", "child");
+    s.guest = s.open(gateway(0), "child");
+    let both = block(0, 0).start..block(0, 1).end;
+    s.try_to(Intent::Zero, both.clone());
+    s.read(both);
+    s.end();
+}

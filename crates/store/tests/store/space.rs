@@ -1,7 +1,7 @@
 //! What takes space, and how it is given back.
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, SEGMENT_SIZE, Span, VolumeId, VolumeSet};
+use ballast_map::{ChunkKey, SEGMENT_SIZE, Span, VolumeId, VolumeSet, mix};
 use ballast_store::device::Device;
 use ballast_store::testing::areas;
 use ballast_store::{Config, Segment, Store, Want};
@@ -145,4 +145,40 @@ fn deleted_volumes_and_trimmed_segments_are_shed_with_no_write_and_nothing_else_
         assert_eq!(rig.read(key(at), Span::block(0), Want::Data), blocks);
     }
     assert_eq!(rig.read(key(9), Span::segment(0), Want::Data), late);
+}
+
+/// The shed volume may come back too, with an old backup of the monitors.
+#[test]
+fn shedding_after_a_torn_write_harms_no_other_volume_and_gives_no_wrong_bytes() {
+    let doomed = |index| ChunkKey { volume: VolumeId(2), index, layer: 0 };
+    let mut deleted = VolumeSet::default();
+    deleted.insert(VolumeId(2));
+    for seed in 0..200 {
+        let mut rig = Rig::tiny();
+        for step in 0..40 + seed % 7 {
+            let dice = mix(seed << 8 | step);
+            let key = [key, doomed][(dice & 1) as usize]((dice >> 8 & 3).exact());
+            let span = [Span::block(3), Span::segment(0)][(dice >> 1 & 1) as usize];
+            match dice >> 16 & 7 {
+                0 => rig.checkpoint(),
+                1 | 2 => _ = rig.apply(key, Op::Zero(Span::WHOLE)),
+                _ => _ = rig.write(key, span, dice),
+            }
+            rig.store.sync();
+            if step < 38 { rig.settle() } else { rig.submit() }
+        }
+        rig.disk.power_cut(seed);
+        let mut unshed = rig.after_power_cut(0);
+        Store::recover(&mut rig.disk, &rig.config).unwrap().shed(&mut rig.disk, &deleted).unwrap();
+        let mut shed = rig.after_power_cut(seed);
+        for at in 0..4 {
+            let read = |rig: &mut Rig, key| rig.read(key, Span::segment(0), Want::Data);
+            assert_eq!(read(&mut shed, key(at)), read(&mut unshed, key(at)), "seed {seed}");
+            let (left, before) = (read(&mut shed, doomed(at)), read(&mut unshed, doomed(at)));
+            let is_honest = |(left, before): ((_, Checksum, _), _)| {
+                left == before || left.1 == Checksum::DAMAGED
+            };
+            assert!(left.iter().zip(before.iter()).all(is_honest), "seed {seed}");
+        }
+    }
 }

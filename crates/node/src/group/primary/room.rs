@@ -67,6 +67,11 @@ pub(super) fn new_segments(
 }
 
 impl Primary {
+    /// The new segments that entries will take once they are applied.
+    pub fn segments_in_flight(&self) -> usize {
+        self.in_flight.iter().map(|entry| entry.new_segments).sum()
+    }
+
     /// As [`Primary::find_room`], and on the home nodes that have yet to catch up. See [`crate::quotas`].
     pub(super) fn find_room_for_tenant(
         &mut self,
@@ -106,8 +111,7 @@ impl Primary {
         others.extend(self.learners.awaited().map(|stream| stream.node));
         let theirs = others.iter().map(|node| cx.space.allowance_on(*node));
         let allowance = theirs.fold(cx.space.allowance(&cx.store), u32::min);
-        let in_flight: usize = self.in_flight.iter().map(|entry| entry.new_segments).sum();
-        if in_flight + segments.len() <= allowance as usize {
+        if self.segments_in_flight() + segments.len() <= allowance as usize {
             return Ok(());
         }
         let mut outcome = Ok(());
