@@ -20,5 +20,6 @@ and there is no other reproducer. The first used to flip bits on the disk itself
 If no other copy is good, a drain or a move then deletes that one, and a merge or a flattening goes on without it.
 
 **Attacked.** The story with `DiskFault::Garbles` is not as strict as the one that it replaced, in which only some blocks were wrong. That form is back as `and_on_one_that_garbles_only_those_blocks`, and is expected to fail.
-A fix is left to try, since it need not tell the two faults apart: a former holder could keep its copy until the lost block is overwritten or an operator removes the node.
-A disk that garbles every page of checksums under 400 MB of writes does not overflow its image (`a_disk_that_garbles_every_page_…`, in the store).
+A fix need not tell the two faults apart, and the simplest was tried: no copy is let go while any block is lost. The story then passed, but four others failed, since one block that is good nowhere kept its group degraded and its drain unfinished for ever.
+A finer one is left to try: the group counts as clean, and a former holder keeps just that chunk until the block is overwritten or an operator removes the node.
+A disk that garbles every page of checksums while a million of them change does not overflow its image (`a_disk_that_garbles_every_page_…`, in the store, which fails without the limit).

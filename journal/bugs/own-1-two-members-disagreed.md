@@ -37,3 +37,4 @@ That record was attacked in turn. A disputed block was overwritten, and both mem
 
 The table was checked independently against the code of catch-ups and mends, with the marks of damage that merges and flattenings write. No other way to a dispute was found, so no fix is left to try within the faults that are promised.
 The guarantees exclude an attacker and a process that lies, and do not name faulty memory. A bit that flips in a block or in its checksum makes damage, and no dispute. `an_outsider_that_is_ahead_…` fails if the interval is not compared.
+The sabotage patch `learner-shows-version`, which moved with that rule, is still caught.

@@ -543,18 +543,20 @@ fn a_disk_whose_roots_cannot_be_read_does_not_pass_for_a_blank_one() {
 #[test]
 fn a_disk_that_garbles_every_page_under_load_does_not_overflow_its_image() {
     let mut rig =
-        Rig::format(512 << 20, Config { loose_checksums: 0, ..Config::tiny() }).with_group();
+        Rig::format(5 << 30, Config { loose_checksums: 0, ..Config::tiny() }).with_group();
     let key = |index| ChunkKey { index, ..KEY };
     let spans = |step| (0..ballast_map::CHUNK_BLOCKS).step_by(step).map(Span::block);
-    for index in 0..100 {
+    for index in 0..1000 {
         spans(ballast_map::SEGMENT_BLOCKS.into()).for_each(|it| _ = rig.write(key(index), it, 1));
     }
     rig.checkpoint();
     let mut rig = rig.after_power_cut(1);
-    for index in 0..100 {
+    for index in 0..1000 {
         for first in (0..ballast_map::CHUNK_BLOCKS).step_by(32) {
             let span = Span { first: first + 1, count: 31 };
-            rig.store.patch(key(index), blocks(key(index), span, 2)).unwrap();
+            rig.store
+                .patch(key(index), ballast_wire::Blocks::filled(span, Checksum::ZEROED))
+                .unwrap();
             while let Some(io) = rig.store.poll_io() {
                 let id = io.id;
                 rig.disk.submit(io);
@@ -565,5 +567,5 @@ fn a_disk_that_garbles_every_page_under_load_does_not_overflow_its_image() {
     }
     assert!(!rig.store.is_faulty());
     let mut rig = rig.after_power_cut(2);
-    assert_eq!(rig.read(key(0), ONE, Want::Data), blocks(key(0), ONE, 2));
+    assert_eq!(sum(&mut rig, ONE, Want::Data), Checksum::ZEROED);
 }
