@@ -64,7 +64,7 @@ class Machine:
                 (self.work / file.name).write_bytes(file.read_bytes())
             set_keys(self.work / f"{name}.toml", state=str(self.work / "state"))
             return self.launch([name])
-        wait_for("the monitors", lambda: self.ask("monitor", "found", "--yes") is not None or time.sleep(1))
+        wait_for("the monitors", lambda: self.ask("config", "show") or time.sleep(1))
         nodes = [f"node-{self.index}-{number}" for number in range(options.nodes)]
         gateways = [f"gateway-{self.index}-{number}" for number in range(options.gateways)]
         for role, names in (("node", nodes), ("gateway", gateways)):

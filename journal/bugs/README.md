@@ -38,9 +38,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-4, operator-13, operator-14](operator-4-the-last-holders.md): a group's last holders were miscounted, and could be removed
 - [quorum-1](quorum-1-old-disks-and-changes-of-members.md): old monitors did not wait for one that was added since
 - [operator-5, monitor-2, operator-6](operator-5-histories-have-an-origin.md): one history of the monitors overwrote another
-- [monitor-3, monitor3-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
+- [monitor-3, monitor3-1, monitor4-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
-- [monitor2-4, monitor3-3](monitor2-4-a-copy-founded-a-cluster.md): an unused copy of a cluster's directory founded a second cluster, and an old cluster's refusal made no sense
+- [monitor2-4, monitor3-3, monitor4-2](monitor2-4-a-copy-founded-a-cluster.md): an unused copy of a cluster's directory founded a second cluster, and an old cluster's refusal made no sense
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
 - [vms-8, vms-4, vms-9](vms-8-qemu-saw-its-socket-close.md): QEMU saw its socket close, and lost pages, repeated writes or hung

@@ -17,10 +17,15 @@ volume of that name. Another order under a known key got that key's answer, and 
 **Across a restore.** A restore forgets the keys that were taken after its backup, so a retried rollback destroyed the writes since its first try.
 The monitors now refuse every unknown key that is dated before the restore. Should the restore's date lie in the future, they refuse only those that are
 over a minute old, so a fast clock shuts nobody out once it is put right. The restore used to be dated by its machine's boot, which is mended too.
-This takes a sender's clock that is not ahead by more than the time from its first try to the restore. One that is slow is refused for that long afterwards.
+A sender whose clock is slow is refused for that long afterwards.
 
 A key with no date cannot be told from a new one after a restore, and used to be obeyed again. So restored monitors refuse every such key that their backup lacks, from then on,
 and say how to date it. The command line and the Cinder driver date theirs. `nor_is_one_whose_key_has_no_date` was the reproducer, and failed before.
+
+**A fast clock across a restore (monitor4-1).** A key that was dated later than the restore passed for new, so a rollback from a fast clock was obeyed twice. No date can settle that.
+So an order that has a key also names the last restore as of its first try, in `Ballast-Restore`, and is refused if there has been another (`api/session.rs`). One that names none knows of none.
+The command line and the Cinder driver first send `?`, and learn the value from the refusal, which costs each order one more exchange and two more questions to the leader.
+Other clients need do so only once the monitors have been restored. `deploy::nor_does_one_from_a_fast_clock`, on real processes, failed before, and is the first reproducer.
 
 **A fast clock (monitor3-1).** Keys are forgotten in the order of their dates. So 262,144 orders from a clock that was a day ahead took the horizon past everybody else's clock,
 and shut them out for that day. A key that is over a minute ahead is now refused while the table is half full, so the keys that are forgotten are never those.

@@ -19,3 +19,6 @@ The other `quorum` tests, the simulator's stories and 600 seeds were also run wi
 **Reproducer.** The script, on real processes with 1.8 million snapshots: no election in the filling, in three backups of 3 to 4 s each, in refilling an emptied monitor, which took 55 s, or in removing one.
 
 **Cost.** A large monitor applies each entry twice, and took about 3.3 GB of memory instead of 1.7.
+
+**Attacked.** By reading only: a crash between a change of members and its snapshot, a job that a snapshot overtakes, and whether the two copies can differ. Nothing was found.
+A command still gives up after 7 s and blames the quorum, so by these figures a state of twice this size could not be backed up with it. That has not been run.

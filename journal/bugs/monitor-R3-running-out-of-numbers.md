@@ -10,3 +10,5 @@ waits for its holders, its layer is merged again. All that exists goes on workin
 
 **Still open.** The numbers still run out, and a test that is expected to fail shows it. Neither cure has been tried. A number cannot safely be used again, since passes, the nodes' memory
 of deletions and older backups all take it to mean one thing for ever. A wider number changes every chunk's key, and so the store's index, its checksums and placement.
+
+**Attacked.** By reading only: the checks of numbers, and the snapshot that loses the last one. Nothing was found.

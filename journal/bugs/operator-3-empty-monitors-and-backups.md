@@ -8,12 +8,12 @@ was served from any state, and written over any file.
 
 **Fix.**
 
-- Empty monitors found a cluster only at an admin's order. `init` and `up` leave a permit beside `client.toml`. A command that finds it sends
+- Empty monitors found a cluster only at an admin's order. `init` and `up` leave a permit in `client.toml`. A command that finds it sends
   the order first, and removes the permit once it is answered. So the steps of a deployment are as they were.
 - A state that a node has shown to be outdated is backed up only with `--outdated`, and only to a new file.
 - A backup never replaces one that is later, of another cluster or founding, or in another format (`backup.rs`).
 
-The order is ignored once a node or gateway that has had a map has reached the monitor. A copy of the directory [sends none](monitor2-4-a-copy-founded-a-cluster.md).
+The order is ignored once a node or gateway that has had a map has reached the monitor. So is one from [an unused copy of the directory](monitor2-4-a-copy-founded-a-cluster.md).
 
 **Tests.** `tests/quorum/restores.rs`, and `monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup` on real processes. Each failed with
 its part of the fix taken out.

@@ -22,3 +22,6 @@ that secret, which is of no use to a thief who poses as a monitor. `trust::nor_o
 This costs one more file to copy, to every machine, once in each replacement. A script that follows the old steps stops at `switch`, and each daemon's log says what it lacks.
 
 Until the last step the thief is an admin in every other way, and can fetch a backup.
+
+**Attacked.** On real processes, `switch.secret` was forgotten. `renew-daemons` named the daemons that lacked it, `finish` was refused and named the file, and a node and a gateway that were
+restarted meanwhile served. Once it had been copied, the replacement finished, and a later restore served too. Nothing was lost.

@@ -1,7 +1,6 @@
 //! The directory that `--cluster` names: where the monitors are, and a credential to show them.
 
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::Context;
 use ballast_daemon::api::Client;
@@ -13,13 +12,14 @@ use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::founding::FoundingPermit;
-
 pub struct ClusterDir(PathBuf);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ClientConfig {
+    /// The cluster has never answered. Once it has, no command can found it a second time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    founding: bool,
     monitors: Monitors,
 }
 
@@ -74,8 +74,8 @@ impl ClusterDir {
             .with_context(|| format!("{} is not a cluster's directory", self.0.display()))
     }
 
-    fn permit(&self) -> FoundingPermit {
-        FoundingPermit::beside(self.client_path())
+    fn save(&self, config: &ClientConfig) -> anyhow::Result<()> {
+        files::replace(&self.client_path(), &toml::to_string(config)?)
     }
 
     pub fn monitors(&self) -> anyhow::Result<Monitors> {
@@ -83,13 +83,12 @@ impl ClusterDir {
     }
 
     pub fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
-        files::replace(&self.client_path(), &toml::to_string(&ClientConfig { monitors })?)
+        self.save(&ClientConfig { founding: false, monitors })
     }
 
     /// The first command that reaches these monitors has them found the cluster.
     pub fn set_founders(&self, monitors: Monitors) -> anyhow::Result<()> {
-        self.set_monitors(monitors)?;
-        self.permit().grant()
+        self.save(&ClientConfig { founding: true, monitors })
     }
 
     pub fn admin(&self) -> anyhow::Result<Credential> {
@@ -98,10 +97,12 @@ impl ClusterDir {
     }
 
     pub fn client(&self, credential: Credential) -> anyhow::Result<Client> {
-        let (monitors, permit) = (self.monitors()?, self.permit());
+        let ClientConfig { founding, monitors } = self.config()?;
         let client =
             Client::new(Keyring::new(credential)?.client_config(), monitors.into_values())?;
-        let may_found = permit.holds_at(SystemTime::now());
-        Ok(if may_found { client.founding(move || permit.spend()) } else { client })
+        let dir = Self::new(&self.0);
+        // If the file cannot be written, the next command tries again.
+        let record = move || _ = dir.monitors().and_then(|monitors| dir.set_monitors(monitors));
+        Ok(if founding { client.founding(record) } else { client })
     }
 }

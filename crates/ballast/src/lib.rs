@@ -11,7 +11,6 @@ mod backup;
 pub mod cli;
 mod cluster_dir;
 mod deploy;
-mod founding;
 mod local;
 pub mod output;
 mod route;

@@ -195,6 +195,11 @@ impl Monitor {
         &self.state.map
     }
 
+    /// Whether some monitor is known to have been elected.
+    pub fn knows_a_leader(&self) -> bool {
+        self.consensus.leader().is_some()
+    }
+
     /// By this monitor's own account.
     pub fn state(&self) -> MonitorState {
         match self.leader {

@@ -16,6 +16,8 @@ from pathlib import Path
 
 # The name in every monitor's certificate.
 ANY_MONITOR = "monitor.ballast"
+# An order names the monitors' last restore, which it learns by being refused once.
+RESTORE = "Ballast-Restore"
 # In seconds. A monitor that is up answers within ten, if only to say that it has no quorum.
 CONNECT_LIMIT = 2
 ANSWER_LIMIT = 12
@@ -53,15 +55,18 @@ class Client:
     def _request(self, method, path, body):
         url = "/".join(["/v1", *(urllib.parse.quote(part, safe="") for part in path)])
         key = f"{secrets.randbits(64)}@{time.time_ns() // 1_000_000}"
-        headers = {"Content-Type": "application/json", "Idempotency-Key": key}
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key, RESTORE: "?"}
         monitors, tls = self._load()
         deadline = time.monotonic() + GIVE_UP_AFTER
         while True:
             turn = self._turn
             try:
-                status, answer = _exchange(monitors[turn % len(monitors)], tls, method, url, body, headers)
+                status, restore, answer = _exchange(monitors[turn % len(monitors)], tls, method, url, body, headers)
             except (OSError, http.client.HTTPException) as error:
-                status, answer = None, str(error)
+                status, restore, answer = None, None, str(error)
+            if restore and headers[RESTORE] == "?":
+                headers[RESTORE] = restore
+                continue
             if status == http.client.OK:
                 return json.loads(answer)
             if status not in (None, http.client.SERVICE_UNAVAILABLE):
@@ -94,7 +99,7 @@ def _exchange(monitor, tls, method, url, body, headers):
             connection.sock = secure
             connection.request(method, url, body, headers)
             response = connection.getresponse()
-            return response.status, response.read().decode()
+            return response.status, response.getheader(RESTORE), response.read().decode()
 
 
 def _problem(answer):

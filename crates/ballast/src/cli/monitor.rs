@@ -19,7 +19,7 @@ pub enum Monitor {
     /// List every monitor
     #[command(visible_alias = "ls")]
     List,
-    /// Have monitors that are all empty begin a new cluster, if the first command has not
+    /// Have monitors that are all empty begin a new cluster, though they have had one
     Found {
         /// Do not ask first
         #[arg(long)]
@@ -124,7 +124,7 @@ impl Monitor {
             Self::List => options.show(&options.client()?.status()?.monitors, |all| list(all)),
             Self::Found { yes } => {
                 confirm(yes, RISK_OF_FOUNDING, "new")?;
-                options.client()?.order(&["founding"], &())?;
+                options.client()?.order(&["founding", "anew"], &())?;
                 options.done("The monitors have a cluster.".into())
             }
             Self::Add(new) => {

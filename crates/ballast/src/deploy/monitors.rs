@@ -63,9 +63,8 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
     cluster.set_founders(monitors.clone())?;
 
-    let mut advice = "Made a cluster. Once every monitor runs, your first command starts it; or \
-                      after an hour or from a copy of the directory, `ballast monitor found`:\n"
-        .to_owned();
+    let mut advice =
+        "Made a cluster. It starts at your first command, once every monitor runs:\n".to_owned();
     for (id, address) in &monitors {
         let name = config::founder_name(*id);
         cluster.provide_credential(&authority, Role::Monitor, id.0, &name)?;

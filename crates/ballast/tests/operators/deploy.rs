@@ -156,6 +156,34 @@ fn a_rollback_that_is_retried_across_a_restore_undoes_no_later_write() {
 }
 
 #[test]
+fn nor_does_one_from_a_fast_clock() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let in_an_hour = UNIX_EPOCH.elapsed().unwrap().as_millis() + 3_600_000;
+    let roll_back = |number: u64, header: &str| {
+        let order =
+            format!(r#"-H 'Idempotency-Key: {number}@{in_an_hour}' {header} --json '"rollback"'"#);
+        let send = || curl(&cluster, Some("admin"), &order, "/v1/snapshots/disk/old");
+        eventually("an answer", || Some(send()).filter(|(status, _)| *status != 503))
+    };
+    // The second time, the order is a new one that names the first restore.
+    let mut header = String::new();
+    for number in [1, 2] {
+        assert_eq!(roll_back(number, &header).0, 200);
+        io(&uri, "read -P 0 0 1M");
+        io(&uri, "write -P 1 0 1M");
+        assert!(restore(&cluster, "backup").status().unwrap().success());
+        cluster.up().unwrap();
+        let (status, answer) = roll_back(number, &header);
+        io(&uri, "read -P 1 0 1M");
+        assert_eq!(status, 400);
+        header = format!("-H '{}'", answer.split('`').nth(1).unwrap());
+    }
+}
+
+#[test]
 fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
     let file = cluster.scratch("backup");
@@ -176,34 +204,86 @@ fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
     assert_eq!(std::fs::read(&file).unwrap(), good);
 }
 
+/// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.
+struct Deployment(tempfile::TempDir);
+
+impl Deployment {
+    fn new(monitor: &str) -> Self {
+        let this = Self(tempfile::tempdir().unwrap());
+        this.run(PROGRAM, &format!("init --dir c --state-dir state --monitor {monitor}"));
+        // Its port is the same for every address.
+        this.run("sed", "-i /^dashboard/d c/monitors/monitor-0/monitor-0.toml");
+        this.run("cp", "-a c copy");
+        this
+    }
+
+    fn command(&self, program: &str, line: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(line.split(' ')).current_dir(&self.0);
+        command
+    }
+
+    fn run(&self, program: &str, line: &str) {
+        output_of(&mut self.command(program, line)).unwrap();
+    }
+
+    fn start(&self, dir: &str) -> Background {
+        let line = format!("daemon monitor {dir}/monitors/monitor-0/monitor-0.toml");
+        Background::start(&mut self.command(PROGRAM, &line))
+    }
+
+    fn list_from(&self, dir: &str) -> Result<String, String> {
+        let mut list = self.command(PROGRAM, &format!("--cluster {dir} volume list"));
+        output_of(&mut list).map_err(|error| error.to_string())
+    }
+
+    /// Waits until the monitor answers, if only to say that it has no quorum.
+    fn answer_to(&self, dir: &str) -> Result<String, String> {
+        eventually("the monitor", || match self.list_from(dir) {
+            Err(error) if !error.contains("without a quorum") => None,
+            answer => Some(answer),
+        })
+    }
+
+    /// Founds the cluster from `dir`, and stops its monitor.
+    fn found_from(&self, dir: &str) {
+        let _monitor = self.start("c");
+        eventually("the founding", || self.list_from(dir).ok());
+    }
+}
+
 #[test]
 fn nor_does_a_copy_of_the_directory_that_has_never_been_used() {
-    let dir = tempfile::tempdir().unwrap();
-    let run = |program: &str, line: &str| {
-        let mut command = Command::new(program);
-        command.args(line.split(' ')).current_dir(&dir);
-        command
-    };
-    output_of(&mut run(PROGRAM, "init --dir c --state-dir state --monitor 127.9.1.1")).unwrap();
-    output_of(&mut run("cp", "-a c copy")).unwrap();
-    let start = || {
-        Background::start(&mut run(PROGRAM, "daemon monitor c/monitors/monitor-0/monitor-0.toml"))
-    };
-    let monitor = start();
-    eventually("the founding", || output_of(&mut run(PROGRAM, "--cluster c volume list")).ok());
-    drop(monitor);
-    output_of(&mut run("rm", "-r c/monitors/monitor-0/state")).unwrap();
+    let deployment = Deployment::new("127.9.1.1");
+    deployment.found_from("c");
+    deployment.run("rm", "-r c/monitors/monitor-0/state");
 
-    let _monitor = start();
-    let ask_from = |dir: &str| {
-        let error = eventually("the monitor", || {
-            let error = output_of(&mut run(PROGRAM, &format!("--cluster {dir} volume list")));
-            Some(error.unwrap_err().to_string()).filter(|it| it.contains("without a quorum"))
-        });
-        assert!(error.contains("monitor found"), "{error}");
-    };
-    ask_from("copy");
+    let _monitor = deployment.start("c");
+    assert!(deployment.answer_to("copy").unwrap_err().contains("monitor found"));
     // Nor does it once it has been put back in the place of its original.
-    output_of(&mut run("cp", "-aT copy c")).unwrap();
-    ask_from("c");
+    deployment.run("cp", "-aT copy c");
+    assert!(deployment.answer_to("c").unwrap_err().contains("monitor found"));
+}
+
+/// No bit of this differs from a first deployment.
+#[test]
+#[should_panic = "known issue monitor2-4"]
+fn even_if_the_monitors_machine_has_been_installed_afresh() {
+    let deployment = Deployment::new("127.9.1.2");
+    deployment.found_from("c");
+    let _monitor = deployment.start("copy");
+    assert!(deployment.answer_to("copy").is_err(), "known issue monitor2-4");
+}
+
+#[test]
+fn the_first_command_founds_the_cluster_though_the_directory_is_old_and_made_private() {
+    let deployment = Deployment::new("127.9.1.3");
+    deployment.run("chmod", "-R go-rwx c");
+    deployment.run("find", "c -exec touch -d yesterday {} +");
+    deployment.found_from("c");
+}
+
+#[test]
+fn or_is_a_copy() {
+    Deployment::new("127.9.1.4").found_from("copy");
 }

@@ -27,7 +27,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 
 use super::error::Problem;
-use super::{FORMAT_HEADER, KEY_HEADER};
+use super::{FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
 use crate::config::{Monitors, Ports};
 
 const STAGGER: Duration = Duration::from_millis(200);
@@ -154,17 +154,23 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
-        let request = Request::builder()
+        let mut request = Request::builder()
             .method(method)
             .uri(uri(path))
             .header(HOST, ANY_MONITOR)
             .header(CONTENT_TYPE, "application/json")
             .header(KEY_HEADER, format!("{}@{}", rand::random::<u64>(), super::unix_ms()))
-            .body(Full::from(body));
-        self.runtime.block_on(self.race(request.map_err(|e| ClientError::Refused(e.to_string()))?))
+            .header(RESTORE_HEADER, "?")
+            .body(Full::from(body))
+            .map_err(|error| ClientError::Refused(error.to_string()))?;
+        let answer = self.runtime.block_on(self.race(&request))?;
+        // An order is refused with the last restore, and is first tried in earnest once it names that.
+        let Some(last) = answer.headers().get(RESTORE_HEADER) else { return outcome_of(answer) };
+        request.headers_mut().insert(RESTORE_HEADER, last.clone());
+        outcome_of(self.runtime.block_on(self.race(&request))?)
     }
 
-    async fn race(&self, request: Request<Full<Bytes>>) -> Result<Bytes, ClientError> {
+    async fn race(&self, request: &Request<Full<Bytes>>) -> Result<Response<Bytes>, ClientError> {
         let start = Instant::now();
         let mut troubles = vec![Trouble::Silent; self.monitors.len()];
         let mut attempts = JoinSet::new();
@@ -188,7 +194,7 @@ impl Client {
             };
             troubles[index] = match outcome {
                 Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Trouble::Alone,
-                Ok(answer) => return outcome_of(answer),
+                Ok(answer) => return Ok(answer),
                 Err(error) if is_refused(&error) => Trouble::Absent,
                 Err(error) => Trouble::Failed(format!("{error:#}")),
             };
@@ -214,7 +220,7 @@ fn advise(troubles: &[Trouble]) -> &'static str {
     let up = troubles.iter().filter(|it| matches!(it, Trouble::Alone)).count();
     if up == troubles.len() {
         return "\nTheir logs say what they wait for. If they have all lost their state, see \
-                \"Lost quorum\" in the runbook. If the cluster is new and has never answered: \
+                \"Lost quorum\" in the runbook. To give up their cluster and begin a new one: \
                 `ballast monitor found`";
     }
     if up * 2 <= troubles.len() {

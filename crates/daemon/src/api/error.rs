@@ -8,6 +8,8 @@ use ballast_runtime::trust::TrustError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::RESTORE_HEADER;
+
 /// In bytes. An error may quote a request of any length.
 const MAX_PROBLEM: usize = 1000;
 
@@ -19,6 +21,11 @@ pub enum ApiError {
     Unidentified(String),
     #[error("a {0} credential may not do this")]
     Forbidden(&'static str),
+    #[error(
+        "this order does not name the monitors' last restore. If it has been sent before, they cannot \
+         tell whether they have carried it out. If it is new, send it with `{RESTORE_HEADER}: {0}`"
+    )]
+    OtherRestore(u64),
     #[error("this monitor cannot sign: {0:#}")]
     NoAuthority(anyhow::Error),
     #[error(transparent)]
@@ -38,11 +45,17 @@ impl IntoResponse for ApiError {
             Self::Monitor(NoQuorum) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Monitor(NotFound(_)) => StatusCode::NOT_FOUND,
             Self::Monitor(Exists(_) | Refused(_)) | Self::NoAuthority(_) => StatusCode::CONFLICT,
-            Self::Monitor(Invalid(_)) | Self::Trust(_) => StatusCode::BAD_REQUEST,
+            Self::Monitor(Invalid(_)) | Self::OtherRestore(_) | Self::Trust(_) => {
+                StatusCode::BAD_REQUEST
+            }
             Self::Monitor(BadToken) | Self::Unidentified(_) => StatusCode::UNAUTHORIZED,
             Self::Forbidden(_) => StatusCode::FORBIDDEN,
         };
-        (status, Json(Problem { error: admin::abridge(&self.to_string(), MAX_PROBLEM) }))
-            .into_response()
+        let problem = Problem { error: admin::abridge(&self.to_string(), MAX_PROBLEM) };
+        let mut response = (status, Json(problem)).into_response();
+        if let Self::OtherRestore(last) = self {
+            response.headers_mut().insert(RESTORE_HEADER, last.into());
+        }
+        response
     }
 }

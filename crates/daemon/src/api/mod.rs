@@ -18,6 +18,8 @@ pub use session::Session;
 
 /// Names a request, so that it takes effect once however many monitors it reaches.
 const KEY_HEADER: &str = "idempotency-key";
+/// In an order, the last restore as of its first try. In the refusal of one that names another, the true one.
+const RESTORE_HEADER: &str = "ballast-restore";
 /// In each answer, the newest format that the monitor knows.
 const FORMAT_HEADER: &str = "ballast-format";
 

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::error::Problem;
 use super::members;
 use super::server::Api;
-use super::session::{Answer, Session};
+use super::session::{Answer, Session, respond};
 use crate::config::Ports;
 use crate::diagnosis::Finding;
 
@@ -24,7 +24,9 @@ const INTRODUCTION: &str = "Served by every monitor, on the port after its own, 
     `Idempotency-Key: NUMBER@MILLISECONDS` with a change: a random 64-bit number, and the time since \
     1970 of the first try. It then takes effect once however often it is retried, or is refused as \
     too old, as it is after a restore of the monitors. Up to 262,144 keys may be a bare number, but \
-    no new one once the monitors have been restored. In a change \
+    no new one once the monitors have been restored. From then on, a change that has a key must also \
+    name the last restore in `Ballast-Restore`, as it was before the first try. To learn that, send \
+    the change with `Ballast-Restore: ?`, which is refused with the value in the same header. In a change \
     to a volume or a snapshot, the name `NAME#ID` means only the one that has that id.";
 
 #[derive(OpenApi)]
@@ -54,6 +56,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(backup))
         .routes(routes!(outdated_backup))
         .routes(routes!(found))
+        .routes(routes!(found_anew))
         .merge(members::routes())
 }
 
@@ -285,8 +288,20 @@ async fn outdated_backup(session: Session) -> Answer {
     session.query(Query::Backup { even_if_outdated: true }).await
 }
 
-/// Make a new cluster if no monitor has any state. Send it to the first monitor, and only once
+/// Make a new cluster if no monitor has any state, and the first has never had one. Send it to that one
 #[utoipa::path(post, path = "/v1/founding", responses((status = OK)))]
 async fn found(session: Session) -> Answer {
+    let (api, _) = session.holder()?;
+    if api.founded.is_on_record() {
+        // This asks the leader, so like the order it succeeds only once there is one.
+        session.as_admin().await?;
+        return Ok(respond(Reply::Done));
+    }
+    found_anew(session).await
+}
+
+/// The same, even if the monitors have had a cluster and lost their state
+#[utoipa::path(post, path = "/v1/founding/anew", responses((status = OK)))]
+async fn found_anew(session: Session) -> Answer {
     session.request(Request::Found).await
 }

@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use super::{FORMAT_HEADER, Line, routes};
 use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
+use crate::monitor::Founded;
 use crate::{dashboard, files, metrics};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -34,6 +35,7 @@ pub struct Api {
     pub ask: Ask,
     /// The monitor's credential, and those that it no longer accepts.
     pub keyring: Keyring,
+    pub(super) founded: Founded,
     pub(super) joins: Arc<Semaphore>,
     pub(super) readers: Line,
     /// Apart from the readers, so that a busy one does not silence the alerts.
@@ -61,6 +63,7 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
     let (readers, scrapes) = Default::default();
     let api = Arc::new(Api {
         ask,
+        founded: Founded::of(&keyring.identity(), &config.credential),
         keyring,
         joins,
         readers,

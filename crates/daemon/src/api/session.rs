@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::FromRequestParts;
+use axum::http::HeaderValue;
 use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
@@ -14,14 +15,16 @@ use ballast_runtime::trust::{self, Identity, Role};
 use rustls::pki_types::CertificateDer;
 use serde_json::json;
 
-use super::KEY_HEADER;
 use super::error::ApiError;
 use super::routes::{Report, ScrubRound};
 use super::server::Api;
+use super::{KEY_HEADER, RESTORE_HEADER};
 use crate::diagnosis::diagnose;
 use crate::http::Caller;
 
 pub type Answer = Result<Response, ApiError>;
+
+const NEVER_RESTORED: u64 = 0;
 
 /// One request's caller, whose credential has been checked.
 pub struct Session {
@@ -31,6 +34,8 @@ pub struct Session {
     identity: Option<Identity>,
     certificate: Option<CertificateDer<'static>>,
     key: Key,
+    /// The last restore as of the first try. Absent if the caller has given no key, and so cannot retry.
+    restore: Option<HeaderValue>,
 }
 
 impl FromRequestParts<Arc<Api>> for Session {
@@ -43,7 +48,14 @@ impl FromRequestParts<Arc<Api>> for Session {
             Some(Caller::Tls(Some(chain))) => chain.first().cloned(),
             _ => None,
         };
-        Ok(Self { api: api.clone(), role, identity, certificate, key: key_of(parts)? })
+        Ok(Self {
+            api: api.clone(),
+            role,
+            identity,
+            certificate,
+            key: key_of(parts)?,
+            restore: restore_of(parts),
+        })
     }
 }
 
@@ -77,6 +89,12 @@ fn key_of(parts: &Parts) -> Result<Key, ApiError> {
     });
     let why = || format!("{KEY_HEADER} must be a 64-bit number, or NUMBER@MILLISECONDS");
     Ok(key.ok_or_else(|| admin::Error::Invalid(why()))?)
+}
+
+/// A caller that has a key and names no restore knows of none.
+fn restore_of(parts: &Parts) -> Option<HeaderValue> {
+    let implied = || parts.headers.contains_key(KEY_HEADER).then(|| NEVER_RESTORED.into());
+    parts.headers.get(RESTORE_HEADER).cloned().or_else(implied)
 }
 
 impl Session {
@@ -138,8 +156,23 @@ impl Session {
         }
     }
 
+    /// The number that names it.
+    async fn last_restore(&self) -> Result<u64, ApiError> {
+        match self.ask(super::new_key(), Request::Query(Query::LastRestore)).await? {
+            Reply::LastRestore(date) => Ok(date.unwrap_or(NEVER_RESTORED)),
+            other => unreachable!("the last restore was answered with {other:?}"),
+        }
+    }
+
     /// Gives the leader an order, which takes effect once however often the caller sends it.
     pub async fn order(&self, order: Order) -> Answer {
+        // A restore forgets keys, and their dates tell that only if the clocks agree.
+        if let Some(named) = &self.restore {
+            let last = self.last_restore().await?;
+            if *named != last.to_string() {
+                return Err(ApiError::OtherRestore(last));
+            }
+        }
         self.request(Request::Order(order)).await
     }
 
@@ -163,6 +196,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Certificates(certificates) => Json(certificates).into_response(),
         Reply::Tokens(tokens) => Json(tokens).into_response(),
         Reply::IsRevoked(answer) | Reply::IsRemoved(answer) => Json(answer).into_response(),
+        Reply::LastRestore(date) => Json(date).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),

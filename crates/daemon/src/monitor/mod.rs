@@ -2,6 +2,7 @@
 
 mod credential;
 mod disk;
+mod founded;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -35,6 +36,8 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 const MEMBER_BYTES_PER_SECOND: u64 = 4 << 20;
 
 const PRIORITY: i32 = -20;
+
+pub use founded::Founded;
 
 type Question = (Key, Request, oneshot::Sender<Answer>);
 
@@ -73,6 +76,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
     MonitorDaemon {
+        unrecorded: Some(Founded::of(&keyring.identity(), &config.credential)),
         monitor,
         reactor,
         keyring,
@@ -176,6 +180,8 @@ struct MonitorDaemon {
     reactor: Reactor,
     keyring: Keyring,
     marker_file: MarkerFile,
+    /// Until there is a leader, the founding could yet be lost in a crash.
+    unrecorded: Option<Founded>,
     saves: mpsc::SyncSender<Save>,
     saved: Mailbox<Result<(), redb::Error>>,
     jobs: mpsc::SyncSender<Job>,
@@ -228,6 +234,9 @@ impl MonitorDaemon {
             self.jobs.send(job).ok().context("the thread that encodes the state has ended")?;
         }
         self.reactor.transmit(&mut self.monitor);
+        if let Some(founded) = self.unrecorded.take_if(|_| self.monitor.knows_a_leader()) {
+            founded.record();
+        }
         while let Some((key, answer)) = self.monitor.poll_admin() {
             // An asker that has hung up needs no answer.
             if let Some(reply) = self.askers.remove(&key) {

@@ -104,6 +104,7 @@ impl Query {
             | Self::Activity
             | Self::Certificates
             | Self::Tokens
+            | Self::LastRestore
             | Self::IsRevoked { .. }
             | Self::IsRemoved { .. }
             | Self::Backup { .. } => Ok(()),

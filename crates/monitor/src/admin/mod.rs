@@ -128,6 +128,8 @@ pub enum Query {
     Certificates,
     /// The join tokens that have not expired.
     Tokens,
+    /// The date of the last restore, if there has been one.
+    LastRestore,
     /// Whether a certificate has been revoked.
     IsRevoked {
         /// Its serial number.
@@ -491,6 +493,8 @@ pub enum Reply {
     Certificates(Vec<Certificate>),
     /// Answers [`Query::Tokens`].
     Tokens(Vec<TokenSummary>),
+    /// Answers [`Query::LastRestore`].
+    LastRestore(Option<u64>),
     /// Answers [`Query::IsRevoked`].
     IsRevoked(bool),
     /// Answers [`Query::IsRemoved`].

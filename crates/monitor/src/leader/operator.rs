@@ -119,6 +119,7 @@ impl Leader {
             Request::Query(
                 query @ (Query::Backup { even_if_outdated: true }
                 | Query::Certificates
+                | Query::LastRestore
                 | Query::IsRevoked { .. }),
             ) => Some(leader.answer(world, query)),
             Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader

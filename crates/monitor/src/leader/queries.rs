@@ -53,6 +53,7 @@ impl Leader {
                 token.map_or(Ok(()), |it| state.check_node_token(world.unix_ms, &it))?;
                 Reply::IsRemoved(state.is_removed(NodeId(*node)))
             }
+            Query::LastRestore => Reply::LastRestore(state.answers.last_restore()),
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup { .. } if world.consensus.is_large() => {
                 Reply::BackupDue { index: world.consensus.applied() }

@@ -5,8 +5,8 @@
 //! wrong clock can only have a new order refused. A key with no date is remembered for good.
 //!
 //! A restore forgets the keys that were taken after its backup, so it refuses every unknown key that
-//! is dated before it, or has no date. That does take clocks that agree to within the time that a
-//! restore takes.
+//! is dated before it, or has no date. A fast clock could get a key past that, so the admin API also
+//! has each sender name the last restore that it knew of at its first try.
 
 use std::collections::BTreeMap;
 
@@ -97,6 +97,11 @@ impl Answers {
     /// push the horizon past everybody else's clock.
     fn is_crowded_by(&self, now_ms: u64, date: u64) -> bool {
         date > now_ms.saturating_add(NEW_FOR_MS) && self.dated.len() >= MAX_KEPT / 2
+    }
+
+    /// Its date.
+    pub fn last_restore(&self) -> Option<u64> {
+        self.restored_ms
     }
 
     pub(super) fn note_restore(&mut self, now_ms: u64) {
