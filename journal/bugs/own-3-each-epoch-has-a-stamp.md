@@ -22,3 +22,6 @@ The stories that stop monitors in `tests/quorum` now show a genuine signature.
 cannot catch up from another, as was already so with summaries.
 
 **Limits.** At most 16,777,216 stamps are kept, so a node that is left down for longer than that proves nothing. Until a node that knows better speaks, nothing can tell.
+
+**Attacked.** A primary missed 10 and then 40 epochs, just before every monitor stopped. A volume that was already open went on. One that had been opened meanwhile
+[waited](monitor4-3-a-primary-had-nobody-to-ask.md). The stamps' bounds, and false stops after a restore, were only read.

@@ -237,6 +237,8 @@ impl Node {
             if !self.session.is_serving() {
                 // The gateway may not know that others have taken over meanwhile.
                 cx.tell_roles(Peer::Gateway(gateway), [cx.map().group_of(request.key)]);
+            } else if let Some(fellow) = held::fellow_of(cx, request.key) {
+                cx.feed.want(cx.now, request.epoch, fellow.into());
             }
             return self.held.push(
                 cx,

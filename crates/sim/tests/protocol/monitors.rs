@@ -21,6 +21,32 @@ fn an_open_volume_works_with_every_monitor_down() {
     the_end!(s);
 }
 
+/// Just before the monitors stop, so many volumes are made and one is opened. Its primary has
+/// heard of none of that. Says whether a write is then answered.
+fn writes_after_a_primary_has_missed(volumes: u32) -> bool {
+    let mut s = Script::exclusive();
+    let route = Route::between(s.leader().expect("there is one"), s.cast[0]);
+    s.lose(route);
+    (1..=volumes).for_each(|it| s.create_volume(&format!("v{it}"), 1 << 30, false));
+    s.guest = s.open(gateway(0), "v1");
+    s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+    // Some of these chunks are that primary's.
+    let writes: Vec<_> = (0..32).map(|chunk| s.begin_write(block(chunk, 0))).collect();
+    s.run_for(seconds(10));
+    writes.into_iter().all(|write| s.is_answered(write))
+}
+
+#[test]
+fn so_does_one_whose_opening_a_primary_has_missed() {
+    assert!(writes_after_a_primary_has_missed(1));
+}
+
+#[test]
+#[should_panic = "known issue monitor4-3"]
+fn however_many_epochs_it_has_missed() {
+    assert!(writes_after_a_primary_has_missed(40), "known issue monitor4-3");
+}
+
 #[test]
 fn an_empty_monitor_and_a_stale_one_make_no_majority() {
     let mut s = Script::exclusive();
