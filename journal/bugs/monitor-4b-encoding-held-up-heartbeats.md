@@ -20,5 +20,6 @@ The other `quorum` tests, the simulator's stories and 600 seeds were also run wi
 
 **Cost.** A large monitor applies each entry twice, and took about 3.3 GB of memory instead of 1.7.
 
-**Attacked.** By reading only: a crash between a change of members and its snapshot, a job that a snapshot overtakes, and whether the two copies can differ. Nothing was found.
+**Attacked.** The monitors were restarted between two changes of members and their snapshot, and then made to depend on the new one (`changes_of_members_outlive…`). That held.
+Whether the two copies can differ was only read, and nothing was found.
 A command still gives up after 7 s and blames the quorum, so by these figures a state of twice this size could not be backed up with it. That has not been run.

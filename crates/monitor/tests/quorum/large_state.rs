@@ -110,3 +110,23 @@ fn a_fold_that_the_leaders_snapshot_has_overtaken_is_dropped() {
     quorum.ask(1, create("last")).unwrap();
     assert!(back_up(&mut quorum, slow) == back_up(&mut quorum, 1));
 }
+
+#[test]
+fn changes_of_members_outlive_a_crash_before_their_snapshot() {
+    let mut quorum = large(54);
+    hold_jobs(&mut quorum, true);
+    add(&mut quorum, 4);
+    quorum.run(seconds(2));
+    quorum.ask(1, remove(3)).unwrap();
+    quorum.ask(1, create("meanwhile")).unwrap();
+    [1, 2, 4].into_iter().for_each(|id| quorum.restart(id));
+    quorum.seat(3).monitor = None;
+    hold_jobs(&mut quorum, false);
+    quorum.run(seconds(20));
+
+    // The new monitor's vote is needed now.
+    quorum.seat(2).monitor = None;
+    quorum.run(seconds(3));
+    assert!(volumes(&mut quorum, 4).unwrap().contains("meanwhile"));
+    assert!(back_up(&mut quorum, 1) == back_up(&mut quorum, 4));
+}
