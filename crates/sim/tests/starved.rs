@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
+use ballast_sim::gray::{Hardware, Rig};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Dice, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Dice, DiskFault, Spec, millis, seconds};
 
 const SLICE: Duration = millis(20);
 
@@ -91,4 +92,29 @@ fn under_load_only_the_dead_get_a_verdict() {
     run(&mut cluster, &mut processors, 1000);
     assert!(!cluster.map().is_alive(NodeId(0)));
     assert_eq!(verdicts(&mut cluster), 1);
+}
+
+/// A quarter of the nodes stop for 0.6 s in every four. The rest have all the processors that they need.
+#[test]
+fn nodes_that_keep_stopping_do_not_pass_for_a_starved_fleet() {
+    let profile = Profile { requests_per_second: 200.0, ..Profile::default() };
+    let mut rig = Rig::new(Hardware::Fast, 0, 24, profile);
+    let stutter = |rig: &mut Rig, rounds| {
+        let round = |_| {
+            (0..6).for_each(|node| rig.cluster.pause(NodeId(node)));
+            let stopped = rig.run(millis(600), |_, _| {}).quantile(1.0);
+            (0..6).for_each(|node| rig.cluster.resume(NodeId(node)));
+            stopped.max(rig.run(millis(3400), |_, _| {}).quantile(1.0))
+        };
+        (0..rounds).map(round).max().unwrap()
+    };
+    let (slow, paused) = (NodeId(10), NodeId(20));
+    stutter(&mut rig, 1);
+    rig.cluster.afflict(slow, Some(DiskFault::Slow(millis(50))));
+    stutter(&mut rig, 7);
+    assert!(rig.is_sidelined(slow));
+
+    rig.cluster.pause(paused);
+    let longest = stutter(&mut rig, 1);
+    assert!(!rig.cluster.map().is_alive(paused) && longest < seconds(2), "{longest:?}");
 }

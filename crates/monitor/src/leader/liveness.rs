@@ -35,6 +35,10 @@ const SILENCE: Duration = ms(400);
 const STEADY: Duration = ms(5000);
 /// The fleet is starved if one node in so many, and at least so many, have lately had a break that ended.
 const STARVED: (usize, usize) = (10, 6);
+/// After so long the breaks must have spread. If they keep to the same few nodes, those are sick.
+const SPREADS_WITHIN: Duration = ms(10_000);
+/// They have spread if more than one node in so many has had one within so long.
+const SPREAD: (usize, Duration) = (3, ms(60_000));
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
@@ -86,6 +90,8 @@ pub struct Liveness {
     last_arrival: Time,
     strain: Strain,
     is_starved: bool,
+    /// When the present spell of many breaks began, and when it was last seen.
+    breaks: Option<(Time, Time)>,
     /// Since when a verdict has been waiting.
     roll_call: Option<Time>,
 }
@@ -200,13 +206,22 @@ impl Liveness {
     /// `is_behind` with its peering and heartbeats are not yet steady, as in a cold start.
     pub fn watch_for_starvation(&mut self, world: &World, is_behind: bool) {
         let (now, state) = (world.now, world.state);
-        let has_resumed = |watch: &Watch| watch.resumed.is_some_and(|at| now - at < STEADY);
-        let is_late = |watch: &Watch| has_resumed(watch) || is_behind && !watch.is_steady(now);
-        let late =
-            self.watches.iter().filter(|(node, it)| is_late(it) && state.map.is_alive(**node));
-        let is_widespread = late.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0);
-        self.is_starved = is_widespread
+        let alive = || self.watches.iter().filter(|(node, _)| state.map.is_alive(**node));
+        let late = alive().filter(|(_, it)| {
+            it.has_resumed_within(now, STEADY) || is_behind && !it.is_steady(now)
+        });
+        let are_many = late.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0)
             && self.strain.are_many(late.map(|(node, _)| Place::of(state, (*node).into())));
+        if !are_many {
+            self.is_starved = false;
+            return;
+        }
+        let spell = self.breaks.filter(|(_, last)| now - *last < SPREAD.1);
+        let began = spell.map_or(now, |(began, _)| began);
+        self.breaks = Some((began, now));
+        let affected = alive().filter(|(_, it)| it.has_resumed_within(now, SPREAD.1)).count();
+        self.is_starved =
+            is_behind || now - began < SPREADS_WITHIN || affected * SPREAD.0 > alive().count();
     }
 
     /// Whatever the leader changes then only adds to the work, and a silence of seconds means nothing.
@@ -371,6 +386,10 @@ impl Watch {
     /// lags, or if others have lately been answered after all.
     fn may_be_queueing(&self, now: Time, lags: bool) -> bool {
         self.is_beating(now) && (lags || self.vouched.is_some_and(|at| now - at < PATIENCE.1))
+    }
+
+    fn has_resumed_within(&self, now: Time, time: Duration) -> bool {
+        self.resumed.is_some_and(|at| now - at < time)
     }
 
     fn is_steady(&self, now: Time) -> bool {
