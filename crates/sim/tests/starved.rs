@@ -118,3 +118,19 @@ fn nodes_that_keep_stopping_do_not_pass_for_a_starved_fleet() {
     let longest = stutter(&mut rig, 1);
     assert!(!rig.cluster.map().is_alive(paused) && longest < seconds(2), "{longest:?}");
 }
+
+#[test]
+#[should_panic = "known issue ci-2"]
+fn a_slow_disk_is_sidelined_though_the_fleet_is_starved() {
+    let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+    let mut rig = Rig::new(Hardware::Fast, 0, 24, profile);
+    let mut processors = Processors::new(&rig.cluster, seconds(1));
+    for slice in 0..3000 {
+        if slice == 250 {
+            rig.sicken(DiskFault::Slow(millis(50)));
+        }
+        processors.deal(&mut rig.cluster);
+        rig.run(SLICE, |_, _| {});
+    }
+    assert!(rig.is_sidelined(rig.patient), "known issue ci-2: no verdict in 55 s");
+}

@@ -4,7 +4,7 @@
 //! for its weight goes next. This is SFQ(D) (Jin, Chase and Kaur, SIGMETRICS 2004), with the depth set
 //! by latency as the gateway sees it: so the limit may be a disk, a processor or a link.
 //!
-//! No other request ever waits here.
+//! No other request waits here, except that a flood's usual writes do once they have crowded out the excess.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +38,8 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The arrears, in generations, at which floods are slowed: early if that spares others.
 const ARREARS_CONTESTED: f64 = 0.125;
 const ARREARS_ALONE: f64 = 0.75;
+/// Excess that has waited this long is being crowded out.
+const CROWDED_OUT: Duration = Duration::from_secs(2);
 
 /// A request that the scheduler has let start. It is handed back with the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,14 +170,18 @@ impl Intake {
         request: Request,
     ) -> Admission {
         let turn = Turn::new(now, &request);
-        if turn.class != Class::Excess {
+        let lane = &mut self.lanes[turn.direction as usize];
+        let is_throttled = || self.throttle.next_write(turn.members(map, &request)) > now;
+        let may_wait = match turn.class {
+            Class::Quiet => false,
+            // Usual writes alone can keep a member in arrears, and the excess would pay for all of that.
+            Class::Usual => lane.is_crowded_out(now) && is_throttled(),
+            Class::Excess => true,
+        };
+        if !may_wait {
             return Admission::Start(turn, request);
         }
-        let lane = &mut self.lanes[turn.direction as usize];
-        if lane.waiting.is_empty()
-            && self.throttle.next_write(turn.members(map, &request)) <= now
-            && lane.has_room(now, self.allowance, &turn)
-        {
+        if lane.waiting.is_empty() && !is_throttled() && lane.has_room(now, self.allowance, &turn) {
             return Admission::Start(self.start(now, map, turn, &request), request);
         }
         if self.waiting_bytes >= MAX_WAITING_BYTES {
@@ -274,6 +280,10 @@ impl Intake {
 }
 
 impl Lane {
+    fn is_crowded_out(&self, now: Time) -> bool {
+        self.waiting.values().next().is_some_and(|it| now - it.turn.arrived >= CROWDED_OUT)
+    }
+
     fn has_room(&mut self, now: Time, allowance: Option<Duration>, next: &Turn) -> bool {
         match allowance {
             Some(_) => self.window.has_room(now),

@@ -1,0 +1,57 @@
+//! Deep floods on disks whose checkpoints cannot keep up.
+
+use ballast_sim::check::Intent;
+use ballast_sim::load::{Flood, Load, Profile};
+use ballast_sim::world::{Cluster, Spec, gateway, millis, seconds};
+
+const DEPTH: usize = 128;
+
+/// Nine equal disks of so many `operations` a second, and floods of so many `blocks`, yet to start.
+fn rig(operations: u64, profile: Profile, floods: u32, blocks: u64) -> (Cluster, Load) {
+    let spec = Spec { racks: 3, gateways: 2, ..Spec::as_shipped(9, 2 << 30) };
+    let mut cluster = Cluster::serving(spec);
+    let mut load = Load::attach(&mut cluster, profile);
+    let (intent, sequential) = (Intent::Write, false);
+    let flood =
+        Flood { intent, blocks, depth: DEPTH, sequential, chunks: 32, blocks_per_chunk: 128 };
+    for number in 0..floods {
+        load.add_flood(&mut cluster, gateway(number % 2), flood);
+    }
+    for node in cluster.nodes().collect::<Vec<_>>() {
+        cluster.disk_mut(node).model.operations_per_second = Some(operations);
+    }
+    (cluster, load)
+}
+
+/// Twice what the first eight volumes used to send is more than the disks can take.
+#[test]
+fn floods_that_were_busy_before_do_not_crowd_out_those_that_were_idle() {
+    let shape = Profile { volumes: 8, blocks_per_chunk: 128, skewed: false, ..Profile::default() };
+    let profile = Profile { requests_per_second: 2400.0, write_share: 1.0, ..shape };
+    let (mut cluster, mut load) = rig(1200, profile, 8, 1);
+    load.run(&mut cluster, seconds(2));
+    // A burst fills their guests' queues, which then stay full.
+    load.profile.requests_per_second = 200_000.0;
+    load.run(&mut cluster, millis(50));
+    load.profile.requests_per_second = 5000.0;
+    load.start_floods(&mut cluster);
+    load.run(&mut cluster, seconds(20));
+    let all = load.run(&mut cluster, seconds(10));
+    let late = all.filter(|it| it.volume >= 8);
+    let (part, longest) = (late.0.len() as f64 / all.0.len() as f64, late.quantile(1.0));
+    assert!(part > 0.2 && longest < seconds(15), "they got {part:.2}, and waited {longest:?}");
+}
+
+#[test]
+#[should_panic = "known issue health2-3"]
+fn no_write_waits_many_times_as_long_as_the_rest() {
+    let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
+    let (mut cluster, mut load) = rig(400, idle, 16, 8);
+    load.start_floods(&mut cluster);
+    let samples = load.run(&mut cluster, seconds(35));
+    // By Little's law.
+    let mean = seconds(35).mul_f64((16 * DEPTH) as f64 / samples.0.len() as f64);
+    let longest = samples.quantile(1.0);
+    println!("the mean wait was {mean:?}, and the longest {longest:?}");
+    assert!(longest < mean * 4, "known issue health2-3: {longest:?}, against a mean of {mean:?}");
+}
