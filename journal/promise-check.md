@@ -43,6 +43,22 @@ Some plays were then repeated on the fixes that followed, with new seeds. This i
 | Linux guests | Two readers compare a file beside the faults, on NVMe too, and the kernel may log no error. | They pass. They read past the page cache, as Linux [logs its own cancelled read-ahead](nvme.md#what-is-left) as an error |
 | tests that need root, FUSE or loop devices | With `CI` set, one that cannot run fails. | Run as a normal user, they fail with it and are skipped without |
 
+### The check of those changes, and of others
+
+Someone who wrote none of them read each against what it replaced.
+
+| test | as strict? | can it now fail by chance? |
+| --- | --- | --- |
+| `advice.rs`, the salvage and the time to heal | Stricter: each excuse is gone, or narrower. | No. They are simulated. |
+| scenarios that take two copies | Stricter: the monitors meet the fault with lagging allowed. | No more than before. The victims are stopped by one signal each, as they were killed, while lagging is still barred. |
+| `collapse` | Stricter: it had no limit. | It is not in CI. A fleet that passes for starved gives a silent node the same 10 s, so it may on a crowded machine. |
+| Linux guests | Stricter: the readers are added, and their failure is checked. | Not that we could see. |
+| skips in CI | Stricter. | Not by chance, but CI now needs root, FUSE and loop devices. |
+| `deploy.sh` | It still demands three racks, but allows two minutes for what had to hold at once. A wrong placement would not pass. | Less than before. |
+| `tend_until` | It readmits only a node that is `replaced`, so a probation must still end by itself. It no longer shows that a rebuilt node returns unaided, which is X30. | A false verdict in a test that sets a short `rebuild-after` and waits in another way would now last. |
+| two snapshots of the protocol | The same answers. A stalled group keeps one more learner. | No. |
+| the bound on probations, from six to five | Stricter. | No. |
+
 ## The seventh check: the fixes for the bugs of `165251f`
 
 This one is against [the list of promises](../docs/reference/promises.md), by someone who wrote none of the code. The list gained P91 to P111 and X25 to X29. Every daemon was its own process,

@@ -116,6 +116,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
 - [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards
+- [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others; health2-3 is open
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's

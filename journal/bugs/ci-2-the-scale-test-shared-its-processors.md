@@ -11,3 +11,5 @@ With five copies and 20 threads, the present build missed it in 3 of 5.
 **Fix.** The test now has the machine to itself. Its limits, timing and load are the same. That healthy nodes are blamed on a starved machine was [own-9](own-9-11-a-starved-fleet.md).
 
 **Cost.** A minute and a half of the suite's time.
+
+**Still open.** A starved fleet gives no verdict on a slow disk, since a node cannot tell its wait for the disk from its wait for a processor. `a_slow_disk_is_sidelined_though_the_fleet_is_starved` is expected to fail.

@@ -10,3 +10,5 @@ In shorter runs, that happened on 0 seeds of 24 at 3,200 and at 4,000, and on 10
 **Fix.** The node now says what its disk finished during each probe, which needs no time to rise. A probe that this work explains is [no proof](monitor-5-a-verdict-needs-a-second-opinion.md), and a verdict needs proof.
 
 **Test.** `nodes_that_suddenly_get_all_the_load_are_not_sidelined` failed before, and now passes on all its 32 seeds. The cost is on that page.
+
+**Attacked.** We tried whether load now hides a sick disk. It [did not](monitor-5-a-verdict-needs-a-second-opinion.md).

@@ -7,7 +7,7 @@ and when their rack lost its datagrams (promises-11e). A hung disk was reported 
 A node whose datagrams are lost is late with all real work, and a whole rack's cut takes longer to prove than a verdict does. And the peers of a node whose disk hangs may hear nothing from it for some tenths of a second, while it answers the leader.
 
 **Fix.** The reflex is as it was. Half of the lagging that makes a verdict must now be [borne out](../../docs/concepts/gray-failure.md#what-it-will-do) by the node's own clock or by its peers', and not be explained by the work that its disk finished meanwhile, in operations or in bytes.
-A second of total silence voids what the peers have said. Verdicts are rationed. No cut is proven against a node that is stuck on a probe; with `isolation off` there are no probes, so that still happens there.
+A second of total silence voids what the peers have said. Verdicts are rationed. No cut is proven against a node that is stuck on a probe.
 
 **Tests.** They are in the simulator's `healthy.rs`.
 
@@ -35,3 +35,7 @@ A ninth sick host in one minute waits for its verdict, and lags meanwhile. These
 | some operations, among disks of 5 ms (two seeds) | 2.1 s | 5.3 s |
 | starved processor | 1.0 s | 1.4 s |
 | lossy link | 10.2 s | 2.3 s |
+
+**Attacked.** In the simulator, one node of twelve and then three were made slow, hung, or slow in one operation of ten, at a light load and on weak disks under a heavy one. Each was sidelined within 3 s, and no other was.
+With `isolation off` there are no probes, so we looked there for a hung disk that is reported as a cut. Twelve seeds and three hangs on real processes showed none.
+The pause that empties a disk reorders only operations that the store counts as in flight together, which `Io` allows, and the daemon polls it at its deadline. That was read, and not tried apart from the seeds.

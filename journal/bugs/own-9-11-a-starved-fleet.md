@@ -20,3 +20,5 @@ A limit on those waits measures the machine, so the two tests have replaced that
 
 **Cost.** While the fleet is starved, and for 5 s afterwards, a node that falls silent is found down after 10 s, only one node in 5 s begins to lag, and a group that makes no progress is changed after 32 s.
 A sick disk is not sidelined until up to 10 s after that ends. A process that crashes is found as soon as before.
+
+**Attacked.** Six nodes that kept stopping passed for a starved fleet without end, which is [health2-1](health2-starvation-and-arrears.md). One node cannot do that with its heartbeats, since it takes six in three domains.

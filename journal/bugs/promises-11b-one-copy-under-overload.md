@@ -12,6 +12,8 @@ A group that takes no writes keeps a substitute that has begun, beside a node th
 
 On real processes, with a debug build on a busy machine, the longest wait was 12.8 and 7.4 s with the first half, and 5.6 and 3.5 s with both. The overload alone makes waits of about a second.
 The play that first showed it waited 20.6 s before, 6.2 and 3.3 s with the first half, and 4.4, 3.0 and 50 s with both. In that last run no group stayed on one copy for over 5 s:
-waits had grown to 6 s with no fault, and to 38 s before the second. We have not traced that.
+waits had grown to 6 s with no fault, and to 38 s before the second. That was very likely [health2-2](health2-starvation-and-arrears.md).
 
 **Cost.** Other tenants of those nodes get less while it lasts: about a quarter less in all, for a second or two, in the simulator. A substitute's copy may be needed only until the node that returned has caught up.
+
+**Attacked.** The play was run twice more on a busy machine, and waited 3.5 and 4.2 s at the second fault. The choice of learners on full disks was only read: a substitute that has begun is kept beside the node that returns, and not in its place.

@@ -1,0 +1,35 @@
+# health2-1, health2-2, health2-3: what passed for starvation, and floods that were crowded out
+
+The figures are simulated unless they are said to be real.
+
+## health2-1: six sick nodes turned off the health of the whole fleet
+
+**How it showed.** Six nodes of 40 stopped for 0.6 s in every four. Nobody was sidelined for as long as that lasted, not even a disk that was 50 ms slow. When two others were paused, writes waited 10 s.
+
+**Cause.** [The fix for own-9](own-9-11-a-starved-fleet.md) took breaks in the heartbeats of any tenth of the nodes for a starved fleet, even if it was always the same tenth.
+
+**Fix.** After 10 s the breaks must have spread to over a third of the nodes. The six and the slow disk are now sidelined, and the pause costs 1.7 s, as it does beside five such nodes.
+The test is `nodes_that_keep_stopping_do_not_pass_for_a_starved_fleet`.
+
+**Cost.** A fleet in which starvation shows in under a third of the nodes is spared for only 10 s. Sick nodes that are over a third of a fleet still pass for starvation. This has not been run on a large fleet of real processes.
+
+## health2-2: some floods crowded out others, whose writes waited for half a minute
+
+**How it showed.** Nine equal disks were flat out under sixteen equal floods, on real processes. In one run of five the oldest write's wait grew to 38 s, while the cluster served as much as ever.
+In a shorter run with a wait of 10 s, half of the volumes got about 400 answers a second, and the others about 130.
+
+**Cause.** A flood may send twice what it did before it was found, and those *usual* writes passed the throttle on checkpoints. So volumes that were found late kept a node in arrears, and the others' excess paid for all of it.
+The leader then took the waiting groups for stalled, and moved their primaries to no purpose. None of that code is new.
+
+**Fix.** Once excess has waited for 2 s at a node, usual writes to a throttled member wait their turn too. In `floods_that_were_busy_before_do_not_crowd_out…`, the others' part of the answers had fallen to 3%, with waits of 26 s that were still growing.
+It is now about 30%, with waits of up to 8 s.
+
+**Cost.** Beside floods that deep, a tenant that is working off a stall may wait as they do. Quiet tenants are still never held.
+
+## health2-3: writes still collect at the node that is furthest behind (open)
+
+Each primary spaces out its writes to a member in arrears, and knows nothing of what the others send it. So the primary with the most to send gets too little, and deep floods end up with most of their requests there.
+With sixteen floods of 32 KiB on disks of 400 operations a second, the mean wait is 3 s and the longest about 30 s, as it was in `b3ee08c`. `status` calls those groups stalled. And 30% is not the half that is due in health2-2.
+
+We tried leaving those groups' primaries where they were, which still gave waits of 25 to 31 s. A member could instead tell each primary its part of the rate, which has not been tried.
+The test is `no_write_waits_many_times_as_long_as_the_rest`.
