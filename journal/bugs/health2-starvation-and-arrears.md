@@ -23,6 +23,7 @@ The leader then took the waiting groups for stalled, and moved their primaries t
 
 **Fix.** Once excess has waited for 2 s at a node, usual writes to a throttled member wait their turn too. In `floods_that_were_busy_before_do_not_crowd_out…`, the others' part of the answers had fallen to 3%, with waits of 26 s that were still growing.
 It is now about 30%, with waits of up to 8 s.
+On real processes, the overload alone waited over 4 s in 2 runs of 18 before, and never over 2.9 s in 14 afterwards, on a somewhat quieter machine. The whole play then waited 3.6 s, twice. So few runs prove little.
 
 **Cost.** Beside floods that deep, a tenant that is working off a stall may wait as they do. Quiet tenants are still never held.
 

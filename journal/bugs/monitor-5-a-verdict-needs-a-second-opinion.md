@@ -38,4 +38,4 @@ A ninth sick host in one minute waits for its verdict, and lags meanwhile. These
 
 **Attacked.** In the simulator, one node of twelve and then three were made slow, hung, or slow in one operation of ten, at a light load and on weak disks under a heavy one. Each was sidelined within 3 s, and no other was.
 With `isolation off` there are no probes, so we looked there for a hung disk that is reported as a cut. Twelve seeds and three hangs on real processes showed none.
-The pause that empties a disk reorders only operations that the store counts as in flight together, which `Io` allows, and the daemon polls it at its deadline. That was read, and not tried apart from the seeds.
+The pause that empties a disk reorders only operations that the store counts as in flight together, which `Io` allows, and the daemon polls it at its deadline. With every node made to pause whenever it could, and a rest of only 20 ms, 200 seeds passed.
