@@ -205,6 +205,8 @@ pub struct GroupStatus {
     pub needs_mending: bool,
     /// The former holders that the group can do without.
     pub spare: Vec<NodeId>,
+    /// Some member has a damaged block. If that is lost, the spare holders may yet read it.
+    pub has_damage: bool,
 }
 
 /// A primary's request to add a copy that has caught up to the acting set.

@@ -207,6 +207,8 @@ pub struct Ack {
     pub complete: bool,
     /// The copy has damage that some other disk might mend.
     pub needs_mending: bool,
+    /// It has that, or blocks that have been given up.
+    pub has_damage: bool,
     /// Entries have gone missing: send those after this one again.
     pub resend_after: Option<u64>,
     /// As in [`Message::Pong`](crate::Message::Pong).

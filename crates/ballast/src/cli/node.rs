@@ -181,8 +181,16 @@ impl Targets {
         }
         wait::until_clean(&client)?;
         hosts::wait_for(&client, &nodes, "nodes still hold data", |it| {
-            (it.draining && !it.is_empty).into()
+            (it.draining && !it.is_empty && !it.keeps_lost_blocks).into()
         })?;
+        let mut all = client.status()?.nodes.into_iter();
+        if let Some(node) = all.find(|it| it.keeps_lost_blocks && nodes.contains(&it.name)) {
+            return Err(anyhow!(
+                "{} keeps some data, since it may yet read a block that is lost. Overwrite the \
+                 blocks that `ballast status` lists, or give them up with `ballast node remove`",
+                node.name
+            ));
+        }
         options.done(format!("Drained, and safe to remove: {places}. Every group is clean."))
     }
 

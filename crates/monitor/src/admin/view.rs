@@ -164,6 +164,8 @@ pub struct NodeStatus {
     pub replaced: bool,
     /// No group relies on it, so it can be removed.
     pub is_empty: bool,
+    /// It keeps an old copy of a group that has a lost block, since it may yet read that block.
+    pub keeps_lost_blocks: bool,
     /// How often it has been sidelined.
     pub times_sidelined: u32,
     /// How often it has been left out for a moment. Healthy nodes have such moments too.

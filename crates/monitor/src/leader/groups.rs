@@ -27,8 +27,8 @@ pub struct Groups {
     /// The latest that is not yet in the state, for each group.
     news: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     promotions: BTreeMap<GroupId, Promotion>,
-    /// The former holders that each group could do without, in this interval.
-    spare: BTreeMap<GroupId, (Epoch, Vec<NodeId>)>,
+    /// What is to become of the former holders that each group could do without, in this interval.
+    spare: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     next_promotions: Time,
     last_asked: Time,
     /// The epochs at which reports were last asked for, the earlier first.
@@ -62,7 +62,7 @@ impl Groups {
         self.heard.resize(state.map.groups.len(), Heard::default());
         for status in statuses {
             let GroupStatus { group, interval, active, held_up, stale, sound, .. } = status;
-            let GroupStatus { copying, needs_mending, spare, .. } = status;
+            let GroupStatus { copying, needs_mending, spare, has_damage, .. } = status;
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
@@ -79,8 +79,14 @@ impl Groups {
             } else if held_up && may_shed(state, layout, doubts) {
                 self.news.insert(group, (interval, GroupCommand::HeldUp));
             }
-            if spare.iter().any(|node| layout.former_holders.contains(node)) {
-                self.spare.insert(group, (interval, spare));
+            let is_unsettled = |node| {
+                layout.former_holders.contains(node)
+                    && !(has_damage && doubts.last_hopes.contains(node))
+            };
+            if spare.iter().any(is_unsettled) {
+                let command =
+                    if has_damage { GroupCommand::LastHopes } else { GroupCommand::Spare };
+                self.spare.insert(group, (interval, command(spare)));
             } else {
                 self.spare.remove(&group);
             }
@@ -119,8 +125,8 @@ impl Groups {
         }
         let subscribers = u32::try_from(subscribers).unwrap_or(u32::MAX);
         self.next_promotions = now + (GATHER_FOR_EACH * subscribers).saturating_sub(TICK);
-        for (id, (interval, nodes)) in std::mem::take(&mut self.spare) {
-            commands.push(Command::Group(id, interval, GroupCommand::Spare(nodes)));
+        for (id, (interval, command)) in std::mem::take(&mut self.spare) {
+            commands.push(Command::Group(id, interval, command));
         }
         let promotions = std::mem::take(&mut self.promotions).into_values();
         commands.extend(

@@ -23,6 +23,8 @@ struct Holdings {
     primaries: u32,
     /// As a learner or a former holder, or as a member that was dropped and may be needed.
     others: u32,
+    /// Those of them that are kept only for a lost block.
+    last_hopes: u32,
 }
 
 impl Leader {
@@ -128,6 +130,7 @@ impl Leader {
             sidelined_by_operator: node.sideline.as_ref().is_some_and(|it| it.by_operator),
             replaced: node.out && node.sideline.as_ref().is_some_and(|it| !it.by_operator),
             is_empty: holdings.homes + holdings.acting + holdings.others == 0,
+            keeps_lost_blocks: holdings.last_hopes > 0,
             drive: node.drive.clone(),
             version: node.version.into(),
             times_sidelined: node.times_sidelined,
@@ -271,6 +274,9 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
     for former in state.doubts.iter().filter_map(|doubts| doubts.former) {
         holdings.entry(former.node).or_default().others += 1;
     }
+    for node in state.doubts.iter().flat_map(|doubts| &doubts.last_hopes) {
+        holdings.entry(*node).or_default().last_hopes += 1;
+    }
     holdings
 }
 
@@ -289,5 +295,13 @@ fn warnings(state: &State) -> impl Iterator<Item = String> {
         let (from, to) = (state.name_of(from), state.name_of(Peer::Node(to)));
         format!("the path from {from} to {to} is slow, and writes go round it")
     });
-    unfounded.into_iter().chain(cuts).chain(detours)
+    let last_hopes: BTreeSet<_> = state.doubts.iter().flat_map(|it| &it.last_hopes).collect();
+    let last_hopes = last_hopes.into_iter().take(8).map(|&node| {
+        format!(
+            "{} keeps its old copy of each group that has a lost block, since it may yet read that \
+             block. Overwriting the block frees the copy, and removing the node gives it up",
+            state.name_of(Peer::Node(node))
+        )
+    });
+    unfounded.into_iter().chain(cuts).chain(detours).chain(last_hopes)
 }

@@ -129,6 +129,8 @@ pub enum GroupCommand {
     Full(NodeId),
     /// Three members have no need of these former holders.
     Spare(Vec<NodeId>),
+    /// The same, but for a block that is lost, and that one of them may yet read.
+    LastHopes(Vec<NodeId>),
     /// The primary has waited seconds for this node, or for its own disk.
     Slow(NodeId),
     /// A gateway has waited seconds for the primary.

@@ -100,6 +100,7 @@ impl State {
         assert_plan_is_safe(&members, &group, &doubts);
         doubts.note_members(&members, &group.acting, self.step.epoch);
         self.note_former_holders(id, &mut group, fleet);
+        doubts.last_hopes.retain(|node| group.former_holders.contains(node));
         if new_interval || group.acting != old_acting {
             group.interval = self.step.epoch;
         }
@@ -122,6 +123,18 @@ impl State {
             if !group.informs(node) && !fleet.is_lost(node) {
                 group.former_holders.push(node);
             }
+        }
+    }
+
+    /// The groups that keep `node` only for their lost blocks do without it from now on.
+    pub(super) fn give_up_last_hope(&mut self, node: NodeId) {
+        let groups = self.map.all_groups().zip(&self.doubts);
+        let kept = groups.filter(|(_, doubts)| doubts.last_hopes.contains(&node));
+        let kept: Vec<_> = kept.map(|((id, group), _)| (id, group.clone())).collect();
+        for (id, mut group) in kept {
+            group.former_holders.retain(|it| *it != node);
+            self.doubts[id.0 as usize].last_hopes.retain(|it| *it != node);
+            self.change(Change::Group(id, group));
         }
     }
 
@@ -155,6 +168,7 @@ impl State {
             }
             GroupCommand::Full(_) => {}
             GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
+            GroupCommand::LastHopes(nodes) => doubts.last_hopes = nodes,
             GroupCommand::Slow(node) => doubts.note_slow(node, group),
             GroupCommand::PassOver(node) if group.acting.contains(&node) => doubts.pass_over(node),
             GroupCommand::PassOver(_) => {}

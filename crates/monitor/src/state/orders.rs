@@ -286,12 +286,13 @@ impl State {
         }
         let relies = |(group, doubts): &(&Group, &Doubts)| {
             let has_copy = group.informs(id) || doubts.former.is_some_and(|it| it.node == id);
-            group.home.contains(&id) || has_copy && !is_lost
+            group.home.contains(&id) || has_copy && !is_lost && !doubts.last_hopes.contains(&id)
         };
         let held = self.map.groups.iter().zip(&self.doubts).filter(relies).count();
         if held > 0 {
             return Err(format!("{held} groups still rely on it; drain it first, and wait"));
         }
+        self.give_up_last_hope(id);
         self.set_lagging(id, false);
         let node = self.nodes.remove(&id).expect("the node exists");
         self.bytes_copied_before =

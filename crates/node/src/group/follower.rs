@@ -36,7 +36,7 @@ pub(super) struct Follower {
     must_hold: u64,
     /// What the last acknowledgement said: how far the log is durable, whether the copy is complete,
     /// and whether it needs mending.
-    told: (u64, bool, bool),
+    told: (u64, bool, bool, bool),
     owes_ack: bool,
     gap: Gap,
     /// When the tail last moved, or we last asked the primary something.
@@ -79,7 +79,7 @@ impl Follower {
             stage,
             feed,
             must_hold: 0,
-            told: (0, false, false),
+            told: (0, false, false, false),
             owes_ack: false,
             gap: Gap::None,
             quiet_since: now,
@@ -310,8 +310,8 @@ impl Follower {
         };
         assert!(replica.durable <= replica.last(cx).sequence, "only what is held is acknowledged");
         assert_ne!(replica.primary(), cx.id, "a primary follows nobody");
-        let needs_mending = replica.work.needs_mending();
-        let news = (replica.durable, complete, needs_mending);
+        let (needs_mending, has_damage) = (replica.work.needs_mending(), replica.work.has_damage());
+        let news = (replica.durable, complete, needs_mending, has_damage);
         let is_news = news != self.told && (replica.durable > 0 || self.stage != Stage::Backup);
         let wants_more = self.gap == Gap::Found && !self.is_swamped(cx);
         if self.owes_ack || wants_more || is_news {
@@ -322,6 +322,7 @@ impl Follower {
                 durable: replica.durable,
                 complete,
                 needs_mending,
+                has_damage,
                 resend_after,
                 allowance,
                 max_ids: cx.store.max_request_ids(cx.space.groups).clamped(),

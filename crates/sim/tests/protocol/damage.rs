@@ -281,9 +281,8 @@ fn and_on_one_that_garbles_what_it_reads_for_minutes() {
     s.assert_read_without(c);
 }
 
-/// For those two minutes nothing tells it from rot, but the copy need not have been deleted.
+/// For those two minutes nothing tells it from rot, so the copy is kept in either case.
 #[test]
-#[should_panic = "known issue last-1"]
 fn and_on_one_that_garbles_only_those_blocks() {
     let mut s = Script::exclusive().with_rot_on(2);
     let [_, _, c, ..] = s.cast;
@@ -294,7 +293,62 @@ fn and_on_one_that_garbles_only_those_blocks() {
     s.run_for(seconds(120));
     garble(&mut s);
     s.run_for(seconds(70));
-    assert!(s.seen().lost_blocks.is_empty(), "known issue last-1: the good copy has been deleted");
+    assert!(s.seen().lost_blocks.is_empty(), "the good copy has been deleted");
+    s.assert_read_without(c);
+}
+
+/// The third node has been drained, and the blocks are good nowhere.
+fn drained_with_lost_blocks() -> Script {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(70));
+    let status = s.seen();
+    assert_eq!((status.groups.clean, &s.map().groups[0].former_holders[..]), (1, &[c][..]));
+    assert!(status.nodes.iter().all(|it| it.keeps_lost_blocks == (it.name == name_of(c))));
+    assert!(status.nodes.iter().all(|it| !(it.draining && it.is_empty)));
+    s
+}
+
+#[test]
+fn a_drained_node_keeps_its_copy_until_the_lost_blocks_are_overwritten() {
+    let mut s = drained_with_lost_blocks();
+    let [_, _, c, ..] = s.cast;
+    eight().for_each(|sectors| s.write(sectors));
+    s.assert_read_without(c);
+    assert_eq!(s.seen().warnings, [""; 0]);
+}
+
+#[test]
+fn or_until_it_is_removed_even_if_it_is_down_by_then() {
+    for is_down in [false, true] {
+        let mut s = drained_with_lost_blocks();
+        let [a, _, c, ..] = s.cast;
+        if is_down {
+            s.kill(c);
+            s.restart(a);
+            s.run_for(seconds(60));
+        }
+        s.order_node(c, NodeOrder::Remove);
+        s.run_for(seconds(120));
+        let status = s.seen();
+        assert_eq!((status.groups.clean, status.lost_blocks.len()), (1, 8));
+        assert_eq!(s.map().groups[0].former_holders, []);
+    }
+}
+
+#[test]
+fn it_keeps_it_through_restarts_and_writes_to_the_same_chunk() {
+    let mut s = drained_with_lost_blocks();
+    let [_, _, c, ..] = s.cast;
+    for node in s.cast {
+        s.restart(node);
+        s.write(block(0, 1));
+        s.run_for(seconds(60));
+    }
+    // Its disk reads the blocks right after all.
+    (1..=8).for_each(|stamp| s.rot(c, stamp));
+    s.run_for(seconds(70));
     s.assert_read_without(c);
 }
 
@@ -511,6 +565,23 @@ fn a_merge_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes()
 }
 
 #[test]
+fn and_on_a_disk_that_garbles_only_that_block() {
+    for garbler in 0..3 {
+        let mut s = with_rot_between_snapshots(3, 1);
+        ["one", "two"]
+            .into_iter()
+            .for_each(|it| snapshot(&mut s, VOLUME, it, SnapshotOrder::Delete));
+        s.run_for(seconds(120));
+        s.rot(s.cast[garbler], 2);
+        s.run_for(seconds(70));
+        assert_eq!(s.seen().lost_blocks, [], "the good copy has been deleted");
+        s.read(block(0, 0));
+        assert_eq!((s.map().reclaim.plans.len(), used_segments(&s)), (0, 1));
+        s.history.check();
+    }
+}
+
+#[test]
 fn a_merge_that_waits_for_a_block_keeps_no_other_volume_waiting() {
     let mut s = with_rot_between_snapshots(2, 1);
     let [a, b, c, ..] = s.cast;
@@ -611,6 +682,19 @@ fn a_flattening_waits_for_the_one_good_copy_on_a_disk_that_fails_every_read_for_
     fail_every_read(&mut s, c, flatten);
     s.run_for(seconds(60));
     assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
+}
+
+/// Until the disk recovers, this is the story in which the clone is flattened without the block.
+#[test]
+#[should_panic = "known issue last-1"]
+fn a_flattened_clone_gets_back_a_block_that_a_disk_garbled_for_minutes() {
+    let mut s = Script::exclusive();
+    let guest = clone_with_rot_on(&mut s, 3);
+    flatten(&mut s);
+    s.run_for(seconds(120));
+    s.rot(s.cast[2], 2);
+    s.run_for(seconds(130));
+    assert_eq!(readable(&mut s, guest), [true; 3], "known issue last-1: the clone has lost it");
 }
 
 #[test]

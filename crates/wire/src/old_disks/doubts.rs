@@ -27,6 +27,8 @@ pub struct Doubts {
     pub slow: Vec<NodeId>,
     /// A gateway has lately waited seconds for these members while they led, the latest last.
     pub passed_over: Members,
+    /// The former holders that are kept only because they may yet read a block that is lost.
+    pub last_hopes: Vec<NodeId>,
 }
 
 /// The member that a group of two last dropped.
@@ -123,7 +125,7 @@ impl Doubts {
     pub fn settled(&self) -> Self {
         let former = self.former.map(|former| Former { may_be_needed: false, ..former });
         let (slow, passed_over) = (self.slow.clone(), self.passed_over.clone());
-        Self { former, slow, passed_over, ..Self::default() }
+        Self { former, slow, passed_over, last_hopes: self.last_hopes.clone(), ..Self::default() }
     }
 
     /// The former member, if it may hold writes that no member of `acting` does.

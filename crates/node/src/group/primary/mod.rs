@@ -151,7 +151,11 @@ impl Primary {
 
     /// Once the group is active, every backup has said whether it does.
     fn needs_mending(&self, replica: &Replica) -> bool {
-        replica.work.needs_mending() || self.backups.iter().any(|it| it.needs_mending.is_some())
+        replica.work.needs_mending() || self.backups.iter().any(|it| it.needs_mending)
+    }
+
+    fn has_damage(&self, replica: &Replica) -> bool {
+        replica.work.has_damage() || self.backups.iter().any(|it| it.has_damage.is_some())
     }
 
     fn mark_stale(&mut self, node: NodeId) {
@@ -181,6 +185,7 @@ impl Primary {
             stale: self.stale.clone(),
             copying: self.learners.copying(replica),
             needs_mending,
+            has_damage: active && self.has_damage(replica),
             spare: if is_sound { cx.layout(replica.id).former_holders.clone() } else { Vec::new() },
         };
         let is_news = match &self.status {

@@ -221,7 +221,7 @@ impl Primary {
         let is_fed = self.learners.feeds.iter().any(|feed| feed.node() == from);
         if self.is_active(cx, replica)
             && cx.map().is_clean(layout)
-            && !self.needs_mending(replica)
+            && !self.has_damage(replica)
             && !layout.informs(from)
             && !is_fed
         {

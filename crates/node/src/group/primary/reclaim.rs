@@ -107,7 +107,7 @@ impl Step {
             firsts.map(move |first| (Span { first, count: most.min(end - first) }, class))
         });
         let copies = slices.filter_map(|(span, class)| match class {
-            None | Some(Checksum::DAMAGED) => Some(Op::Write(blocks.slice(span))),
+            None => Some(Op::Write(blocks.slice(span))),
             Some(Checksum::HOLE) => None,
             Some(_) if self.lower.layer == 0 => Some(Op::Zero(span)),
             Some(_) => Some(Op::Mask(span)),
@@ -149,8 +149,9 @@ impl Reclaimer {
     ) {
         let Some(step) = self.step.as_mut().filter(|step| step.token == token) else { return };
         let blocks = replica.work.damage.withhold_disputed(step.upper, blocks);
-        // One that is good nowhere goes down as a damaged block, where a later one may replace it.
-        if blocks.is_damaged() && !replica.work.damage.are_hopeless(step.upper, &blocks) {
+        // Even a block that is lost stays where it is, since some disk may yet read it. A later
+        // layer can still be merged into this one, and replace it.
+        if blocks.is_damaged() {
             replica.mend(cx, step.upper, &blocks);
             return self.leave_step();
         }

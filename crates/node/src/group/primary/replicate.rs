@@ -62,8 +62,9 @@ pub(super) struct Backup {
     pub stream: Stream,
     /// Where its log and ours parted. Nothing once it has answered, and so has adopted ours.
     keep: Option<u64>,
-    /// When it last said that its copy needs mending, or was last asked whether it still does.
-    pub needs_mending: Option<Time>,
+    /// When it last said that its copy has damage, or was last asked whether it still does.
+    pub has_damage: Option<Time>,
+    pub needs_mending: bool,
 }
 
 pub(super) struct InFlight {
@@ -200,8 +201,12 @@ impl Stream {
 
 impl Backup {
     pub fn new(cx: &mut Context, replica: &Replica, node: NodeId, keep: u64) -> Self {
-        let mut backup =
-            Self { stream: Stream::new(node, keep), keep: Some(keep), needs_mending: None };
+        let mut backup = Self {
+            stream: Stream::new(node, keep),
+            keep: Some(keep),
+            has_damage: None,
+            needs_mending: false,
+        };
         backup.open(cx, replica);
         backup
     }
@@ -215,7 +220,7 @@ impl Backup {
 
     /// Returns whether it owes an acknowledgement.
     fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        if let Some(at) = self.needs_mending.as_mut().filter(|at| cx.now - **at >= MENDED_YET) {
+        if let Some(at) = self.has_damage.as_mut().filter(|at| cx.now - **at >= MENDED_YET) {
             *at = cx.now;
             replica.lead(cx, self.stream.node, Lead::Probe { last: 0 });
         }
@@ -275,7 +280,8 @@ impl Primary {
             return self.mark_stale(from);
         }
         backup.stream.max_ids = ack.max_ids as usize;
-        (backup.keep, backup.needs_mending) = (None, ack.needs_mending.then_some(cx.now));
+        (backup.keep, backup.needs_mending) = (None, ack.needs_mending);
+        backup.has_damage = ack.has_damage.then_some(cx.now);
         if ack.durable <= replica.last(cx).sequence {
             backup.stream.acknowledge(cx, replica, ack.durable);
         }

@@ -13,7 +13,7 @@ use super::block_set::BlockSet;
 
 /// A read error may pass, so every disk is tried this often before a guest gets EIO.
 const TRIES: u8 = 5;
-/// And for this long afterwards, before the group lets go of any copy.
+/// And for this long afterwards, before the group counts as clean without the block.
 const PROBATION: Duration = Duration::from_secs(30);
 const PAUSE_ON_PROBATION: Duration = Duration::from_secs(5);
 /// The pause between tries doubles from the first of these to the second.
@@ -175,13 +175,8 @@ impl Damage {
         self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless())
     }
 
-    /// Whether the damaged `blocks` have all been given up, and sought for the whole probation.
-    pub fn are_hopeless(&self, key: ChunkKey, blocks: &Blocks) -> bool {
-        let chunk = self.chunks.get(&key).filter(|chunk| chunk.is_hopeless());
-        chunk.is_some_and(|chunk| BlockSet::damaged_in(blocks).without(chunk.lost).is_empty())
-    }
-
-    /// The same for blocks that were read through the layers of the chunk, of which some are damaged.
+    /// Whether some of `blocks`, which were read through the layers of the chunk, are damaged, and
+    /// have all been given up and sought for the whole probation.
     pub fn are_hopeless_in_every_layer(&self, key: ChunkKey, blocks: &Blocks) -> bool {
         if !blocks.is_damaged() {
             return false;

@@ -221,9 +221,14 @@ impl Work {
         self.seeks_damage || self.damage.may_be_mended()
     }
 
+    /// Whether it has any, even such as has been given up. No former holder is let go until then.
+    pub fn has_damage(&self) -> bool {
+        self.seeks_damage || !self.damage.is_empty()
+    }
+
     /// Keeps the disk's word on whether there is damage, so that a restart does not forget it.
     pub(super) fn record_damage(&self, cx: &mut Context, group: GroupId) {
-        cx.store.set_has_damage(group, self.seeks_damage || !self.damage.is_empty());
+        cx.store.set_has_damage(group, self.has_damage());
         cx.store.set_disputes(group, self.damage.disputes());
     }
 
@@ -253,13 +258,13 @@ impl Work {
             tracing::info!(%group, "a scrub begins");
             self.begin_scrub();
         }
-        let needed_mending = self.needs_mending();
+        let before = (self.needs_mending(), self.has_damage());
         self.damage.forget_volumes(&cx.map().deleted);
         self.record_damage(cx, group);
         if self.is_idle() {
             let is_member = cx.layout(group).acting.contains(&cx.id);
             return is_member && self.damage.is_due(cx.now)
-                || needed_mending != self.needs_mending();
+                || before != (self.needs_mending(), self.has_damage());
         }
         for chunk in &mut self.chunks {
             for source in chunk.expire(cx.now, cx.repairs.patience) {
