@@ -1,4 +1,4 @@
-# last-1: a disk that garbled its reads for a while lost the last good copy (narrowed)
+# last-1: a disk that garbled its reads for a while lost the last good copy
 
 This is what remained of [node2-1](node2-1-a-disk-that-read-nothing.md).
 
@@ -16,10 +16,17 @@ and there is no other reproducer. The first used to flip bits on the disk itself
 
 **Cost.** One more read of a sector after each that finds damage. A rotten label can hold up a drain for an hour, if some block is good nowhere.
 
-**Still open.** A disk that reads its label right, and the same block wrong at every try for 30 s, is taken to have lost that block. Nothing that it can be asked tells that from a fault which will pass.
-If no other copy is good, a drain or a move then deletes that one, and a merge or a flattening goes on without it.
+**Attacked.** A disk that garbles every page of checksums while a million of them change does not overflow its image (`a_disk_that_garbles_every_page_…`, in the store, which fails without the limit).
+But a disk that read its label right, and the same block wrong for 30 s, was still taken to have lost that block. A drain or a move then deleted its copy, and a merge or a flattening went on without it.
 
-**Attacked.** The story with `DiskFault::Garbles` is not as strict as the one that it replaced, in which only some blocks were wrong. That form is back as `and_on_one_that_garbles_only_those_blocks`, and is expected to fail.
-A fix need not tell the two faults apart, and the simplest was tried: no copy is let go while any block is lost. The story then passed, but four others failed, since one block that is good nowhere kept its group degraded and its drain unfinished for ever.
-A finer one is left to try: the group counts as clean, and a former holder keeps just that chunk until the block is overwritten or an operator removes the node.
-A disk that garbles every page of checksums while a million of them change does not overflow its image (`a_disk_that_garbles_every_page_…`, in the store, which fails without the limit).
+**Second fix.** Nothing tells that fault from rot, so time alone now discards nothing. Keeping the group degraded for ever was tried first, and broke four stories. Instead the group counts as clean after the 30 s, as before, and:
+
+- No former holder is let go while a member has any damage. Mends go on asking it. `status` names it, and `node remove` is allowed and gives its copy up.
+- A merge leaves a segment that has a lost block. A later layer can still be merged over the block, which ends the wait.
+- A flattening waits, unless an operator gives it `--give-up-lost-blocks`.
+
+**Its tests.** In `damage.rs`, `and_on_one_that_garbles_only_those_blocks`, `it_keeps_it_through_restarts_…`, `and_on_a_disk_that_garbles_only_that_block` and `a_flattening_waits_for_a_lost_block_…` fail without it.
+`a_drained_node_keeps_its_copy_…` and the story after it show both ways out. The stories in which a clone is flattened without a lost block now give the new order, and assert what they did.
+
+**Its cost.** A former holder keeps its whole copy of the group, and not just the one chunk, so a move frees no space there. `node drain --wait` ends with an error for such a node. If that node is down, the group's other damage is not given up until it returns or is removed.
+A merge that waits keeps its layers, and reads the segment again up to five times a second. A flattening needs the flag even if the clone has overwritten the block. Acknowledgements, group reports, orders and the monitors' state have new fields.

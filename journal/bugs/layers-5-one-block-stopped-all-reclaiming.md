@@ -22,4 +22,4 @@ It costs a new kind of answer and of write. `flatten --wait` still ends with an 
 The mark of damage was attacked too. One that came late overwrote the good bytes that a second gateway had copied meanwhile, and the clone lost a block that its parent had got back (**node3-1**).
 The primary now writes a mark only where the clone's bottom layer has nothing, at the cost of one read. `a_late_mark_of_damage_spares_…` failed before.
 A mark that raced a guest's write and the restart of each member did no harm (`a_mark_of_damage_spares_a_guests_write_…`). By reading, only a flattening's pass can send one, and that may write any bytes there anyway.
-The search that precedes a mark ends as a drain's does, and so shares what is left of [last-1](last-1-a-disk-that-garbled-its-reads.md).
+Since [last-1](last-1-a-disk-that-garbled-its-reads.md), a merge leaves a lost block where it is, and a flattening writes marks only with `--give-up-lost-blocks`.

@@ -39,5 +39,10 @@ Two stories broke the fix, and both are mended: [stalls2-1](stalls2-1-a-proof-ou
 **Attacked again.** The argument from two runs was checked independently, and holds. Its test did not fit it, since the gateway outlived the power cut by five seconds, which led to the reminders. It now ends before the members return.
 Two narrower fixes are left to try. A group does not wait for reminders, so another gateway can be served until one arrives, and a lost one is repeated only at the next restart. And a gateway that is reloaded or killed, on a host that stays up, could hand its proofs on.
 
+The two changes to the stories were checked independently. Losing the reminders keeps each older story as strict as it was: its steps and assertions are the same, and the proof still comes only with a request.
+With reminders, the members would be convicted before the restart, move or split that the story is about.
+The story in which the gateway is gone asks more than it did, since no gateway is left to help, so it can show no fix that the old form would not. The old form is not lost: it is the first case of `an_idle_gateway_shows_its_proof_…`, which must pass, and also checks `status`.
+No story yet shows the two narrower cases above.
+
 A feed that overwrites a learner's gaps was read for a false conviction, and none was found: each gap lies between two neighbours in the committed log.
 A restore with `--forget-missing` may give writes up, and yet left their proofs good, with which a gateway could stop the restored group. It now voids them, as `declare-lost` does (`gateways_proofs_are_void_only_if_a_node_is_forgotten`, a unit test, which failed before).

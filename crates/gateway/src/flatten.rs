@@ -5,7 +5,8 @@
 //! through the bottom layer and writes to it, and the lane is that export's guest. Its commands are all
 //! excess, so the scheduler holds them back as it would a flood's.
 //!
-//! A block that is lost is copied as a damaged one, once the nodes have ended their search for it.
+//! A block that is lost holds the flattening up, since a disk may yet read it. If an operator gives it
+//! up, it is copied as a damaged one, once the nodes have ended their search for it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -38,6 +39,7 @@ pub struct Flattening {
     step_end: Option<u64>,
     /// Up to here a step is one block, since some of them are lost.
     careful_until: u64,
+    gives_up_lost: bool,
     obstacle: Option<FlattenObstacle>,
     /// When the next step may begin.
     due: Time,
@@ -90,15 +92,20 @@ impl Flattening {
                 }
             }
             Ok(Answer::Done) => {}
-            Err(CommandError::Hopeless) if self.done() < self.careful_until => {
+            Err(CommandError::Hopeless)
+                if self.gives_up_lost && self.done() < self.careful_until =>
+            {
                 writes.push(Command::Damage { offset: self.done() });
             }
-            Err(CommandError::Hopeless) => self.careful_until = self.step_end.take().unwrap_or(0),
+            Err(CommandError::Hopeless) if self.gives_up_lost => {
+                self.careful_until = self.step_end.take().unwrap_or(0)
+            }
             Err(error) => {
                 (self.step_end, self.due) = (None, now + RETRY_AFTER);
                 self.obstacle = match error {
                     CommandError::NoSpace => Some(FlattenObstacle::NoSpace),
                     CommandError::Unreadable => Some(FlattenObstacle::Unreadable),
+                    CommandError::Hopeless => Some(FlattenObstacle::Lost),
                     _ => None,
                 };
             }
@@ -114,9 +121,16 @@ impl Flattening {
 }
 
 impl Gateway {
-    pub(crate) fn handle_flatten(&mut self, now: Time, name: String, done: u64) {
+    pub(crate) fn handle_flatten(
+        &mut self,
+        now: Time,
+        name: String,
+        done: u64,
+        gives_up_lost: bool,
+    ) {
         let all = &self.flattenings;
         if let Some(at) = all.iter().position(|it| it.name == name) {
+            self.flattenings[at].gives_up_lost |= gives_up_lost;
             self.report_flattening(at);
         } else if all.iter().filter(|it| it.obstacle.is_none()).count() < MAX_FLATTENINGS {
             // It need not wait for another gateway's copies, which have the same bytes.
@@ -132,6 +146,7 @@ impl Gateway {
                 outstanding: 0,
                 step_end: None,
                 careful_until: 0,
+                gives_up_lost,
                 obstacle: None,
                 due: now,
             });

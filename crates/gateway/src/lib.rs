@@ -274,7 +274,9 @@ impl Gateway {
                 self.lane.events.extend(self.catalogue.handle_diffed(now, token, result));
             }
             ToGateway::Rejected(reason) => tracing::error!("{reason}"),
-            ToGateway::Flatten { name, done } => self.handle_flatten(now, name, done),
+            ToGateway::Flatten { name, done, gives_up_lost } => {
+                self.handle_flatten(now, name, done, gives_up_lost)
+            }
             ToGateway::Renewed { incarnation, .. }
             | ToGateway::Ended { incarnation }
             | ToGateway::Attached { incarnation, .. }

@@ -604,6 +604,8 @@ pub enum ToGateway {
         name: String,
         /// Everything below this byte is copied already.
         done: u64,
+        /// An operator has said to go on without the blocks that are lost.
+        gives_up_lost: bool,
     },
     /// Answers a boot: the gateway's program is too old for the cluster, or too new.
     Rejected(UnknownFormat),
@@ -660,6 +662,9 @@ pub enum FlattenObstacle {
     /// A block cannot be read from the parent.
     #[error("a good copy of one of the parent's blocks is still being sought")]
     Unreadable,
+    /// It has been sought in vain, though a disk may yet read it.
+    #[error("one of the parent's blocks is lost (`--give-up-lost-blocks` goes on without it)")]
+    Lost,
 }
 
 /// A volume that a gateway may open.

@@ -44,6 +44,9 @@ pub enum Volume {
     /// Make a clone independent of its parent, even while it is open
     Flatten {
         name: String,
+        /// Go on without the parent's lost blocks, which then stay lost in the clone
+        #[arg(long)]
+        give_up_lost_blocks: bool,
         /// Show progress, and return only when it is done
         #[arg(long)]
         wait: bool,
@@ -177,11 +180,15 @@ impl Volume {
                 }
                 options.done(format!("Created {} of {snapshot}.", count(names.len(), "clone")))
             }
-            Self::Flatten { name, wait: false } => {
-                order(&name, VolumeOrder::Flatten, "is being flattened; see `ballast volume info`")
-            }
-            Self::Flatten { name, wait: true } => {
-                client.order(&["volumes", &name], &VolumeOrder::Flatten)?;
+            Self::Flatten { name, give_up_lost_blocks, wait } => {
+                let flatten = match give_up_lost_blocks {
+                    true => VolumeOrder::FlattenWithoutLostBlocks,
+                    false => VolumeOrder::Flatten,
+                };
+                if !wait {
+                    return order(&name, flatten, "is being flattened; see `ballast volume info`");
+                }
+                client.order(&["volumes", &name], &flatten)?;
                 wait::until_flat(&client, &name)?;
                 options.done(format!("{name} has no parent."))
             }

@@ -367,6 +367,8 @@ pub enum VolumeOrder {
     Grant(Option<Vec<String>>),
     /// Begins to copy its parent's blocks into a clone, which may be open.
     Flatten,
+    /// The same, but it does not wait for blocks that are lost. They stay lost in the clone.
+    FlattenWithoutLostBlocks,
     /// Lets the host with this NQN use the volume and its snapshots over NVMe.
     AllowHost(String),
     /// Ends that, and disconnects the host as soon as its gateway hears of it.

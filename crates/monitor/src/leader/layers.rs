@@ -203,7 +203,9 @@ impl Layers {
         for (&id, &done) in flattening.iter().filter(|(id, _)| self.offered.insert(**id)) {
             let export = state.catalogue.get(id).expect("a flattening is an export");
             if let Some(gateway) = choose_flattener(world, gateways, id, export) {
-                world.tell_gateway(gateway, ToGateway::Flatten { name: export.name.clone(), done });
+                let (name, gives_up_lost) =
+                    (export.name.clone(), state.forest.giving_up_lost.contains(&id));
+                world.tell_gateway(gateway, ToGateway::Flatten { name, done, gives_up_lost });
             }
         }
     }

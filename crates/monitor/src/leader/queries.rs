@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ballast_cast::Cast;
 use ballast_map::{ChunkKey, NodeId, Peer, VolumeId};
+use ballast_wire::control::FlattenObstacle;
 
 use super::{Leader, World};
 use crate::admin::{
@@ -65,6 +66,9 @@ impl Leader {
     fn flattening(&self, state: &State, volume: VolumeId) -> Option<Flattening> {
         let export = state.flattening_of(volume)?;
         let obstacle = self.layers.progress_of(export).and_then(|progress| progress.obstacle);
+        // The gateway may have yet to hear of that order.
+        let gives_up_lost = state.forest.giving_up_lost.contains(&export);
+        let obstacle = obstacle.filter(|it| !(gives_up_lost && *it == FlattenObstacle::Lost));
         Some(Flattening {
             done: state.forest.flattening[&export],
             total: state.catalogue.get(export)?.size,

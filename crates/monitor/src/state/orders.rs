@@ -130,6 +130,11 @@ impl State {
                 return Ok(());
             }
             VolumeOrder::Flatten => return self.begin_flattening(id),
+            VolumeOrder::FlattenWithoutLostBlocks => {
+                self.begin_flattening(id)?;
+                self.forest.giving_up_lost.extend(self.flattening_of(id));
+                return Ok(());
+            }
             VolumeOrder::Resize(size) if size < volume.size => {
                 let why = format!("{name} has {} bytes, and a volume can only grow", volume.size);
                 return Err(Error::Refused(why));

@@ -274,6 +274,7 @@ impl State {
         }
         self.catalogue.remove(id);
         self.forest.flattening.remove(&id);
+        self.forest.giving_up_lost.remove(&id);
         if !has_chunks {
             self.change(Change::DeleteVolume(id));
         }

@@ -31,6 +31,8 @@ pub struct Forest {
     pub unsettled: BTreeSet<VolumeId>,
     /// The exports through which clones are being flattened, with how many bytes are done.
     pub flattening: BTreeMap<VolumeId, u64>,
+    /// Those of them that an operator has told to go on without the blocks that are lost.
+    pub giving_up_lost: BTreeSet<VolumeId>,
     /// What waits for a place in the map's round.
     pub plans: BTreeMap<VolumeId, ReclaimPlan>,
     /// When a gateway last ended with anything attached, or had a flattening taken from it.

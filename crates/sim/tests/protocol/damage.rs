@@ -628,7 +628,7 @@ fn a_clone_that_has_overwritten_its_parents_lost_block_can_be_flattened() {
     snapshot(&mut s, VOLUME, "two", SnapshotOrder::Clone(vec!["clone".into()]));
     let guest = s.open(gateway(0), "clone");
     assert!(s.perform(guest, Intent::Write, block(0, 0)).done().is_some());
-    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    flatten(&mut s);
     s.run_for(seconds(60));
     let answer = s.ask(Request::Query(Query::Volume { name: "clone".into() }));
     let Ok(Reply::Volume(clone)) = answer else { panic!("{answer:?}") };
@@ -649,7 +649,7 @@ fn clone_with_rot_on(s: &mut Script, members: usize) -> Connection {
 }
 
 fn flatten(s: &mut Script) {
-    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::FlattenWithoutLostBlocks });
 }
 
 fn readable(s: &mut Script, guest: Connection) -> [bool; 3] {
@@ -684,17 +684,22 @@ fn a_flattening_waits_for_the_one_good_copy_on_a_disk_that_fails_every_read_for_
     assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
 }
 
-/// Until the disk recovers, this is the story in which the clone is flattened without the block.
 #[test]
-#[should_panic = "known issue last-1"]
-fn a_flattened_clone_gets_back_a_block_that_a_disk_garbled_for_minutes() {
-    let mut s = Script::exclusive();
-    let guest = clone_with_rot_on(&mut s, 3);
-    flatten(&mut s);
-    s.run_for(seconds(120));
-    s.rot(s.cast[2], 2);
-    s.run_for(seconds(130));
-    assert_eq!(readable(&mut s, guest), [true; 3], "known issue last-1: the clone has lost it");
+fn a_flattening_waits_for_a_lost_block_until_a_disk_reads_it_or_it_is_given_up() {
+    for is_given_up in [false, true] {
+        let mut s = Script::exclusive();
+        let guest = clone_with_rot_on(&mut s, 3);
+        s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+        s.run_for(seconds(120));
+        if is_given_up {
+            flatten(&mut s);
+        } else {
+            s.rot(s.cast[2], 2);
+        }
+        s.run_for(seconds(70));
+        let outcome = (parent_of_clone(&mut s), readable(&mut s, guest));
+        assert_eq!(outcome, (None, [true, !is_given_up, true]));
+    }
 }
 
 #[test]
