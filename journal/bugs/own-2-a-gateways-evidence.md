@@ -41,8 +41,8 @@ Two narrower fixes are left to try. A group does not wait for reminders, so anot
 
 The two changes to the stories were checked independently. Losing the reminders keeps each older story as strict as it was: its steps and assertions are the same, and the proof still comes only with a request.
 With reminders, the members would be convicted before the restart, move or split that the story is about.
-The story in which the gateway is gone asks more than it did, since no gateway is left to help, so it can show no fix that the old form would not. The old form is not lost: it is the first case of `an_idle_gateway_shows_its_proof_…`, which must pass, and also checks `status`.
-No story yet shows the two narrower cases above.
+The story in which the gateway is gone asks more than it did, since no gateway is left to help, and now fits the argument from two runs. The old form is not lost: it is the first case of `an_idle_gateway_shows_its_proof_…`, which must pass, and also checks `status`.
+No story yet shows the two narrower cases above, or a reminder that comes while a member is still down.
 
 A feed that overwrites a learner's gaps was read for a false conviction, and none was found: each gap lies between two neighbours in the committed log.
 A restore with `--forget-missing` may give writes up, and yet left their proofs good, with which a gateway could stop the restored group. It now voids them, as `declare-lost` does (`gateways_proofs_are_void_only_if_a_node_is_forgotten`, a unit test, which failed before).
