@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// The same, if the last quota was at least [`AMPLE`]: the node is then far from full.
 const BRIEF_PATIENCE: Duration = Duration::from_millis(50);
 const AMPLE: u32 = 64;
+/// What may be spent before the first answer, so that only a flood waits for it.
+const ADVANCE: u32 = 32;
 /// By then other primaries' heartbeats have told of what was trimmed before the first refusal.
 const SURELY_FULL: Duration = Duration::from_millis(300);
 /// How long a refusal is passed on without asking again.
@@ -35,8 +37,17 @@ struct Quota {
     told: Time,
     /// Since when a question has been unanswered.
     asked: Option<Time>,
+    /// Since then. The answer may not allow for it.
+    spent: u32,
     /// When the first of an unbroken row of refusals came.
     full_since: Option<Time>,
+}
+
+impl Quota {
+    /// It is half spent, and so is renewed at once.
+    fn advance() -> Self {
+        Self { left: Some(ADVANCE), granted: 2 * ADVANCE, ..Self::default() }
+    }
 }
 
 /// From best to worst.
@@ -50,7 +61,7 @@ pub(crate) enum Verdict {
 impl Quotas {
     /// Whether a group of which `node` lacks a copy may grow.
     pub fn check(&mut self, now: Time, node: NodeId) -> Verdict {
-        let quota = self.all.entry(node).or_default();
+        let quota = self.all.entry(node).or_insert_with(Quota::advance);
         let is_full = quota.full_since.is_some_and(|since| quota.told - since >= SURELY_FULL);
         if is_full && now - quota.told < REFUSAL_LASTS {
             return Verdict::Full;
@@ -61,7 +72,7 @@ impl Quotas {
             match quota.asked {
                 Some(asked) if now - asked < patience => {}
                 Some(_) => *quota = Quota { asked: Some(now), ..Quota::default() },
-                None => quota.asked = Some(now),
+                None => (quota.asked, quota.spent) = (Some(now), 0),
             }
             if quota.asked == Some(now) {
                 self.to_ask.insert(node);
@@ -71,8 +82,9 @@ impl Quotas {
     }
 
     pub fn spend(&mut self, node: NodeId, segments: u32) {
-        if let Some(left) = self.all.get_mut(&node).and_then(|quota| quota.left.as_mut()) {
-            *left = left.saturating_sub(segments);
+        if let Some(quota) = self.all.get_mut(&node) {
+            quota.left = quota.left.map(|left| left.saturating_sub(segments));
+            quota.spent = quota.spent.saturating_add(segments);
         }
     }
 
@@ -88,10 +100,11 @@ impl Quotas {
         if let Some(quota) = self.all.get_mut(&node) {
             let full_since = (segments == 0).then(|| quota.full_since.unwrap_or(now));
             *quota = Quota {
-                left: Some(segments),
+                left: Some(segments.saturating_sub(quota.spent)),
                 granted: segments,
                 told: now,
                 asked: None,
+                spent: 0,
                 full_since,
             };
         }

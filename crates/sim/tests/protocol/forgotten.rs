@@ -1,14 +1,14 @@
 //! Every member loses power and forgets its last write, of which only the gateway may know.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use ballast_map::NodeId;
+use ballast_map::{Epoch, GroupId, NodeId};
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Line, Route, Trace, gateway, seconds};
-use ballast_wire::Message;
-use ballast_wire::client::Request;
+use ballast_wire::client::{Reminder, Request};
+use ballast_wire::{Message, Position};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -214,6 +214,45 @@ fn its_proof_stops_no_group_that_has_kept_the_write() {
         s.until_active(&[a, b, c]);
     }
     s.read(block(0, 0));
+    s.end();
+}
+
+/// Each member that has kept its disk would give up its copy if it believed one.
+#[test]
+fn nor_does_a_reminder_that_is_forged_or_comes_after_the_group_has_split() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let seen = Rc::new(Cell::new(None));
+    let note = seen.clone();
+    s.trace = Trace::to(move |_, line| {
+        if let Line::Message { message: Message::Reminder(reminder), .. } = line {
+            note.set(Some(*reminder));
+        }
+    });
+    [a, b].into_iter().for_each(|node| s.restart(node));
+    s.settle();
+    let real = seen.get().expect("two members have restarted");
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.settle();
+
+    let later = Position { sequence: real.acknowledged.sequence + 1000, ..real.acknowledged };
+    let reminders = [
+        real,
+        Reminder { group: GroupId(1), ..real },
+        Reminder { group: GroupId(u32::MAX), ..real },
+        Reminder { acknowledged: later, ..real },
+        Reminder { interval: Epoch(u64::MAX), ..real },
+    ];
+    let epoch = s.map().epoch;
+    for node in s.nodes().collect::<Vec<_>>() {
+        reminders.into_iter().for_each(|it| s.inject(gateway(1), node, Message::Reminder(it)));
+    }
+    s.run_for(seconds(10));
+    assert_eq!(s.map().epoch, epoch, "a group has changed");
+    s.restart(c);
+    assert!(is_served(&mut s, Intent::Write));
     s.end();
 }
 

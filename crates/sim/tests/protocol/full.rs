@@ -206,22 +206,40 @@ fn first_writes_beside_an_absent_node_hardly_wait_while_there_is_plenty_of_room(
     }
 }
 
+/// Whether a node of so many `megabytes` that missed a flood gets clean. The monitors are `distance` away.
+fn catches_up_after_a_flood(megabytes: u64, distance: Duration) -> bool {
+    let (mut cluster, guest) = roomy(3);
+    cluster.refit(SMALL, megabytes << 20);
+    cluster.run_for(seconds(5));
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(2));
+    for monitor in cluster.monitors().collect::<Vec<_>>() {
+        [1, 2]
+            .into_iter()
+            .for_each(|it| cluster.network.path(monitor, NodeId(it)).delay = distance);
+    }
+    for first in (0..4096).step_by(128) {
+        (first..first + 128).for_each(|at| _ = cluster.submit(guest, Intent::Write, block(at, 0)));
+        assert!(cluster.run_until(seconds(30), is_idle));
+    }
+    cluster.start(SMALL);
+    cluster.becomes_clean(seconds(120))
+}
+
 #[test]
 fn a_flood_does_not_outrun_the_quotas() {
     for megabytes in [128, 512] {
-        let (mut cluster, guest) = roomy(3);
-        cluster.refit(SMALL, megabytes << 20);
-        cluster.run_for(seconds(5));
-        cluster.kill(SMALL);
-        cluster.run_for(seconds(2));
-        for first in (0..4096).step_by(128) {
-            (first..first + 128)
-                .for_each(|at| _ = cluster.submit(guest, Intent::Write, block(at, 0)));
-            assert!(cluster.run_until(seconds(30), is_idle));
+        for distance in [0, 1, 5, 20].map(millis) {
+            let is_clean = catches_up_after_a_flood(megabytes, distance);
+            assert!(is_clean, "a node of {megabytes} MiB cannot catch up, {distance:?} away");
         }
-        cluster.start(SMALL);
-        assert!(cluster.becomes_clean(seconds(120)), "a node of {megabytes} MiB cannot catch up");
     }
+}
+
+#[test]
+#[should_panic = "known issue own-6"]
+fn nor_if_the_leader_is_so_far_away_that_it_passes_for_dead() {
+    assert!(catches_up_after_a_flood(128, millis(60)), "known issue own-6: it cannot catch up");
 }
 
 #[test]
