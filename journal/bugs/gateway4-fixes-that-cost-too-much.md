@@ -45,3 +45,5 @@ A host was [pinged](guests-8b-a-proxy-hides-a-death.md) only once its first requ
 
 **Cost.** Without multipath such a host spends one of its five retries each time, so it gets an error after about four hours. It was one hour, and three minutes at first. A host that is connected as the documents say waits for ever.
 One with `--reconnect-delay 1` alone still gives up after 600 attempts, which is over seven hours.
+
+**Attacked.** All five changes were read independently, and no flaw was found. Nothing new was run.

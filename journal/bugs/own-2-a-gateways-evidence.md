@@ -46,3 +46,6 @@ No story yet shows the two narrower cases above, or a reminder that comes while 
 
 A feed that overwrites a learner's gaps was read for a false conviction, and none was found: each gap lies between two neighbours in the committed log.
 A restore with `--forget-missing` may give writes up, and yet left their proofs good, with which a gateway could stop the restored group. It now voids them, as `declare-lost` does (`gateways_proofs_are_void_only_if_a_node_is_forgotten`, a unit test, which failed before).
+
+The reminders were attacked as well. All the nodes of clusters of 9 and 48 lost power 24 times, busy and idle, and came back one by one. Every group became clean, and with 48 nodes the reminders were at most a fifth of the messages and 4% of the bytes.
+Forged ones, and real ones replayed by another gateway after a split, changed nothing (`nor_does_a_reminder_that_is_forged…`).

@@ -21,7 +21,7 @@ Near that limit a first write may wait for the monitor, for at most 250 ms, and 
 **What cannot be mended.** Open volumes must work with every monitor down, so a primary that has no answer goes on without a quota. And a full member that has restarted unproved cannot show that the entry was never acknowledged, so its group waits.
 
 Those two cases stay open. `a_trim_does_not_wait_for_a_node_whose_groups_were_overfilled…` and `it_does_so_though_the_backup_has_lost_power` show them, and are expected to fail.
-A primary also has no quota for the round trip after its first question, so what it admits then must fit in the 32nd that is held back.
+A leader that takes over 50 ms to answer [passes for dead](again-1-a-flood-outran-the-leaders-answer.md) meanwhile, so what is admitted then must fit in the 32nd that is held back.
 
 **Attacked.** Simulated clusters with a dead node took floods of first writes while the monitors were killed or paused, the leader died, nodes joined and groups split. No write was refused, and a deletion made room within 130 ms.
 The withdrawal ended within 0.3 s when either member, both or the leader was killed at five moments. Two flaws were found and [mended](room2-1-flaws-in-keeping-room.md).

@@ -13,3 +13,5 @@ that holds 367, and it never caught up. Sizes now include them. The test is `a_f
 met that wait when the monitors or their leader died. A quota is now renewed when half is spent, and after one of 64 segments or more the wait is 50 ms. The test is `first_writes_beside_an_absent_node_hardly_wait…`.
 
 **Cost.** A leader that takes over 50 ms to answer leaves a primary without a limit until it does, if the absent node was far from full.
+
+**Attacked.** The flood was repeated with the monitors 1 to 60 ms away, and outran the quotas again. That is [again-1](again-1-a-flood-outran-the-leaders-answer.md). The bound on kept room was only read.

@@ -9,3 +9,6 @@
 **Test.** `a_sources_late_write_does_not_land_on_that_of_a_target_which_was_already_open`, which read the old data without the fix.
 
 **Cost.** On a shared volume, a guest's first request after a migration waits for one round trip through the leader, and so needs the monitors. It waits 5 s if the source's gateway is silent. A private volume asks nobody.
+
+**Attacked.** On real processes, a scripted front end opened its volume, all the monitors were paused, and then its rings started. With a private volume its write was answered. With a shared one it waited for longer than an open would,
+and was answered once the monitors were back. That held too when the gateway was reloaded meanwhile, which drops such a guest until its keeper returns.

@@ -13,3 +13,5 @@ Each was seen to fail without its fix.
 
 **Cost.** Each request takes an uncontended lock twice. A front end that brings used rings with writes waiting to a gateway that has no note of it waits until its guest shows that it runs.
 The count of keepers begins again at each restart or reload.
+
+**Attacked.** The claims on rings were read against a boot, a reset, a reload, a keeper's return and two disks of one volume, and no way to a hang or a refusal was found. Nothing new was run for them.
