@@ -31,6 +31,9 @@ Some plays were then repeated on the fixes that followed, with new seeds. This i
 | `6308dee` | 15 of 16. With UDP cut between a rack and everyone else, requests waited 20 s, against 17 s at `b3ee08c` | promises-11a |
 | `dc73bbf` | 8 of 9. That cut cost 1.3 s, on a quieter machine | promises-11a: 9 groups took no writes |
 
+The whole check was then played again on `6d4bdc74`, with the seed 66260. **40 of 43 plays passed, and none of 2.5 million answers under load was wrong.** The three that failed are open bugs:
+own-2 where the gateway restarts too (P3 and P18), guests-8b (P28) and promises-11a (P41 and P53). The fixes for last-1, again-1 and health2-1 and 2, and the last pages on the brake, came after that commit.
+
 ### The tests that had been eased
 
 | test | what it demands now | what that showed |

@@ -111,11 +111,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-8](own-8-the-onset-of-an-overload.md): narrowed: nothing bounded the onset of an overload
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
-- [health-6](health-6-the-onset-of-a-hot-chunk.md): open: nodes that suddenly get all the load can be sidelined
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): a disk that garbled its reads for a while lost the last good copy
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
-- [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards
+- [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards; own-11 is open
 - [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others; health2-3 is open
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute

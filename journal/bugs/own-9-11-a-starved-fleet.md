@@ -1,5 +1,7 @@
 # own-9, own-11: the leader made a fleet that was short of processors go backwards
 
+**own-9 is mended. own-11 is narrowed, and still open.**
+
 **How it showed.** With 1,500 nodes on one machine, a cold start fell from 60,986 active groups to about 36,000 (own-11), and a load of 10,000 requests a second ended in waits of 20 s (own-9).
 A quarter of that shape on two cores had 499 verdicts of down, 8 sidelinings and 7,925 changes of groups that made no progress, and was not serving after 120 s.
 
@@ -16,7 +18,11 @@ The leader then changes little. A full leader that is late with only some links 
 | `under_load_only_the_dead_get_a_verdict` | 260 verdicts; waits of 29 s | none; 10 s |
 
 On real processes, the quarter on two cores then served in about 35 s, with no verdict and no fall. An eighth on two cores that other work was also using had no verdict under load either, but waits of 32 s.
-A limit on those waits measures the machine, so the two tests have replaced that script. **The whole shape has not been run since.** `bench/shape steady` does that.
+A limit on those waits measures the machine, so the two tests have replaced that script.
+
+**The whole shape,** at `6c685cfe` on a quiet machine of 32 cores, built without LTO. One run of `bench/shape steady` served 9,930 requests a second, with a p99 of 2.3 ms, a longest wait of 37 ms and no verdict.
+Of three cold starts by own-11's reproducer, one served after 32 s. One served after 133 s, having fallen from 60,371 active groups to 58,680. **The third had not served after 152 s,** when 36,533 groups were active, and a few more each second.
+No node was sidelined in any. In the two slow ones up to eight nodes were down at a time, and the machine was kept busy throughout. We have not found with what. `crowded_fleet.py` is expected to fail, but at a quarter of the size it seldom does.
 
 **Cost.** While the fleet is starved, and for 5 s afterwards, a node that falls silent is found down after 10 s, only one node in 5 s begins to lag, and a group that makes no progress is changed after 32 s.
 A sick disk is not sidelined until up to 10 s after that ends. A process that crashes is found as soon as before.
