@@ -35,6 +35,8 @@ struct Quota {
     left: Option<u32>,
     granted: u32,
     told: Time,
+    /// When a write last needed it.
+    used: Time,
     /// Since when a question has been unanswered.
     asked: Option<Time>,
     /// Since then. The answer may not allow for it.
@@ -47,6 +49,15 @@ impl Quota {
     /// It is half spent, and so is renewed at once.
     fn advance() -> Self {
         Self { left: Some(ADVANCE), granted: 2 * ADVANCE, ..Self::default() }
+    }
+
+    /// While it lay unused, the node may have come back, filled up and left again.
+    fn lapse(&mut self) {
+        match self.left {
+            None => *self = Self::advance(),
+            Some(0) => {}
+            Some(left) => (self.left, self.asked) = (Some(left.min(ADVANCE)), None),
+        }
     }
 }
 
@@ -62,6 +73,10 @@ impl Quotas {
     /// Whether a group of which `node` lacks a copy may grow.
     pub fn check(&mut self, now: Time, node: NodeId) -> Verdict {
         let quota = self.all.entry(node).or_insert_with(Quota::advance);
+        if now - quota.used >= RENEW_AFTER {
+            quota.lapse();
+        }
+        quota.used = now;
         let is_full = quota.full_since.is_some_and(|since| quota.told - since >= SURELY_FULL);
         if is_full && now - quota.told < REFUSAL_LASTS {
             return Verdict::Full;
@@ -71,7 +86,7 @@ impl Quotas {
             let patience = if quota.granted >= AMPLE { BRIEF_PATIENCE } else { PATIENCE };
             match quota.asked {
                 Some(asked) if now - asked < patience => {}
-                Some(_) => *quota = Quota { asked: Some(now), ..Quota::default() },
+                Some(_) => *quota = Quota { used: now, asked: Some(now), ..Quota::default() },
                 None => (quota.asked, quota.spent) = (Some(now), 0),
             }
             if quota.asked == Some(now) {
@@ -103,6 +118,7 @@ impl Quotas {
                 left: Some(segments.saturating_sub(quota.spent)),
                 granted: segments,
                 told: now,
+                used: quota.used,
                 asked: None,
                 spent: 0,
                 full_since,

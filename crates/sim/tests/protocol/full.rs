@@ -211,6 +211,14 @@ fn catches_up_after_a_flood(megabytes: u64, distance: Duration) -> bool {
     let (mut cluster, guest) = roomy(3);
     cluster.refit(SMALL, megabytes << 20);
     cluster.run_for(seconds(5));
+    misses_a_flood_and_catches_up(cluster, guest, distance)
+}
+
+fn misses_a_flood_and_catches_up(
+    mut cluster: Cluster,
+    guest: Connection,
+    distance: Duration,
+) -> bool {
     cluster.kill(SMALL);
     cluster.run_for(seconds(2));
     for monitor in cluster.monitors().collect::<Vec<_>>() {
@@ -233,6 +241,28 @@ fn a_flood_does_not_outrun_the_quotas() {
             let is_clean = catches_up_after_a_flood(megabytes, distance);
             assert!(is_clean, "a node of {megabytes} MiB cannot catch up, {distance:?} away");
         }
+    }
+}
+
+#[test]
+fn nor_one_that_is_left_from_an_earlier_absence_whether_or_not_the_monitors_answered_then() {
+    for monitors_killed in [0, 3] {
+        let (mut cluster, guest) = roomy(3);
+        cluster.refit(SMALL, 512 << 20);
+        cluster.run_for(seconds(5));
+        cluster.kill(SMALL);
+        cluster.run_for(seconds(2));
+        let killed: Vec<_> = cluster.monitors().take(monitors_killed).collect();
+        killed.iter().for_each(|it| cluster.kill(*it));
+        fill(&mut cluster, guest, 0..150);
+        killed.iter().for_each(|it| cluster.start(*it));
+        cluster.start(SMALL);
+        cluster.run_for(seconds(10));
+        assert!(cluster.becomes_clean(seconds(120)));
+        let capacity = u64::from(cluster.node(SMALL).unwrap().store().capacity_segments());
+        flood(&mut cluster, guest, &Vec::from_iter(0..capacity * 85 / 100));
+        let is_clean = misses_a_flood_and_catches_up(cluster, guest, millis(5));
+        assert!(is_clean, "it cannot catch up, with {monitors_killed} monitors killed");
     }
 }
 
