@@ -9,4 +9,4 @@ If the monitors had been down during its first absence, up to 3,301 were. It cou
 
 **Test.** `full::nor_one_that_is_left_from_an_earlier_absence_…` failed before. There is no other reproducer.
 
-**Cost.** While a home node is absent, a flood of first writes that follows a pause may wait for the leader's answer. If the monitors are down, each such flood waits 50 ms once.
+**Cost.** While a home node is absent, a flood of first writes that follows a pause may wait for the leader's answer. If the monitors are down, each such flood waits 50 ms once, or 250 ms if the node was nearly full.

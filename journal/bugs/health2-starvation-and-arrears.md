@@ -34,3 +34,8 @@ With sixteen floods of 32 KiB on disks of 400 operations a second, the mean wait
 
 We tried leaving those groups' primaries where they were, which still gave waits of 25 to 31 s. A member could instead tell each primary its part of the rate, which has not been tried.
 The test is `no_write_waits_many_times_as_long_as_the_rest`.
+
+## Attacked
+
+Seven nodes of 60 kept stopping for half a minute, and then the whole fleet was starved, at two speeds. No more verdicts followed, though the 10 s had been used up.
+In the story of health2-2 a node was killed and restarted. Every write was answered and the groups became clean, but the longest wait was 37 s, against 60 s without the fix. No other cause than health2-3 was looked for.

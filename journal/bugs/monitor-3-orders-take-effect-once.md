@@ -44,3 +44,5 @@ Old keys now go first. That, and the retry across a restore in `tests/quorum/res
 A rollback was left in a paused monitor's socket, while a second one was obeyed and the volume written. With its connection closed, it did nothing in five tries of five.
 With the connection still open it was obeyed, as an order that is awaited may be. By reading, one case remains: if the leader's and the senders' clocks are all
 ahead for more than a day and 1,024 orders, orders are refused until that date.
+
+`Ballast-Restore` was attacked by reading: every order under a caller's key goes through the check, and joins and renewals make keys of their own. On real processes, the command line's orders were obeyed straight after a restore.

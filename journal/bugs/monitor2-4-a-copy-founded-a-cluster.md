@@ -24,3 +24,6 @@ Every file and process is then just as in a first deployment from that copy, so 
 `even_if_the_monitors_machine_has_been_installed_afresh` is expected to fail.
 
 **Cost.** One small file for each monitor, outside its `state`. A monitor that cannot write it warns, and goes on.
+
+The note was attacked with three monitors that had all lost their state, on real processes. A command with `founding = true` founded nothing, and after a restore the same directory worked.
+`nor_does_a_copy_…` was moved onto a shared fixture, and an independent check found the same steps and assertions.

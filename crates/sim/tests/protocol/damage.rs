@@ -353,6 +353,73 @@ fn it_keeps_it_through_restarts_and_writes_to_the_same_chunk() {
 }
 
 #[test]
+fn and_through_a_split_whether_it_is_up_or_not() {
+    for is_down in [false, true] {
+        let mut s = drained_with_lost_blocks();
+        let [_, _, c, ..] = s.cast;
+        if is_down {
+            s.kill(c);
+        }
+        (0..3).for_each(|_| _ = s.add_node());
+        s.run_for(seconds(180));
+        assert!(s.map().groups.len() > 1);
+        if is_down {
+            s.start(c);
+        }
+        s.run_for(seconds(120));
+        let keepers = s.map().groups.iter().filter(|it| it.former_holders.contains(&c));
+        assert_eq!(keepers.count(), 1, "only one child has the lost blocks");
+        (1..=8).for_each(|stamp| s.rot(c, stamp));
+        s.run_for(seconds(70));
+        s.assert_read_without(c);
+    }
+}
+
+#[test]
+fn and_when_it_becomes_a_member_again() {
+    let mut s = drained_with_lost_blocks();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 1));
+    s.order_node(c, NodeOrder::Undrain);
+    [a, b].into_iter().for_each(|node| s.order_node(node, NodeOrder::Drain));
+    s.run_for(seconds(120));
+    assert!(s.group().acting.contains(&c));
+    (1..=8).for_each(|stamp| s.rot(c, stamp));
+    s.run_for(seconds(70));
+    s.assert_read_without(a);
+}
+
+#[test]
+fn the_kept_copy_gives_back_the_room_of_a_volume_that_is_deleted() {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    let used = |s: &Script| s.node(c).expect("it is up").store().used_segments();
+    let before = used(&s);
+    s.create_volume("other", CHUNK_SIZE, false);
+    let guest = s.open(gateway(0), "other");
+    s.perform(guest, Intent::Write, block(0, 0));
+    s.hang_up(guest);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(70));
+    assert!(used(&s) > before);
+    s.order(Order::Volume { name: "other".into(), order: VolumeOrder::Delete });
+    s.run_for(seconds(30));
+    assert_eq!(used(&s), before);
+}
+
+#[test]
+fn a_snapshots_lost_block_keeps_the_copy_until_the_snapshot_is_deleted() {
+    let mut s = with_rot_between_snapshots(3, 0);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(120));
+    assert_eq!(s.group().former_holders, [c]);
+    snapshot(&mut s, VOLUME, "two", SnapshotOrder::Delete);
+    s.run_for(seconds(70));
+    assert_eq!(s.group().former_holders, []);
+}
+
+#[test]
 fn or_that_garbles_its_checksums_too_and_is_written_meanwhile() {
     let mut s = Script::exclusive().with_rot_on(2);
     let [_, _, c, ..] = s.cast;
