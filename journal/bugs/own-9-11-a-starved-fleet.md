@@ -22,7 +22,7 @@ A limit on those waits measures the machine, so the two tests have replaced that
 
 **The whole shape,** at `6c685cfe` on a quiet machine of 32 cores, built without LTO. One run of `bench/shape steady` served 9,930 requests a second, with a p99 of 2.3 ms, a longest wait of 37 ms and no verdict.
 Of three cold starts by own-11's reproducer, one served after 32 s. One served after 133 s, having fallen from 60,371 active groups to 58,680. **The third had not served after 152 s,** when 36,533 groups were active, and a few more each second.
-No node was sidelined in any. In the two slow ones up to eight nodes were down at a time, and the machine was kept busy throughout. We have not found with what. `crowded_fleet.py` is expected to fail, but at a quarter of the size it seldom does.
+No node was sidelined in any. In the two slow ones as many as eight nodes were missing at a time, and the machine was kept busy throughout. We have not found with what. `crowded_fleet.py` is expected to fail, but at a quarter of the size it seldom does.
 
 **Cost.** While the fleet is starved, and for 5 s afterwards, a node that falls silent is found down after 10 s, only one node in 5 s begins to lag, and a group that makes no progress is changed after 32 s.
 A sick disk is not sidelined until up to 10 s after that ends. A process that crashes is found as soon as before.
