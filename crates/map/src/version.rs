@@ -16,11 +16,11 @@ pub struct Format(pub u8);
 impl Format {
     /// What to tell whoever has data in a format before the oldest.
     pub const IF_TOO_OLD: &str = "Run the older program on it, and upgrade one release at a time. \
-        No release upgrades a format before 6: copy the volumes to a new cluster";
+        No release upgrades a format before 7: copy the volumes to a new cluster";
     /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
-    pub const OLDEST: Self = Self(6);
+    pub const OLDEST: Self = Self(7);
     /// The newest that it does. A new cluster begins with this one.
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
 
     /// Whether this program can read and write it.
     pub fn is_known(self) -> bool {

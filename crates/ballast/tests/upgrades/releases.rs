@@ -74,3 +74,9 @@ fn what_format_4_wrote_is_refused_and_left_as_it_is() {
 fn what_format_5_wrote_is_refused_and_left_as_it_is() {
     run("refuse", &Path::new(REPOSITORY).join("crates/ballast/tests/upgrades/format-5.tar.xz"));
 }
+
+/// Nor was format 6.
+#[test]
+fn what_format_6_wrote_is_refused_and_left_as_it_is() {
+    run("refuse", &Path::new(REPOSITORY).join("crates/ballast/tests/upgrades/format-6.tar.xz"));
+}
