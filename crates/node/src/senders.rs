@@ -64,7 +64,7 @@ impl Senders {
                 let was_asked = self.asked.get(&answer.token) == Some(&from);
                 was_asked && self.asked.remove(&answer.token).is_some()
             }
-            // All that it can get is leave to delete a copy.
+            // All that it can get is leave to delete a copy, or a question about a damaged block.
             Body::Follow(Follow::Stray) => true,
             // One that is early is held, until there is a map by which to judge it.
             _ => is_ours || envelope.interval > cx.map().epoch,

@@ -345,9 +345,8 @@ impl Follower {
         }
         self.quiet_since = cx.now;
         let layout = cx.layout(replica.id);
-        // A summary would not tell us that the group has become clean.
-        let may_be_clean = cx.map().is_clean(layout) || cx.map().settings.summaries;
-        if !layout.informs(cx.id) && may_be_clean {
+        // Even a group that is not clean must know of this copy, which may have a block that it needs.
+        if !layout.informs(cx.id) {
             replica.tell_primary(cx, Follow::Stray);
         } else if self.is_following()
             && (!replica.log(cx).tail.is_empty()

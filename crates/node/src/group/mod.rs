@@ -129,7 +129,7 @@ impl Group {
                 replica.heed_proof(cx, acknowledged, proof);
             }
             (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
-            (Body::Answer(answer), _) => repair::handle_answer(cx, replica, answer),
+            (Body::Answer(answer), _) => repair::handle_answer(cx, replica, from, answer),
             (Body::Lead(_) | Body::Follow(_), _) => {}
         }
     }

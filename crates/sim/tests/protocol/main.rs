@@ -27,6 +27,7 @@ mod script;
 mod scrubs;
 mod slow_disks;
 mod stalls;
+mod strays;
 mod summaries;
 mod tails;
 mod waiting;

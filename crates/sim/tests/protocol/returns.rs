@@ -169,6 +169,30 @@ fn a_joiner_that_is_late_is_let_go() {
 }
 
 #[test]
+fn one_slow_answer_of_a_member_does_not_make_a_joiner_or_a_write_wait_long() {
+    let mut s = Script::retaining(AMPLE);
+    let [a, b, c, ..] = s.cast;
+    s.lag(c);
+    s.run_for(millis(5));
+    let joiners = s.lose(Route::out_of(c).only("Ack"));
+    s.write(block(0, 0));
+    s.take_back(c);
+    s.run_for(seconds(20));
+    let members = s.hold(Route::out_of(b).only("Ack"));
+    let write = s.begin_write(block(0, 0));
+    s.run_for(millis(1500));
+    s.mend(members);
+    s.await_answer(write);
+    s.run_for(seconds(1));
+    let began = s.now();
+    s.write(block(0, 0));
+    assert!(s.now() - began < millis(300), "a write has waited {:?}", s.now() - began);
+    s.mend(joiners);
+    s.run_for(seconds(2));
+    assert_eq!(s.group().acting[..], [a, b, c]);
+}
+
+#[test]
 fn a_node_that_has_rebooted_and_returned_is_a_witness() {
     let mut s = Script::retaining(AMPLE);
     let [a, b, c, ..] = s.cast;

@@ -37,8 +37,8 @@ pub(super) struct Learners {
     stage: Stage,
     /// Since when some feed has been wanted and complete.
     ready_since: Option<Time>,
-    /// How many joiners have been let go in this interval.
-    let_go: u8,
+    /// Twice what the last joiner was given, if one has been let go in this interval.
+    next_patience: Duration,
     /// How long the slowest backup last took to acknowledge an entry.
     members_take: Duration,
 }
@@ -141,6 +141,13 @@ impl Learners {
     }
 
     fn advance_joining(&mut self, cx: &mut Context, replica: &Replica) {
+        // The members may have been slow when a wait began, and be quick again.
+        let longest = self.longest_patience();
+        match &mut self.stage {
+            Stage::Free { until } => *until = (*until).min(cx.now + longest * RESPITE),
+            Stage::Joining { until, .. } => *until = (*until).min(cx.now + longest),
+            Stage::Asked { .. } => {}
+        }
         if matches!(self.stage, Stage::Free { until } if cx.now >= until) {
             self.pick_joiner(cx, replica);
         }
@@ -173,13 +180,16 @@ impl Learners {
     }
 
     fn patience(&self) -> Duration {
-        let longest = MAX_JOIN_PATIENCE.max(self.members_take * ROUND_TRIPS);
-        (JOIN_PATIENCE * (1 << self.let_go.min(16))).min(longest)
+        self.next_patience.clamp(JOIN_PATIENCE, self.longest_patience())
+    }
+
+    fn longest_patience(&self) -> Duration {
+        MAX_JOIN_PATIENCE.max(self.members_take * ROUND_TRIPS)
     }
 
     fn let_joiner_go(&mut self, cx: &mut Context, replica: &Replica) {
         let until = cx.now + self.patience() * RESPITE;
-        (self.stage, self.let_go) = (Stage::Free { until }, self.let_go.saturating_add(1));
+        (self.stage, self.next_patience) = (Stage::Free { until }, self.patience() * 2);
         cx.wakeups.at(until, replica.id);
     }
 
@@ -216,7 +226,11 @@ impl Primary {
     }
 
     /// An old home deletes its copy only once the group is active, clean and mended without it.
-    pub(super) fn handle_stray(&mut self, cx: &mut Context, replica: &Replica, from: NodeId) {
+    /// Until then, mends ask it too.
+    pub(super) fn handle_stray(&mut self, cx: &mut Context, replica: &mut Replica, from: NodeId) {
+        if replica.work.has_damage() {
+            replica.work.note_stray(cx.now, from);
+        }
         let layout = cx.layout(replica.id);
         let is_fed = self.learners.feeds.iter().any(|feed| feed.node() == from);
         if self.is_active(cx, replica)

@@ -11,6 +11,9 @@
 //! answer, since a version names a chunk's contents, if its version is the one that we had when we
 //! began, or a later one of this interval.
 //!
+//! Last of all, a primary's mend asks the *strays*: nodes that the map has let go, and that have yet
+//! to delete their copy. Any node may call itself one, so only the right checksum makes a block count.
+//!
 //! A catch-up that can get a block from nobody takes the block's checksum without its bytes. That
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 //! A mend does the same for a block whose checksum only another member still has.
@@ -28,7 +31,6 @@ use super::block_set::BlockSet;
 use super::damage::{Damage, Left};
 use super::opinion::{self, Opinion};
 use crate::context::Context;
-use crate::repairs::Patience;
 use crate::repairs::Tally;
 
 /// A member that could not read a block may be able to later.
@@ -44,6 +46,8 @@ pub(super) struct Holders {
     pub members: Members,
     /// The live ones, if this node is a member and complete.
     pub outsiders: Sources,
+    /// The live ones, under the same condition. Nobody waits for one that is down or silent.
+    pub strays: Sources,
     /// One of either kind is down, and may return.
     pub is_any_away: bool,
     /// No member is stale, so one that has nothing has not merely declined to answer.
@@ -197,13 +201,18 @@ impl ChunkRepair {
     }
 
     /// Forgets questions that have gone unanswered, and returns whom they were put to.
-    pub fn expire(&mut self, now: Time, patience: Patience) -> Vec<NodeId> {
+    pub fn expire(&mut self, cx: &Context) -> Vec<NodeId> {
+        let limit = cx.repairs.patience.limit();
         let late = |pending: &mut Pending| {
-            matches!(pending.step, Step::Ask(..)) && now - pending.sent >= patience.limit()
+            matches!(pending.step, Step::Ask(..)) && cx.now - pending.sent >= limit
         };
         let mut silent = Vec::new();
         for Pending { step, .. } in self.pending.extract_if(.., late).collect::<Vec<_>>() {
             let Step::Ask(node, _) = step else { continue };
+            if self.is_stray(cx, node) {
+                self.note_lack(node, Span::WHOLE.into());
+                continue;
+            }
             silent.push(node);
             // A mend is tried again anyway, and meanwhile others may have what it needs.
             if self.purpose == Purpose::Mend {
@@ -212,6 +221,10 @@ impl ChunkRepair {
             }
         }
         silent
+    }
+
+    fn is_stray(&self, cx: &Context, node: NodeId) -> bool {
+        !cx.layout(cx.map().group_of(self.key)).informs(node)
     }
 
     /// What to do next. Only `members` have an opinion, but all the `sources` are asked for blocks.
@@ -292,6 +305,19 @@ impl ChunkRepair {
         }
     }
 
+    /// Nothing that a stray says is believed, but bytes that have the checksum that ours should have.
+    pub fn handle_stray_answer(&mut self, cx: &mut Context, token: u64, blocks: &Blocks) {
+        let Some(Step::Ask(from, Question::Data { span, .. })) = self.take(token).map(|it| it.step)
+        else {
+            return;
+        };
+        if blocks.span() == span && blocks.verify(cx.store.checksum_key(), self.key) {
+            let good = self.expected.as_ref().map(|it| opinion::matches(blocks, it));
+            self.install(cx, good.unwrap_or_default(), |run| blocks.slice(run));
+        }
+        self.note_lack(from, span.into());
+    }
+
     fn take_blocks(
         &mut self,
         cx: &mut Context,
@@ -342,7 +368,8 @@ impl ChunkRepair {
             self.compare(cx, damage)?;
         }
         let missing = self.needed.without(self.fresh);
-        let asked = sources.iter().chain(&holders.outsiders);
+        let strays = holders.strays.iter().filter(|_| self.purpose == Purpose::Mend);
+        let asked = sources.iter().chain(&holders.outsiders).chain(strays);
         let nowhere = asked.fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
         if missing != nowhere || !caught_up {
             return None;

@@ -96,7 +96,9 @@ impl Replica {
         let mut outsiders: Sources = outsiders.filter(|node| map.is_alive(*node)).collect();
         outsiders.sort_unstable();
         outsiders.dedup();
+        let is_stray = |node: &NodeId| may_ask && map.is_alive(*node) && !layout.informs(*node);
         Holders {
+            strays: self.work.strays.iter().copied().filter(is_stray).collect(),
             members: self.other_members(cx),
             outsiders,
             is_any_away: layout.informed().any(|node| map.state_of(node) == NodeState::Down),
@@ -193,7 +195,9 @@ impl Replica {
             return false;
         }
         let members = self.sources(cx, load);
-        let sources: Sources = members.iter().copied().chain(self.holders(cx).outsiders).collect();
+        let Holders { outsiders, strays, .. } = self.holders(cx);
+        let strays = strays.into_iter().filter(|_| urgency == Urgency::Now);
+        let sources: Sources = members.iter().copied().chain(outsiders).chain(strays).collect();
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_room(cx);
@@ -257,8 +261,18 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
     }
 }
 
-pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, answer: Answer) {
+pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeId, answer: Answer) {
     let Answer { token, commit, finding, usual_tail_us, spent_us } = answer;
+    if !cx.layout(replica.id).informs(from) {
+        let chunk = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token));
+        if let (Some(chunk), Finding::Blocks { blocks, .. } | Finding::Unreadable { blocks, .. }) =
+            (chunk, finding)
+        {
+            chunk.handle_stray_answer(cx, token, &blocks);
+            cx.repairs.wake();
+        }
+        return;
+    }
     cx.scheduler.hear_usual_tail(cx.now, usual_tail_us);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.

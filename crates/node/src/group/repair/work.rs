@@ -29,6 +29,8 @@ pub(crate) struct Work {
     pub damage: Damage,
     /// The disk says that the copy had damage before this process began. A scrub will say where.
     seeks_damage: bool,
+    /// The nodes that have asked us, as the primary, for leave to delete a copy that might mend ours.
+    pub(super) strays: Vec<NodeId>,
     /// The furthest commit point of any source. We are not done until ours is there too.
     pub(super) horizon: Position,
     /// A source that let a question go unanswered, and is asked last.
@@ -70,6 +72,7 @@ impl Work {
             chunks: Vec::new(),
             damage,
             seeks_damage,
+            strays: Vec::new(),
             horizon: Position::ZERO,
             slow_source: None,
             next_scrub,
@@ -81,6 +84,7 @@ impl Work {
     /// Keeps whatever the copy is still to do, and has it ask again for what it was waiting for.
     pub fn enter_interval(&mut self, cx: &Context, group: GroupId) {
         let layout = cx.layout(group);
+        self.strays.retain(|_| layout.primary() == cx.id);
         let goes_on = if self.is_catching_up() {
             layout.involves(cx.id) && layout.primary() != cx.id
         } else {
@@ -216,6 +220,13 @@ impl Work {
         }
     }
 
+    pub fn note_stray(&mut self, now: Time, node: NodeId) {
+        if !self.strays.contains(&node) {
+            self.strays.push(node);
+            self.damage.hurry_all(now);
+        }
+    }
+
     /// Whether the copy has damage that some other disk might mend. Its group is not clean until then.
     pub fn needs_mending(&self) -> bool {
         self.seeks_damage || self.damage.may_be_mended()
@@ -260,6 +271,9 @@ impl Work {
         }
         let before = (self.needs_mending(), self.has_damage());
         self.damage.forget_volumes(&cx.map().deleted);
+        if !self.has_damage() {
+            self.strays.clear();
+        }
         self.record_damage(cx, group);
         if self.is_idle() {
             let is_member = cx.layout(group).acting.contains(&cx.id);
@@ -267,7 +281,7 @@ impl Work {
                 || before != (self.needs_mending(), self.has_damage());
         }
         for chunk in &mut self.chunks {
-            for source in chunk.expire(cx.now, cx.repairs.patience) {
+            for source in chunk.expire(cx) {
                 self.slow_source = Some(source);
                 cx.repairs.patience.expired();
             }
