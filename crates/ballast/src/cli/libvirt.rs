@@ -104,7 +104,10 @@ fn find<'a>(disk: Node<'a, '_>, directory: &Path) -> Option<Disk<'a>> {
 /// know without a word, so only here can it be seen what is left of the operator's XML.
 fn check(node: Node, disk: &Disk) -> anyhow::Result<()> {
     let reconnect = child(node, "source").and_then(|source| child(source, "reconnect"));
-    let policy = child(node, "driver").and_then(|driver| driver.attribute("error_policy"));
+    let policy = |name| child(node, "driver").and_then(|driver| driver.attribute(name));
+    // The first holds for reads too, unless the second is given.
+    let pauses = policy("error_policy") == Some("stop")
+        && policy("rerror_policy").is_none_or(|it| it == "stop");
     match disk {
         Disk::Vhost(volume) => ensure!(
             reconnect.and_then(|it| it.attribute("enabled")) == Some("yes"),
@@ -112,9 +115,10 @@ fn check(node: Node, disk: &Disk) -> anyhow::Result<()> {
              put <reconnect enabled='yes' timeout='1'/> in its <source>"
         ),
         Disk::Nbd(volume) => ensure!(
-            reconnect.is_some() || policy == Some("stop"),
+            reconnect.is_some() || pauses,
             "{volume} would give I/O errors if the gateway restarted, and libvirt before 9.2 drops \
-             <reconnect>: use vhost-user-blk, or put error_policy='stop' in its <driver>"
+             <reconnect>: use vhost-user-blk, or put error_policy='stop' in its <driver>, with no \
+             other rerror_policy"
         ),
     }
     Ok(())
@@ -140,5 +144,20 @@ mod tests {
         let devices = Document::parse(xml).unwrap();
         let found = devices.descendants().filter_map(|it| find(it, "/run/ballast/vhost".as_ref()));
         assert!(found.eq([Disk::Vhost("a@1"), Disk::Nbd("c")]));
+    }
+
+    #[test]
+    fn an_nbd_disk_that_does_not_reconnect_must_pause_its_guest_for_reads_too() {
+        for (policies, survives) in [
+            ("error_policy='stop'", true),
+            ("error_policy='stop' rerror_policy='stop'", true),
+            ("error_policy='stop' rerror_policy='report'", false),
+            ("error_policy='stop' rerror_policy='ignore'", false),
+            ("rerror_policy='stop'", false),
+        ] {
+            let xml = format!("<disk><driver {policies}/></disk>");
+            let outcome = check(Document::parse(&xml).unwrap().root_element(), &Disk::Nbd("a"));
+            assert_eq!(outcome.is_ok(), survives, "{policies}");
+        }
     }
 }
