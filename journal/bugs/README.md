@@ -127,6 +127,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [again-1](again-1-a-flood-outran-the-leaders-answer.md): a flood outran the quotas unless the leader answered at once
 - [node-6, own-7](again-what-the-stricter-brake-costs.md): what the stricter brake costs
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck
+- [checker3-1, checker3-2, checker3-4](checker3-1-procedures-that-were-cut-short.md): a restore, an `init` or a change of key could not be taken up again
+- [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-10](own-10-bystanders.md): narrowed: a boot storm still raises the p99 of others on its lane
 

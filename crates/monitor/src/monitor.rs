@@ -8,7 +8,7 @@ use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
-use crate::admin::{Answer, Key, MonitorState, Order, Reply, Request};
+use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::{decode_record, encode_record};
 use crate::forward::{AdminMessage, Forwarder};
@@ -156,7 +156,12 @@ impl Monitor {
                 // An old state has no name for a monitor that was added since.
                 let number = name.parse().ok().map(MonitorId);
                 let number = number.filter(|id| self.consensus.knows_of(*id));
-                Some(self.state.find_monitor(name).or_else(|error| number.ok_or(error)))
+                Some(self.state.find_monitor(name).ok().or(number).ok_or_else(|| {
+                    Error::NotFound(format!(
+                        "monitor: {name}. Without a quorum the latest names may be unknown, so \
+                         give its number, which is under [monitors] in client.toml"
+                    ))
+                }))
             }
             _ => None,
         };

@@ -4,6 +4,7 @@
 //! next. So two members are never more than one step apart, and each trusts the other's signer.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -38,6 +39,7 @@ pub fn replace_authority(
 ) -> anyhow::Result<String> {
     let (path, next_path) = (cluster.authority_path(), cluster.credential_path("authority.next"));
     let present = Authority::from_pem(&files::read(&path)?)?;
+    discard_if_in_use(&next_path, &present)?;
     let sample = present.issue(Role::ReadOnly, 0, "sample", CREDENTIAL_LIFETIME)?;
     ensure!(
         admin.authorities() == sample.authorities(),
@@ -73,9 +75,7 @@ pub fn replace_authority(
     files::replace_secret(&path, authority.to_pem())?;
     match step {
         Step::Begin => {}
-        Step::Switch => {
-            fs::remove_file(&next_path).context("cannot remove the spare copy of the new key")?
-        }
+        Step::Switch => discard_if_in_use(&next_path, &authority)?,
         // It opens nothing now.
         Step::Finish => _ = fs::remove_file(&secret_path),
     }
@@ -84,6 +84,14 @@ pub fn replace_authority(
          yours included. One that misses a step will be shut out by the next.",
         path.display()
     ))
+}
+
+/// A spare key means that `switch` is yet to come, and a `switch` that is cut short can leave it behind.
+fn discard_if_in_use(spare: &Path, present: &Authority) -> anyhow::Result<()> {
+    if spare.exists() && Authority::from_pem(&files::read(spare)?)?.key_pem() == present.key_pem() {
+        fs::remove_file(spare).context("cannot remove the spare copy of the new key")?;
+    }
+    Ok(())
 }
 
 /// Every daemon that runs must use a credential of the step before, or this one would shut it out.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use ballast_daemon::api::{self, Client};
 use ballast_daemon::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
 use ballast_daemon::files;
@@ -54,14 +54,20 @@ fn address(text: &str) -> anyhow::Result<SocketAddr> {
 /// Returns what to tell the operator.
 pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(&args.dir);
-    ensure!(!cluster.authority_path().exists(), "{} already holds a cluster", args.dir.display());
+    if cluster.authority_path().exists() {
+        let dir = args.dir.display();
+        ensure!(!cluster.client_path().exists(), "{dir} already holds a cluster");
+        bail!(
+            "{dir} holds a signing key, but no client.toml. If an `init` that was cut short left \
+             it so, delete it and begin again"
+        );
+    }
     let ports = args.monitors.iter().map(|address| Ports(*address));
     let all: Vec<_> = ports.flat_map(|it| [it.cluster(), it.admin(), it.metrics()]).collect();
     let distinct = BTreeSet::from_iter(&all).len() == all.len();
     ensure!(distinct, "each monitor needs an address of its own, and the two ports after it");
     let authority = cluster.authority()?;
     let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
-    cluster.set_founders(monitors.clone())?;
 
     let mut advice =
         "Made a cluster. It starts at your first command, once every monitor runs:\n".to_owned();
@@ -76,6 +82,8 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
         };
         advice += &monitor.write_folder(&args.dir, &credential, &config)?;
     }
+    // It goes last, and so marks the directory as whole.
+    cluster.set_founders(monitors)?;
     Ok(advice + &format!("\nThen: ballast --cluster {} token node", args.dir.display()))
 }
 

@@ -1,10 +1,10 @@
 //! A monitor's state directory: one redb file, written by a thread of its own so that a slow flush
 //! never keeps the monitor from listening.
 
-use std::fs;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::{fs, io};
 
 use anyhow::Context;
 use ballast_monitor::{Save, Stored};
@@ -68,6 +68,16 @@ impl StateFile {
         Ok(stored)
     }
 
+    /// Root makes the file in a restore, and systemd hands over only a directory that is not yet the
+    /// monitor's own.
+    pub fn give_to_owner_of(dir: &Path) -> io::Result<()> {
+        let (path, owner) = (path_in(dir), dir.metadata()?);
+        if path.symlink_metadata()?.uid() == 0 {
+            lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+        }
+        Ok(())
+    }
+
     /// Keeps a damaged file for whoever wants to look, and leaves the directory as if empty.
     pub fn set_aside(dir: &Path) -> anyhow::Result<()> {
         let path = path_in(dir);
@@ -99,7 +109,7 @@ impl StateFile {
     pub fn spawn(
         self,
         done: Sender<Result<(), redb::Error>>,
-    ) -> std::io::Result<mpsc::SyncSender<Save>> {
+    ) -> io::Result<mpsc::SyncSender<Save>> {
         let (sender, saves) = mpsc::sync_channel::<Save>(1);
         let write_all = move || saves.iter().try_for_each(|save| done.send(self.write(&save)).ok());
         std::thread::Builder::new().name("state".into()).spawn(write_all)?;

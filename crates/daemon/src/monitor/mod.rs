@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
@@ -109,10 +109,14 @@ pub fn restore(
     let restored = Stored::restore(backup, &machine, inventories, options);
     let Restored { disk: Stored { promises, snapshot, .. }, renamed } =
         restored.context("cannot restore the backup")?;
-    let (file, present) = StateFile::open(&config.state)?;
-    if !present.snapshot.is_empty() {
-        bail!("{} already holds a monitor's state; move it away first", config.state.display());
-    }
+    let dir = config.state.display();
+    let (file, present) = StateFile::open(&config.state)
+        .with_context(|| format!("cannot use {dir}; if anything is in it, move it away first"))?;
+    ensure!(
+        present.snapshot.is_empty(),
+        "{dir} already holds a monitor's state; move it away first"
+    );
+    StateFile::give_to_owner_of(&config.state).context("cannot give the state to its monitor")?;
     file.write(&Save { promises, snapshot: Some(snapshot), entries: Vec::new() })?;
     Ok(renamed)
 }

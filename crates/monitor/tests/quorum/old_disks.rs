@@ -69,6 +69,13 @@ fn a_monitor_that_only_a_file_names_can_be_declared_lost_by_its_number() {
     assert_eq!(volumes(&mut quorum, 1), names(&[]));
 }
 
+#[test]
+fn whoever_tries_its_name_is_told_that_it_is_declared_lost_by_its_number() {
+    let mut quorum = stale_pair(false);
+    let refusal = quorum.ask(1, Request::DeclareMonitorLost("spare".into())).unwrap_err();
+    assert!(refusal.to_string().contains("give its number"), "{refusal}");
+}
+
 /// Monitor 2 saves the change that makes 12 a voter, and never hears that it was committed.
 #[test]
 fn a_sound_monitor_that_is_one_change_behind_does_not_vouch_alone() {
