@@ -14,3 +14,8 @@ Each fails without its half. The reproducer now keeps the quorum through 150 dou
 **Cost.** A second copy of a running daemon is refused two seconds later. A node that is killed while it opens its disk still counts as after a power cut, because opening does move a disk on.
 
 **Attacked.** The fix was read, and its test run again. Nothing was found.
+
+**It still showed,** in four runs of four, for a third reason. A monitor that starts takes a new life, and it told the others of that life before its own disk had it.
+If it was killed just then, they told its next process of a life that its disk lacked. That is how a disk which has gone back looks, so it gave up being sound, and waited for every monitor.
+Now nothing is sent until the life is durable (`Consensus::send`). The rule of [quorum-1](quorum-1-old-disks-and-changes-of-members.md) is untouched: a life that the disk lacks still convicts it.
+`a_monitor_that_is_killed_as_it_rejoins_is_still_sound`, in the monitor's `quorum` tests, failed before. The reproducer then passed twice, with 150 double restarts each. Rejoining takes one flush longer.

@@ -507,7 +507,12 @@ impl Consensus {
         }
     }
 
+    /// Every message names this monitor's life. If others heard of one that the disk then lacked, they
+    /// would tell the next process that it had gone back.
     fn send(&mut self, to: MonitorId, body: Body) {
+        if self.life_of(self.id) > self.marker.mark.incarnation.0 {
+            return self.send_when_saved(to, body);
+        }
         self.outbox.push_back((to, self.envelop(body)));
     }
 

@@ -326,3 +326,19 @@ fn heal(quorum: &mut Quorum) {
         }
     }
 }
+
+/// The others must not hear of a life before the disk has it, or the disk would seem to have gone back.
+#[test]
+fn a_monitor_that_is_killed_as_it_rejoins_is_still_sound() {
+    for id in [1, 2] {
+        let mut quorum = Quorum::new(3, id);
+        quorum.kill(3);
+        quorum.seat(id).hang = Hang::All;
+        quorum.restart(id);
+        quorum.run(Duration::from_millis(300));
+        quorum.seat(id).hang = Hang::None;
+        quorum.restart(id);
+        quorum.run(seconds(3));
+        assert!(quorum.leader().is_some(), "monitor {id} waits for the dead one");
+    }
+}
