@@ -11,6 +11,16 @@ a monitor was back, though open volumes are promised to go on (P39).
 
 **Cost.** While a node lacks an epoch and the leader owes it an answer, each of its questions goes to one node too.
 
-**Still open.** A node passes on only its last 32 deltas, and none once the cluster uses summaries. Nor does it [pass a whole map](own-3-each-epoch-has-a-stamp.md) to a node, which could not tell whose history that is.
-So a primary that has missed more, in the moment before it would have been replaced, still waits for a monitor. `however_many_epochs_it_has_missed` is expected to fail.
-A longer history would only move the limit. Nothing else has been tried.
+**That left two cases.** A node kept only its last 32 steps, and none once the cluster used summaries. A [whole map](own-3-each-epoch-has-a-stamp.md) cannot stand in for them.
+It does not show whose history it is, and with summaries it does not prove the receiver's own roles, on which reads and fences depend.
+
+**Their fix** (`wire/src/steps.rs`).
+
+- A node keeps each step until the leader says that every live node has it.
+- With summaries, or with so many subscribers that news goes in rounds, the leader sends each signed step to three *archivists*, before any answer that names its epoch. They are the home of group 0, which every node knows.
+- A node that is behind, and has had no leader for 1.2 s, asks one of them too. Steps come 32 at a time, and are checked as before.
+
+**Their tests.** `however_many_epochs_it_has_missed`, with 40 and 500 epochs, was the expected failure. `and_in_a_fleet_that_uses_summaries` and `even_if_only_one_archivist_has_heard`, with 30 nodes, fail if the leader sends the archivists nothing.
+
+**Their cost.** In a large fleet the leader sends three more messages for each epoch, with the changes of role that summaries leave out. While a live node is behind, others keep up to about 20 MB of steps.
+That bound is 131,072 changes, or some 26,000 small epochs. A step that has reached no node that is still up cannot be passed on, and what needs it waits for a monitor.

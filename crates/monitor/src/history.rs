@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, GroupId, Map};
-use ballast_wire::{LARGE_NEWS, Signature, Signer};
+use ballast_wire::{LARGE_NEWS, Signature, Signer, weight};
 
 use crate::state::State;
 
@@ -113,12 +113,6 @@ impl History {
         let skip = have.next().0.checked_sub(self.deltas.front()?.epoch.0)?;
         Some(self.deltas.iter().skip(skip.exact::<usize>()))
     }
-}
-
-/// Roughly how many groups' worth of bytes a delta is.
-pub fn weight(delta: &Delta) -> usize {
-    let of = |change: &Change| if let Change::Found(groups) = change { groups.len() } else { 1 };
-    delta.changes.iter().map(of).sum::<usize>().max(1)
 }
 
 fn is_large(map: &Map, delta: &Delta) -> bool {

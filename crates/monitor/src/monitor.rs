@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Delta, Epoch, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
@@ -226,8 +227,7 @@ impl Monitor {
                     let proposal =
                         decode_record(&bytes).expect("an entry is checked as it arrives");
                     if let Some(delta) = self.state.apply(proposal) {
-                        self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, &delta));
-                        self.history.push(delta, &self.state);
+                        self.handle_delta(delta);
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);
                 }
@@ -295,6 +295,19 @@ impl Monitor {
         if let Some(round) = round {
             self.consensus.confirm(round);
         }
+    }
+
+    /// The archivists are sent it first, before any answer that names its epoch.
+    fn handle_delta(&mut self, delta: Delta) {
+        self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, &delta));
+        let archivists = self.leader.iter().flat_map(|it| it.archivists(&self.state));
+        let archivists: Vec<_> = archivists.collect();
+        let step = (!archivists.is_empty()).then(|| Arc::new(delta.clone()));
+        self.history.push(delta, &self.state);
+        let Some(step) = step else { return };
+        let message = MapMessage::Archive(step, self.history.signature(self.state.map.epoch));
+        let copy_for = |node: NodeId| (node.into(), Message::Map(message.clone()));
+        self.outbox.extend(archivists.into_iter().map(copy_for));
     }
 
     fn redirect(&self) -> Message {

@@ -68,7 +68,8 @@ impl Context {
             incarnation: Incarnation(0),
             unbroken_since: Epoch(u64::MAX),
             pass_key: PassKey::default(),
-            feed: MapFeed::new(config.monitors.clone()).having_seen(store.signature().cloned()),
+            feed: MapFeed::new(config.monitors.clone())
+                .of_node(store.label().node, store.signature().cloned()),
             store,
             out: Outbox::new(),
             notices: Notices::default(),

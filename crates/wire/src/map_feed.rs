@@ -17,12 +17,13 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{
-    COPIES, Change, Delta, Epoch, Group, GroupId, Map, MonitorId, NodeId, Peer, Roles, Time,
+    COPIES, Change, Delta, Epoch, Group, GroupId, Map, MonitorId, NodeId, Peer, Roles, Time, mix,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::edition::EditionCache;
-use crate::{Allowance, Digest, Edition, Message, Outbox, Referral, Signature};
+use crate::steps::Steps;
+use crate::{Allowance, Digest, Edition, Message, Outbox, Referral, Signature, archivists};
 
 /// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
 const POLL: Duration = Duration::from_millis(520);
@@ -36,8 +37,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 const OVERDUE: Duration = Duration::from_millis(100);
 /// After so long with no leader, the map's monitors may all have been replaced.
 const ADRIFT: Duration = Duration::from_secs(5);
-/// How many deltas are kept for peers that cannot reach a monitor.
-const HISTORY: usize = 32;
+/// After so long with no leader, the few archivists are asked too. An election is over sooner.
+const BEREFT: Duration = Duration::from_millis(1200);
 /// After passing on the whole map, so that a node spends little of its time on that.
 const REST_FOR_EACH_GROUP: Duration = Duration::from_micros(10);
 /// A subscriber checks in at once after this many changes, so that the leader can send the next.
@@ -93,6 +94,8 @@ pub enum MapMessage {
     },
     /// What summaries may have left out: from the leader, or from a node of each of these groups.
     Roles(Vec<Roles>),
+    /// From the leader to one of the [`archivists`]: a step to keep for other nodes.
+    Archive(Arc<Delta>, Arc<Signature>),
 }
 
 /// What changed in a step of the map.
@@ -121,7 +124,9 @@ pub struct MapFeed {
     map: Arc<Map>,
     /// Of that map, or until there is one, of the last that an earlier process had.
     signature: Arc<Signature>,
-    history: VecDeque<(Arc<Delta>, Arc<Signature>)>,
+    /// Nothing for a gateway, which passes on no map.
+    node: Option<NodeId>,
+    steps: Steps,
     /// Roles that came before their epoch, and from whom.
     early_roles: BTreeMap<GroupId, (Peer, Roles)>,
     shelf: EditionCache,
@@ -163,11 +168,12 @@ impl MapFeed {
     /// Starts with an empty map, and the monitors to ask for one.
     pub fn new(seeds: BTreeMap<MonitorId, SocketAddr>) -> Self {
         let monitor = *seeds.keys().next().expect("at least one monitor is configured");
-        let (map, signature, history, wanted, sent) = Default::default();
+        let (map, signature, steps, wanted, sent) = Default::default();
         Self {
             map,
             signature,
-            history,
+            node: None,
+            steps,
             early_roles: BTreeMap::new(),
             shelf: EditionCache::default(),
             seeds,
@@ -196,9 +202,10 @@ impl MapFeed {
         self.seeds.extend(seeds);
     }
 
-    /// Shows the monitors what an earlier process saw, until they have sent a map.
-    pub fn having_seen(self, signature: Option<Arc<Signature>>) -> Self {
-        Self { signature: signature.unwrap_or_default(), ..self }
+    /// Makes it a node's. That shows the monitors what an earlier process has `seen`, until they have
+    /// sent a map.
+    pub fn of_node(self, node: NodeId, seen: Option<Arc<Signature>>) -> Self {
+        Self { node: Some(node), signature: seen.unwrap_or_default(), ..self }
     }
 
     /// The monitors' signature of the latest map.
@@ -295,10 +302,10 @@ impl MapFeed {
             }
             (_, MapMessage::Edition(edition)) => {
                 let news = self.shelf.receive(now, from, edition)?;
-                let news = self.take_in(now, from, news);
-                // A delta of this size takes more memory than the map.
-                self.history.clear();
-                return news;
+                return self.take_in(now, from, news);
+            }
+            (Peer::Monitor(_), MapMessage::Archive(delta, signature)) => {
+                self.keep(delta, signature)
             }
             (Peer::Monitor(_), MapMessage::Referral(referral)) => {
                 self.shelf.begin_fetch(now, referral);
@@ -320,6 +327,7 @@ impl MapFeed {
                 (self.retry, self.unled_since, self.relay) = (FIRST_RETRY, None, None);
                 (self.leader, self.common) = (Some(id), self.common.max(common));
                 (self.wanted.0, self.sent) = (epoch.max(self.named), epoch);
+                self.steps.trim(self.common);
             }
             (Peer::Monitor(id), MapMessage::Redirect { leader }) => {
                 self.follow_redirect(now, id, leader)
@@ -378,9 +386,9 @@ impl MapFeed {
         (self.named, self.must_ask) = (Epoch(0), false);
         self.shelf.expire(now);
         let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
-        if let Some(node) = self.stand_in() {
+        for node in [self.stand_in(), self.archivist(now)].into_iter().flatten() {
             self.stand_ins.retain(|asked| *asked != node);
-            self.stand_ins.truncate(COPIES - 1);
+            self.stand_ins.truncate(2 * COPIES - 1);
             self.stand_ins.push_front(node);
             out.push_back((node, self.subscription(lost)));
         }
@@ -427,18 +435,26 @@ impl MapFeed {
         self.term.is_none() || self.is_behind()
     }
 
-    /// The deltas after `have` if they are all here, and otherwise, now and then, the whole map.
-    /// That is only for a gateway: a node could not tell whether it is of the history that it knows.
+    /// A node is sent the next steps after `have`, since it could not tell whether a whole map is of the
+    /// history that it knows. A gateway is sent them if they suffice, and otherwise, now and then, the map.
     fn pass_on(&mut self, now: Time, to: Peer, have: Epoch, out: &mut Outbox) {
         let mut send = |message| out.push_back((to, Message::Map(message)));
-        let missed = self.history.iter().filter(|(delta, _)| delta.epoch > have);
-        if missed.clone().count() as u64 >= self.map.epoch.0.saturating_sub(have.0) {
-            missed
-                .cloned()
-                .for_each(|(delta, signature)| send(MapMessage::Delta(delta, signature)));
-        } else if now >= self.next_whole && matches!(to, Peer::Gateway(_)) {
+        let missed = self.steps.after(have);
+        // With summaries, a split would make a gateway's old roles look current.
+        let suffice = !self.map.settings.summaries
+            && missed.len() as u64 >= self.map.epoch.0.saturating_sub(have.0);
+        if suffice || !matches!(to, Peer::Gateway(_)) {
+            missed.into_iter().for_each(send);
+        } else if have < self.map.epoch && now >= self.next_whole {
             self.next_whole = now + REST_FOR_EACH_GROUP * self.map.groups.len().clamped::<u32>();
             send(MapMessage::Whole(self.map.clone(), self.signature.clone()));
+        }
+    }
+
+    fn keep(&mut self, delta: Arc<Delta>, signature: Arc<Signature>) {
+        if self.node.is_some() {
+            self.steps.insert(delta, signature);
+            self.steps.trim(self.common);
         }
     }
 
@@ -449,6 +465,14 @@ impl MapFeed {
     /// A node is asked for the map only while a monitor owes an answer.
     fn stand_in(&self) -> Option<Peer> {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
+    }
+
+    /// One that a node may ask besides, and not always the same.
+    fn archivist(&self, now: Time) -> Option<Peer> {
+        let is_bereft = self.unled_since.is_some_and(|since| now - since >= BEREFT);
+        let own = self.node.filter(|_| is_bereft && self.is_behind())?;
+        let others = archivists(&self.map).filter(|node| *node != own);
+        others.min_by_key(|node| mix(now.0 ^ u64::from(node.0))).map(Peer::Node)
     }
 
     /// What can be believed of the news from a node. Checking takes time, so a node that has not been
@@ -484,7 +508,6 @@ impl MapFeed {
                 self.signature = signature;
                 let old = std::mem::replace(&mut self.map, map);
                 self.keep_later_roles(&old);
-                self.history.clear();
                 self.last_poll = None;
                 self.take_early_roles();
                 Some(MapNews::Everything)
@@ -517,7 +540,6 @@ impl MapFeed {
         }
         Arc::make_mut(&mut self.map).apply_summary(&delta).ok()?;
         self.signature = signature;
-        self.history.clear();
         if delta.changes.len() >= LARGE_NEWS {
             self.last_poll = None;
         }
@@ -576,10 +598,7 @@ impl MapFeed {
         if delta.changes.len() >= LARGE_NEWS || self.map.groups.len() != groups {
             self.last_poll = None;
         }
-        if self.history.len() == HISTORY {
-            self.history.pop_front();
-        }
-        self.history.push_back((delta.clone(), signature.clone()));
+        self.keep(delta.clone(), signature.clone());
         self.signature = signature;
         Some(if self.map.groups.len() == groups {
             MapNews::Delta(delta)

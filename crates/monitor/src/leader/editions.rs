@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{Delta, Epoch, Map, NodeId, Peer, Time};
-use ballast_wire::{Digest, Edition, MapMessage, Referral};
+use ballast_wire::{Digest, Edition, MapMessage, Referral, weight};
 
 use super::World;
-use crate::history::weight;
 
 const MAX_KEPT: usize = 4;
 /// For how long after one node of a host has begun to fetch an edition the others wait for it.

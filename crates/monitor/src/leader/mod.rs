@@ -371,6 +371,11 @@ impl Leader {
         }
     }
 
+    /// The nodes that are to keep each step of the map for the others.
+    pub fn archivists(&self, state: &State) -> Vec<NodeId> {
+        self.publisher.archivists(&state.map)
+    }
+
     pub fn handle_delta(&mut self, state: &State, delta: &Delta) {
         self.publisher.announce(self.clock.1, state, delta);
         self.calm.handle_delta(self.clock.1, delta);
@@ -405,9 +410,7 @@ impl Leader {
             self.health.excuse_all(world.now);
         }
         self.tenants.sample(world);
-        if world.state.map.settings.summaries {
-            self.publisher.common_epoch = self.progress.common_epoch(world.state);
-        }
+        self.publisher.common_epoch = self.progress.common_epoch(world.state);
     }
 
     /// When, by the monitor's clock, a probe runs out of time.

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Change, Delta, Epoch, GroupId, NodeId, NodeState, Peer, Time};
-use ballast_wire::{LARGE_NEWS, MapMessage, Message};
+use ballast_map::{Change, Delta, Epoch, GroupId, Map, NodeId, NodeState, Peer, Time};
+use ballast_wire::{LARGE_NEWS, MapMessage, Message, archivists, weight};
 use rustc_hash::FxHashMap;
 
 use super::World;
 use super::editions::{EditionId, Editions, Fingerprint, Source, size_of_whole};
 use crate::consensus::TICK;
-use crate::history::{is_worth_printing, weight};
+use crate::history::is_worth_printing;
 use crate::state::State;
 
 /// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
@@ -39,7 +39,7 @@ const LAPSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Publisher {
-    /// What every live node has, if the map travels in summaries.
+    /// What every live node has.
     pub common_epoch: Epoch,
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
@@ -89,8 +89,10 @@ impl Publisher {
             }
         }
         self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
-        let leading =
-            MapMessage::Leading { term, epoch: subscriber.sent, common: self.common_epoch };
+        // A gateway that is told of every change of role has no use for it.
+        let is_useful = world.state.map.settings.summaries || matches!(peer, Peer::Node(_));
+        let common = if is_useful { self.common_epoch } else { Epoch(0) };
+        let leading = MapMessage::Leading { term, epoch: subscriber.sent, common };
         world.outbox.push_back((peer, Message::Map(leading)));
         // A packet is going there anyway, and a request may be waiting.
         if subscriber.sent < world.state.map.epoch {
@@ -167,9 +169,20 @@ impl Publisher {
         }
     }
 
+    /// Who is to be sent each step at once. Nobody, if all the nodes get it at once anyway.
+    pub fn archivists(&self, map: &Map) -> Vec<NodeId> {
+        let is_needed = map.settings.summaries || !self.rest().is_zero();
+        archivists(map).filter(|node| is_needed && map.is_alive(*node)).collect()
+    }
+
+    /// Between two rounds.
+    fn rest(&self) -> Duration {
+        (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK)
+    }
+
     /// Whoever has had news since the last round waits for the next.
     fn begin_round(&mut self, now: Time, epoch: Epoch) {
-        let rest = (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK);
+        let rest = self.rest();
         (self.owes_round, self.next_round) = (false, now + rest);
         if rest > MAX_REST {
             return;

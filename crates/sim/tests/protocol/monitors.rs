@@ -2,6 +2,7 @@
 
 use ballast_map::{GroupId, MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
+use ballast_sim::check::Intent;
 use ballast_sim::world::{
     Cluster, Cut, Image, Route, Spec, gateway, micros, millis, name_of, seconds,
 };
@@ -23,8 +24,7 @@ fn an_open_volume_works_with_every_monitor_down() {
 
 /// Just before the monitors stop, so many volumes are made and one is opened. Its primary has
 /// heard of none of that. Says whether a write is then answered.
-fn writes_after_a_primary_has_missed(volumes: u32) -> bool {
-    let mut s = Script::exclusive();
+fn writes_after_a_primary_has_missed(mut s: Script, volumes: u32) -> bool {
     let route = Route::between(s.leader().expect("there is one"), s.cast[0]);
     s.lose(route);
     (1..=volumes).for_each(|it| s.create_volume(&format!("v{it}"), 1 << 30, false));
@@ -38,13 +38,51 @@ fn writes_after_a_primary_has_missed(volumes: u32) -> bool {
 
 #[test]
 fn so_does_one_whose_opening_a_primary_has_missed() {
-    assert!(writes_after_a_primary_has_missed(1));
+    assert!(writes_after_a_primary_has_missed(Script::exclusive(), 1));
 }
 
 #[test]
-#[should_panic = "known issue monitor4-3"]
 fn however_many_epochs_it_has_missed() {
-    assert!(writes_after_a_primary_has_missed(40), "known issue monitor4-3");
+    assert!(writes_after_a_primary_has_missed(Script::exclusive(), 40));
+    assert!(writes_after_a_primary_has_missed(Script::exclusive(), 500));
+}
+
+#[test]
+fn and_in_a_fleet_that_uses_summaries() {
+    for volumes in [1, 100] {
+        let mut s = Script::with_summaries();
+        let [.., outsider] = s.cast;
+        s.lag(outsider);
+        s.take_back(outsider);
+        s.run_for(seconds(1));
+        assert!(s.map().settings.summaries && writes_after_a_primary_has_missed(s, volumes));
+    }
+}
+
+/// Most groups have no archivist among their members, and some have new roles.
+#[test]
+fn even_if_only_one_archivist_has_heard() {
+    let mut cluster = Cluster::serving(Spec { nodes: 30, max_broadcast: 0, ..Spec::default() });
+    let archivists: Vec<_> = ballast_wire::archivists(cluster.map()).collect();
+    let others: Vec<_> = cluster.nodes().filter(|node| !archivists.contains(node)).collect();
+    for is_lagging in [true, false] {
+        cluster.order_lag(others[0], is_lagging);
+        cluster.run_for(seconds(3));
+    }
+    assert!(cluster.map().settings.summaries);
+
+    let leader = cluster.leader().expect("there is one");
+    for node in cluster.nodes().filter(|node| *node != archivists[0]).collect::<Vec<_>>() {
+        cluster.cut(Route::between(leader, node), Cut::Drops);
+    }
+    cluster.order_node(others[1], NodeOrder::Sideline);
+    cluster.create_volume("new", 1 << 30, false);
+    let guest = cluster.open(gateway(0), "new");
+    cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|id| cluster.kill(id));
+    let write = |chunk| cluster.submit(guest, Intent::Write, block(chunk, 0));
+    let writes: Vec<_> = (0..64).map(write).collect();
+    cluster.run_for(seconds(10));
+    assert!(writes.iter().all(|write| cluster.history.request(*write).answer.is_some()));
 }
 
 #[test]
