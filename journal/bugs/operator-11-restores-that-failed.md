@@ -11,17 +11,17 @@ and address. And each deleted snapshot took one of the 4,096 places that the nod
 
 - A monitor with no renewal signs its given credential again if that has ended, or is another authority's. The serial number stays, so a revocation holds.
 - A monitor that the state knows by another name than its certificate's has that put right.
-- Deleted snapshots are kept apart, as a bitmap in up to 4,096 runs of pages (`map/src/deleted_snapshots.rs`). A page has 128 numbers, and pages that are full join up.
+- Each node keeps the map's own set of all that has ever been deleted (`store/src/deletions.rs`), and a restore deletes each snapshot that any node has there.
 
-They were first kept as runs of numbers, which one night's rotation outran if it went in random order or spared some volumes. The bitmap takes eight nights of 60,000 in any order.
-`a_backup_outlasts_a_night_in_which_only_every_other…` was refused before.
+Deleted snapshots were first kept as the latest 4,096 runs of numbers, and then as 4,096 runs of pages of a bitmap. Both forgot, and deletions that were scattered among over half a million
+snapshots that stayed outran the second. But the map already had the exact set, whose size follows the snapshots that stay and not the number of deletions. So the bitmap is deleted, and a backup's age no longer matters.
 
-**Still open (monitor-R4).** Deletions that are scattered among over half a million snapshots that stay still outrun the nodes' memory. The restore then refuses, and offers `--forget-snapshots`,
-which keeps every volume right and deletes the snapshots. A test shows it, and is expected to fail. A denser encoding would only move the limit: these deletions have 120 KB of one
-record of the smallest journal, and naming any half of 1.8 million snapshots takes 225 KB. A cure would have each node keep only a share, which has not been tried.
+A checkpoint has 8 MiB for the set on a disk of 32 GiB or more, which holds any deletions among 1.8 million snapshots that stay. The smallest disks have 120 KiB, or up to 60,000 runs.
+A checkpoint that lacks room says so, and the restore then refuses as before, and offers `--forget-snapshots`.
 
 **Tests.** One in `daemon/src/monitor/credential.rs`, one in `tests/quorum/restores.rs`, and two in `state/restore.rs`. Each failed with its part of the fix taken out.
+The expected failure for monitor-R4 went with the bitmap. Its case, and half of 1.8 million, are now in the store's `and_deletions_however_they_are_scattered`.
 
 **Reproducers.** `restore-after-new-authority.sh`: the restored cluster serves. `restore-misnames-monitor.sh`: every daemon renews.
 
-**Cost.** Up to about 120 KB more in the map and in each checkpoint, and usually less than before.
+**Cost.** Two to five bytes for each run in each checkpoint, a second copy of the set in each node's memory, and a longer inventory. The map is smaller.

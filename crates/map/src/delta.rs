@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Reclaim,
-    Rewrite, Settings, VolumeId,
+    Rewrite, Settings, VolumeId, VolumeSet,
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
@@ -54,6 +54,14 @@ pub enum Change {
     Bearers(VolumeId, BTreeSet<u32>),
     /// It names its own epoch, since a summary spans many.
     Rewrite(Epoch, Rewrite),
+}
+
+impl Delta {
+    /// The volumes and snapshots that it deletes.
+    pub fn deleted(&self) -> VolumeSet {
+        let of = |it: &Change| if let Change::DeleteVolume(id) = it { Some(*id) } else { None };
+        self.changes.iter().filter_map(of).collect()
+    }
 }
 
 /// Why a delta cannot be applied.

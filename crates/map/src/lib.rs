@@ -3,7 +3,6 @@
 #![deny(clippy::disallowed_methods)]
 
 mod chunk;
-mod deleted_snapshots;
 mod delta;
 mod id;
 mod layers;
@@ -18,7 +17,6 @@ pub use chunk::{
     BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SEGMENTS, CHUNK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE,
     Span, mix,
 };
-pub use deleted_snapshots::DeletedSnapshots;
 pub use delta::{Change, Delta, DeltaError};
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
@@ -32,4 +30,4 @@ pub use placement::FailureDomain;
 pub use rewrites::{MAX_REWRITES, Rewrite, Rewrites};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};
-pub use volume_set::VolumeSet;
+pub use volume_set::{Run, Runs, VolumeSet};

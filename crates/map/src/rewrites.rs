@@ -2,13 +2,14 @@
 //!
 //! Only the monitors know how a volume's layers make up its contents, and a backup of them knows only
 //! how they did once. So the map lists the latest such changes, and each node puts them on its disk
-//! before it acts on them. A restore then makes them again.
+//! before it acts on them. A restore then makes them again. Deleted snapshots are too many for this
+//! list, and a node keeps [`Map::deleted`](crate::Map::deleted) for those.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeletedSnapshots, Epoch, VolumeId};
+use crate::{Epoch, VolumeId};
 
 /// How many are remembered. Every checkpoint writes them, at about ten bytes each.
 pub const MAX_REWRITES: usize = 4096;
@@ -29,8 +30,6 @@ pub enum Rewrite {
     Flattened(VolumeId),
     /// The volume is gone.
     Deleted(VolumeId),
-    /// The snapshot is gone. These are many, and are [kept apart](Rewrites::snapshots).
-    SnapshotDeleted(VolumeId),
     /// The volume has another size, by an order or by a rollback.
     Resized {
         /// Which volume.
@@ -52,15 +51,11 @@ pub struct Rewrites {
     /// None that is later than this has been forgotten.
     horizon: Epoch,
     recent: BTreeSet<(Epoch, Rewrite)>,
-    snapshots: DeletedSnapshots,
 }
 
 impl Rewrites {
     /// Adds one, and forgets the oldest if there are then too many.
     pub fn insert(&mut self, epoch: Epoch, rewrite: Rewrite) {
-        if let Rewrite::SnapshotDeleted(id) = rewrite {
-            return self.snapshots.insert(id, epoch);
-        }
         self.recent.insert((epoch, rewrite));
         if self.recent.len() > MAX_REWRITES {
             let (oldest, _) = self.recent.pop_first().expect("there are many");
@@ -71,16 +66,15 @@ impl Rewrites {
     /// Adds what `other` knows of the same history.
     pub fn merge(&mut self, other: &Self) {
         self.horizon = self.horizon.max(other.horizon);
-        self.snapshots.merge(&other.snapshots);
         other.recent.iter().for_each(|&(epoch, rewrite)| self.insert(epoch, rewrite));
     }
 
     /// The epoch of the latest, or zero.
     pub fn latest(&self) -> Epoch {
-        self.recent.last().map_or(Epoch(0), |(epoch, _)| *epoch).max(self.snapshots.latest())
+        self.recent.last().map_or(Epoch(0), |(epoch, _)| *epoch)
     }
 
-    /// Whether every rewrite after `epoch` is here, the deletions of snapshots aside.
+    /// Whether every rewrite after `epoch` is here.
     pub fn reaches(&self, epoch: Epoch) -> bool {
         self.horizon <= epoch
     }
@@ -88,16 +82,7 @@ impl Rewrites {
     /// Those that are later than `epoch`.
     pub fn after(&self, epoch: Epoch) -> Self {
         let later = self.recent.iter().rev().take_while(|(at, _)| *at > epoch);
-        Self {
-            horizon: self.horizon,
-            recent: later.copied().collect(),
-            snapshots: self.snapshots.after(epoch),
-        }
-    }
-
-    /// The snapshots that have been deleted.
-    pub fn snapshots(&self) -> &DeletedSnapshots {
-        &self.snapshots
+        Self { horizon: self.horizon, recent: later.copied().collect() }
     }
 
     /// Oldest first. Within an epoch, a volume's rollbacks are in order too, as are its sizes.

@@ -21,8 +21,12 @@ impl Node {
         self.cx.store.keep_signature(self.cx.feed.signature());
         self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
         match news {
-            MapNews::Everything => self.review_everything(),
+            MapNews::Everything => {
+                self.cx.store.keep_all_deletions(&self.cx.feed.map().deleted);
+                self.review_everything();
+            }
             MapNews::Delta(delta) => {
+                self.cx.store.keep_deletions(&delta.deleted());
                 delta.changes.iter().for_each(|change| self.review(change));
                 self.note_trouble(delta);
             }

@@ -167,6 +167,11 @@ impl Shape {
         self.tail_bytes().max(self.journal_bytes.saturating_sub(128 * MIB))
     }
 
+    /// The part of that little which is for the numbers of deleted volumes and snapshots.
+    pub fn deletion_bytes(&self) -> usize {
+        (self.request_bytes() / 16).max(120 << 10).clamped()
+    }
+
     pub fn max_loose_sums(&self) -> usize {
         (self.journal_bytes / 128) as usize
     }

@@ -14,6 +14,7 @@ mod arena;
 mod cache;
 mod checkpoint;
 mod claims;
+mod deletions;
 pub mod device;
 mod direct;
 mod dirty;

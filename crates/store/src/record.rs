@@ -9,6 +9,7 @@ use ballast_wire::{Blocks, ChecksumKey, CopyState, Entry, Op, Position, Requests
 use serde::{Deserialize, Serialize};
 
 use crate::claims::Grants;
+use crate::deletions;
 use crate::frame::Item;
 use crate::layout::Extent;
 
@@ -82,6 +83,7 @@ pub enum Record {
     SetChecksumKey(ChecksumKey),
     /// Added to those that are known.
     Rewrites(Box<Rewrites>),
+    Deletions(deletions::Note),
     /// Of the latest map, in place of the one that is known.
     Signature(Arc<Signature>),
     Damaged,

@@ -58,5 +58,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         group_bits,
         copies,
         rewrites,
+        deleted: store.deletions().map(|all| all.runs().collect()),
     })
 }

@@ -58,11 +58,7 @@ impl State {
         for volume in self.catalogue.volume_ids().collect::<Vec<_>>() {
             let all = self.snapshots_of(volume).map(|(id, ..)| id);
             let gone: Vec<_> = all.filter(|id| is_gone(*id)).collect();
-            for id in gone {
-                // The same backup may be restored again, and must not bring it back.
-                self.note_rewrite(Rewrite::SnapshotDeleted(id));
-                self.delete_snapshot(volume, id);
-            }
+            gone.into_iter().for_each(|id| self.delete_snapshot(volume, id));
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use ballast_map::{
     Change, ClusterId, Epoch, Format, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
-    Rewrites,
+    Rewrites, Runs, VolumeSet,
 };
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
@@ -42,6 +42,8 @@ pub struct Inventory {
     pub copies: Vec<(GroupId, Position)>,
     /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
     pub rewrites: Rewrites,
+    /// Every volume and snapshot that it has heard is gone, unless its disk had no room for them all.
+    pub deleted: Option<Runs>,
 }
 
 /// What an operator allows a restore to do.
@@ -79,8 +81,8 @@ pub enum RestoreError {
     TooOld,
     /// The nodes have forgotten which snapshots have been deleted since the backup.
     #[error(
-        "so many scattered snapshots have been deleted since this backup that the nodes cannot say \
-         which; use a later backup, or else --forget-snapshots, which keeps only the volumes"
+        "a node's disk is too small to remember which snapshots have been deleted; restore with \
+         --forget-snapshots, which keeps only the volumes"
     )]
     SnapshotsUnknown,
     /// The cluster has run without knowing of this backup's snapshots, and may have written to them.
@@ -107,7 +109,7 @@ impl State {
         }
         let (backup, rewrites) = (self.map.epoch, &mut Arc::make_mut(&mut self.map).rewrites);
         inventories.iter().for_each(|inventory| rewrites.merge(&inventory.rewrites));
-        let are_snapshots_known = rewrites.snapshots().reaches(backup);
+        let are_snapshots_known = inventories.iter().all(|it| it.deleted.is_some());
         if !options.risk_wrong_data {
             replay::check_reach(rewrites, backup)?;
             if !are_snapshots_known && !options.forget_snapshots {
@@ -118,7 +120,9 @@ impl State {
         self.leap(config, inventories);
         self.replay(&missed);
         let forgets_all = options.forget_snapshots && !are_snapshots_known;
-        self.delete_snapshots(|id| forgets_all || missed.snapshots().contains(id));
+        let mut deleted = VolumeSet::default();
+        deleted.extend(inventories.iter().flat_map(|it| &it.deleted).flat_map(Runs::iter));
+        self.delete_snapshots(|id| forgets_all || deleted.contains(id));
         let renamed = self.set_renamed_aside(&missed);
         let formats = inventories.iter().map(|it| it.format);
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
@@ -299,6 +303,7 @@ mod tests {
             group_bits: last.map.group_bits(),
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             rewrites: last.map.rewrites.clone(),
+            deleted: Some(last.map.deleted.runs().collect()),
         };
         last.nodes.keys().map(inventory).collect()
     }
@@ -405,20 +410,24 @@ mod tests {
     }
 
     #[test]
-    fn the_volumes_outlast_deletions_that_are_too_scattered_to_remember() {
-        let (backup, mut state) = after_rotation(2);
-        for number in (100_000..).step_by(1000).take(MAX_REWRITES) {
-            state.note_rewrite(Rewrite::SnapshotDeleted(VolumeId(number)));
-        }
-        assert!(matches!(restore(backup.clone(), &state), Err(RestoreError::SnapshotsUnknown)));
+    fn the_volumes_outlast_deletions_that_a_disk_is_too_small_to_remember() {
+        let (backup, state) = after_rotation(2);
+        let mut inventories = inventories(&state);
+        inventories[1].deleted = None;
+        let refusal = restore_from(backup.clone(), &inventories, RestoreOptions::default());
+        assert!(matches!(refusal, Err(RestoreError::SnapshotsUnknown)));
         let options = RestoreOptions { forget_snapshots: true, ..RestoreOptions::default() };
-        let (restored, _) = restore_with(backup, &state, options).unwrap();
+        let (restored, _) = restore_from(backup, &inventories, options).unwrap();
         assert_eq!((restored.catalogue.count(), restored.catalogue.export_count()), (10_002, 0));
     }
 
     #[test]
     fn a_backup_outlasts_a_night_in_which_only_every_other_volume_loses_one() {
-        let (backup, state) = after_rotation(2);
+        let (backup, mut state) = after_rotation(2);
+        // So many more, and so scattered, once made the nodes forget.
+        for number in (100_000..).step_by(1000).take(60_000) {
+            state.change(Change::DeleteVolume(VolumeId(number)));
+        }
         let (restored, _) = restore(backup, &state).unwrap();
         assert_eq!(restored.catalogue.export_count(), 15_000);
         let kept = ["v0", "v1"].map(|name| restored.find_snapshot(name, "monday").is_ok());

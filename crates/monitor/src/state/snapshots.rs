@@ -124,10 +124,7 @@ impl State {
         let (layers, size) = (snapshot.layers.clone(), snapshot.size);
         match order {
             SnapshotOrder::Create => unreachable!("it is answered later, so it takes another path"),
-            SnapshotOrder::Delete => {
-                self.note_rewrite(Rewrite::SnapshotDeleted(id));
-                self.delete_snapshot(owner, id);
-            }
+            SnapshotOrder::Delete => self.delete_snapshot(owner, id),
             SnapshotOrder::Rollback if layers.ranges().len() >= MAX_RANGES => {
                 let why = "it has been rolled back too often; clone the snapshot and flatten that";
                 return Err(Error::Refused(format!("cannot roll {volume} back: {why}")));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Boundary, Step};
 use crate::claims::Claims;
 use crate::frame::{Builder, Header, Stamp};
-use crate::layout::BLOCK;
+use crate::layout::{BLOCK, Shape};
 use crate::ops::Purpose;
 use crate::record::Record;
 use crate::{Core, Log, pacing};
@@ -51,13 +51,15 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub(super) fn new(boundary: &mut Boundary) -> Self {
+    pub(super) fn new(boundary: &mut Boundary, shape: &Shape) -> Self {
         let (logs, claims) =
             (boundary.logs.drain().collect(), std::mem::take(&mut boundary.claims));
         let rewrites =
             Some(std::mem::take(&mut boundary.rewrites)).filter(|it| it.latest() > Epoch(0));
         let rewrites = rewrites.map(|it| Record::Rewrites(Box::new(Arc::unwrap_or_clone(it))));
         let of_map = boundary.signature.take().map(Record::Signature).into_iter().chain(rewrites);
+        let deletions = std::mem::take(&mut boundary.deletions).checkpoint(shape.deletion_bytes());
+        let of_map = of_map.chain(deletions.into_iter().map(Record::Deletions));
         Self { root: LogsRoot::default(), logs, claims, records: 0, next: of_map.collect() }
     }
 

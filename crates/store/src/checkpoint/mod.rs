@@ -25,6 +25,7 @@ use self::fold::Fold;
 use self::image::{ImageWriter, Scope};
 use self::logs::LogWriter;
 use crate::claims::Claims;
+use crate::deletions::Deletions;
 use crate::device::IoClass;
 use crate::direct::Direct;
 use crate::frame::Header;
@@ -57,6 +58,7 @@ struct Boundary {
     logs: Logs,
     claims: Claims,
     rewrites: Arc<Rewrites>,
+    deletions: Arc<Deletions>,
     signature: Option<Arc<Signature>>,
     clock: u64,
 }
@@ -271,6 +273,7 @@ impl Checkpoints {
             logs,
             claims,
             rewrites,
+            deletions: state.deletions.clone(),
             signature,
             clock: self.opened,
         });
@@ -345,7 +348,10 @@ impl Checkpoints {
         match image.step(self.root.salt, core) {
             Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => {
-                return Ok(Phase::Logging(image, LogWriter::new(&mut self.boundaries[0])));
+                return Ok(Phase::Logging(
+                    image,
+                    LogWriter::new(&mut self.boundaries[0], &core.layout.shape),
+                ));
             }
             Step::Overflow => return Err(Overflow),
         }

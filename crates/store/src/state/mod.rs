@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Log;
 use crate::claims::{Claims, Grants, Holding, SegmentKey, fills_a_segment, name_of};
+use crate::deletions::Deletions;
 use crate::dirty::Dirty;
 use crate::extents::{Extents, Release};
 use crate::frame::Item;
@@ -47,6 +48,7 @@ pub struct State {
     pub incarnation: Incarnation,
     pub checksum_key: ChecksumKey,
     pub rewrites: Arc<Rewrites>,
+    pub deletions: Arc<Deletions>,
     pub signature: Option<Arc<Signature>>,
     pub damaged: bool,
     /// No checkpoint keeps this. To forget it is safe.
@@ -75,6 +77,7 @@ impl State {
             incarnation,
             checksum_key: ChecksumKey::default(),
             rewrites: Arc::default(),
+            deletions: Arc::default(),
             signature: None,
             damaged,
             was_stopped_cleanly,
@@ -183,6 +186,7 @@ impl State {
             }
             Record::Signature(signature) => self.signature = Some(signature),
             Record::Rewrites(news) => Arc::make_mut(&mut self.rewrites).merge(&news),
+            Record::Deletions(note) => Arc::make_mut(&mut self.deletions).apply(note),
             Record::SetChecksumKey(key) => self.checksum_key = key,
             Record::Damaged => self.damaged = true,
             Record::Sync => {}

@@ -57,6 +57,26 @@ impl Store {
         &self.core.state.rewrites
     }
 
+    /// Notes that these volumes or snapshots are gone, as durably as [`Self::keep_rewrites`].
+    pub fn keep_deletions(&mut self, news: &VolumeSet) {
+        for note in self.core.state.deletions.additions(news) {
+            self.record(Record::Deletions(note));
+        }
+    }
+
+    /// The same for all that have ever gone, which makes up for any that a checkpoint had no room for.
+    pub fn keep_all_deletions(&mut self, all: &VolumeSet) {
+        self.keep_deletions(all);
+        if let Some(note) = self.core.state.deletions.completion() {
+            self.record(Record::Deletions(note));
+        }
+    }
+
+    /// All that it has been told are gone, unless it has had to forget some.
+    pub fn deletions(&self) -> Option<&VolumeSet> {
+        self.core.state.deletions.all()
+    }
+
     /// Keeps the signature of the latest map, if any change follows. It is durable no later than that.
     pub fn keep_signature(&mut self, signature: &Arc<Signature>) {
         if self.signature().is_none_or(|kept| kept != signature) {

@@ -1,6 +1,6 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{Epoch, Span};
+use ballast_map::{Epoch, Span, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::Gaps;
@@ -70,4 +70,38 @@ fn so_do_gaps_and_proofs_even_across_a_reset() {
         let log = rig.store.log(GROUP).unwrap();
         assert_eq!((&log.gaps, log.lacks), (&gaps, lacks));
     });
+}
+
+/// One in `every` of a month's snapshots of 60,000 volumes, at random.
+fn scattered(every: u64) -> VolumeSet {
+    (0..30 * 60_000).filter(|it| mix(u64::from(*it)).is_multiple_of(every)).map(VolumeId).collect()
+}
+
+#[test]
+fn and_deletions_however_they_are_scattered() {
+    for deleted in [30, 2].map(scattered) {
+        let config = Config { journal_bytes: 64 << 20, ..Config::tiny() };
+        let mut rig = Rig::format(config.disk_bytes_for(16), config);
+        rig.store.keep_deletions(&deleted);
+        rig.settle();
+        for seed in 0..2 {
+            rig = rig.after_power_cut(seed);
+            assert!(rig.store.deletions() == Some(&deleted));
+            rig.checkpoint();
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_too_small_for_them_says_so_until_they_fit_again() {
+    let mut rig = Rig::tiny();
+    rig.store.keep_deletions(&scattered(2));
+    rig.settle();
+    rig.checkpoint();
+    rig = rig.after_power_cut(0);
+    assert!(rig.store.deletions().is_none());
+    rig.store.keep_all_deletions(&scattered(1));
+    rig.settle();
+    rig.checkpoint();
+    assert_eq!(rig.after_power_cut(1).store.deletions(), Some(&scattered(1)));
 }
