@@ -11,7 +11,7 @@ That node could then never catch up, which is [own-6](own-6-room-for-an-absent-n
 
 **Cost.** Once a group has lost a home node, a flood of first writes may wait for the leader's answer. If the monitors are down, it waits 50 ms, once.
 
-**What is left.** Writes must not depend on the monitors, so a leader that takes longer than that passes for dead until it answers. That is part of own-6, and `nor_if_the_leader_is_so_far_away…` is expected to fail.
+**What was left.** A leader that took longer than that passed for dead, and its primaries had no limit. That has [since been mended](own-6-room-without-the-monitors.md).
 
 **Attacked.** The advance did not apply to a node's second absence, which is mended as [final-1](final-1-a-quota-from-an-earlier-absence.md).
 The changed test was checked independently: its first distance is the old story, with the same sizes, flood and limits.

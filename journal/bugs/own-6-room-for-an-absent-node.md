@@ -18,10 +18,7 @@ The first takes the place of a test that was expected to fail. That one required
 **Cost.** Heartbeats have one more field, and there is one new message. A dead node limits its groups to its own size until they have a new home or it is declared lost.
 Near that limit a first write may wait for the monitor, for at most 250 ms, and the first refusal takes 300 ms.
 
-**What cannot be mended.** Open volumes must work with every monitor down, so a primary that has no answer goes on without a quota. And a full member that has restarted unproved cannot show that the entry was never acknowledged, so its group waits.
-
-Those two cases stay open. `a_trim_does_not_wait_for_a_node_whose_groups_were_overfilled…` and `it_does_so_though_the_backup_has_lost_power` show them, and are expected to fail.
-A leader that takes over 50 ms to answer [passes for dead](again-1-a-flood-outran-the-leaders-answer.md) meanwhile, so what is admitted then must fit in the 32nd that is held back.
+Both fixes had gaps, which [a later page](own-6-room-without-the-monitors.md) takes up: the monitors could be down or far away, and the full member could lose power.
 
 **Attacked.** Simulated clusters with a dead node took floods of first writes while the monitors were killed or paused, the leader died, nodes joined and groups split. No write was refused, and a deletion made room within 130 ms.
 The withdrawal ended within 0.3 s when either member, both or the leader was killed at five moments. Two flaws were found and [mended](room2-1-flaws-in-keeping-room.md).

@@ -65,6 +65,8 @@ pub struct NodeInfo {
     pub incarnation: Incarnation,
     /// Whether it is up, and whether it is waited for.
     pub state: NodeState,
+    /// How much data its disk has room for.
+    pub capacity_segments: u32,
 }
 
 /// The monitors' verdict on a node.

@@ -1,21 +1,21 @@
 //! Keeps tenants from filling a group beyond what a home node that is not acting could catch up with.
 //!
 //! Such a node is not asked for room, and may be down. Its groups have many primaries, so the leading
-//! monitor adds up their sizes and gives each primary a *quota* of new segments. A primary that has had
-//! no answer goes on without one, so that writes never depend on the monitors.
+//! monitor adds up their sizes and gives each primary a *quota* of new segments. A primary that has no
+//! answer lets its groups grow to most of their even share of that node's disk, which needs nobody's
+//! word. Only beyond that do first writes wait for the monitors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_cast::Cast;
+use ballast_map::{GroupId, Map, NodeId, Time};
+use ballast_wire::control::{QuotaWanted, unasked_share};
 
 /// A quota that is older, or half spent, is asked for again, and used meanwhile.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
-/// How long writes wait for an answer.
-const PATIENCE: Duration = Duration::from_millis(250);
-/// The same, if the last quota was at least [`AMPLE`]: the node is then far from full.
-const BRIEF_PATIENCE: Duration = Duration::from_millis(50);
-const AMPLE: u32 = 64;
+/// How long a question may go unanswered before the primary goes by its share, and asks again.
+const PATIENCE: Duration = Duration::from_millis(20);
 /// What may be spent before the first answer, so that only a flood waits for it.
 const ADVANCE: u32 = 32;
 /// By then other primaries' heartbeats have told of what was trimmed before the first refusal.
@@ -31,16 +31,15 @@ pub(crate) struct Quotas {
 
 #[derive(Default)]
 struct Quota {
-    /// Nothing while the monitors have not answered.
-    left: Option<u32>,
+    left: u32,
     granted: u32,
     told: Time,
     /// When a write last needed it.
     used: Time,
-    /// Since when a question has been unanswered.
+    /// When the last question went, if no answer has come since.
     asked: Option<Time>,
-    /// Since then. The answer may not allow for it.
-    spent: u32,
+    /// See [`QuotaWanted::spent`].
+    spent: u64,
     /// When the first of an unbroken row of refusals came.
     full_since: Option<Time>,
 }
@@ -48,16 +47,7 @@ struct Quota {
 impl Quota {
     /// It is half spent, and so is renewed at once.
     fn advance() -> Self {
-        Self { left: Some(ADVANCE), granted: 2 * ADVANCE, ..Self::default() }
-    }
-
-    /// While it lay unused, the node may have come back, filled up and left again.
-    fn lapse(&mut self) {
-        match self.left {
-            None => *self = Self::advance(),
-            Some(0) => {}
-            Some(left) => (self.left, self.asked) = (Some(left.min(ADVANCE)), None),
-        }
+        Self { left: ADVANCE, granted: 2 * ADVANCE, ..Self::default() }
     }
 }
 
@@ -73,33 +63,26 @@ impl Quotas {
     /// Whether a group of which `node` lacks a copy may grow.
     pub fn check(&mut self, now: Time, node: NodeId) -> Verdict {
         let quota = self.all.entry(node).or_insert_with(Quota::advance);
+        // While it lay unused, the node may have come back, filled up and left again.
         if now - quota.used >= RENEW_AFTER {
-            quota.lapse();
+            (quota.left, quota.asked) = (quota.left.min(ADVANCE), None);
         }
         quota.used = now;
         let is_full = quota.full_since.is_some_and(|since| quota.told - since >= SURELY_FULL);
         if is_full && now - quota.told < REFUSAL_LASTS {
             return Verdict::Full;
         }
-        let is_low = quota.left.is_none_or(|left| left <= quota.granted / 2);
-        if is_low || now - quota.told >= RENEW_AFTER {
-            let patience = if quota.granted >= AMPLE { BRIEF_PATIENCE } else { PATIENCE };
-            match quota.asked {
-                Some(asked) if now - asked < patience => {}
-                Some(_) => *quota = Quota { used: now, asked: Some(now), ..Quota::default() },
-                None => (quota.asked, quota.spent) = (Some(now), 0),
-            }
-            if quota.asked == Some(now) {
-                self.to_ask.insert(node);
-            }
+        let is_due = quota.left <= quota.granted / 2 || now - quota.told >= RENEW_AFTER;
+        if is_due && quota.asked.is_none_or(|asked| now - asked >= PATIENCE) {
+            self.to_ask.insert(node);
         }
-        if quota.left == Some(0) { Verdict::Wait } else { Verdict::Room }
+        if quota.left == 0 { Verdict::Wait } else { Verdict::Room }
     }
 
     pub fn spend(&mut self, node: NodeId, segments: u32) {
         if let Some(quota) = self.all.get_mut(&node) {
-            quota.left = quota.left.map(|left| left.saturating_sub(segments));
-            quota.spent = quota.spent.saturating_add(segments);
+            quota.left = quota.left.saturating_sub(segments);
+            quota.spent += u64::from(segments);
         }
     }
 
@@ -107,22 +90,43 @@ impl Quotas {
         !self.to_ask.is_empty()
     }
 
-    pub fn take_questions(&mut self) -> Vec<NodeId> {
-        std::mem::take(&mut self.to_ask).into_iter().collect()
+    /// They go with the `sizes` of the groups that this node leads.
+    pub fn take_questions(
+        &mut self,
+        now: Time,
+        map: &Map,
+        sizes: &[(GroupId, u32)],
+    ) -> Vec<QuotaWanted> {
+        let mut questions = Vec::new();
+        for node in std::mem::take(&mut self.to_ask) {
+            let Some(quota) = self.all.get_mut(&node) else { continue };
+            let is_unanswered = quota.asked.replace(now).is_some();
+            if is_unanswered && quota.full_since.is_none() {
+                quota.left = quota.left.max(left_of_share(map, node, sizes));
+                (quota.granted, quota.told) = (quota.left, now);
+            }
+            questions.push(QuotaWanted { node, spent: quota.spent });
+        }
+        questions
     }
 
-    pub fn hear(&mut self, now: Time, node: NodeId, segments: u32) {
-        if let Some(quota) = self.all.get_mut(&node) {
-            let full_since = (segments == 0).then(|| quota.full_since.unwrap_or(now));
-            *quota = Quota {
-                left: Some(segments.saturating_sub(quota.spent)),
-                granted: segments,
-                told: now,
-                used: quota.used,
-                asked: None,
-                spent: 0,
-                full_since,
-            };
+    pub fn hear(&mut self, now: Time, question: QuotaWanted, segments: u32) {
+        if let Some(quota) = self.all.get_mut(&question.node)
+            && let Some(spent_since) = quota.spent.checked_sub(question.spent)
+        {
+            quota.left = segments.saturating_sub(spent_since.clamped());
+            quota.full_since = (segments == 0).then(|| quota.full_since.unwrap_or(now));
+            (quota.granted, quota.told, quota.asked) = (segments, now, None);
         }
     }
+}
+
+/// How much the groups with these `sizes` may grow, of those that are at home on `node`.
+fn left_of_share(map: &Map, node: NodeId, sizes: &[(GroupId, u32)]) -> u32 {
+    let capacity = map.nodes.get(&node).map_or(0, |info| info.capacity_segments);
+    let all = map.groups.iter().filter(|group| group.home.contains(&node)).count();
+    let ours =
+        sizes.iter().filter(|(id, _)| map.group(*id).is_some_and(|it| it.home.contains(&node)));
+    let share = unasked_share(capacity, ours.clone().count(), all);
+    ours.fold(share, |left, (_, size)| left.saturating_sub(*size))
 }

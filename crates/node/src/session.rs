@@ -141,7 +141,7 @@ impl Session {
             ToNode::Quotas(quotas) => {
                 quotas
                     .into_iter()
-                    .for_each(|(node, segments)| cx.quotas.hear(cx.now, node, segments));
+                    .for_each(|(wanted, segments)| cx.quotas.hear(cx.now, wanted, segments));
             }
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {
@@ -282,21 +282,20 @@ impl Session {
         }
     }
 
-    fn new_sizes(&mut self, cx: &Context, groups: &Groups) -> Vec<(GroupId, u32)> {
-        let sizes: Vec<_> =
+    fn room_report(&mut self, cx: &mut Context, groups: &Groups) -> RoomReport {
+        let mut sizes: Vec<_> =
             groups.iter().filter_map(|it| Some((it.replica.id, it.size_if_led(cx)?))).collect();
+        let quotas_wanted = cx.quotas.take_questions(cx.now, cx.feed.map(), &sizes);
         if sizes == self.told_sizes {
-            return Vec::new();
+            sizes.clear();
+        } else {
+            self.told_sizes.clone_from(&sizes);
         }
-        self.told_sizes.clone_from(&sizes);
-        sizes
+        RoomReport { sizes, quotas_wanted }
     }
 
     fn heartbeat(&mut self, cx: &mut Context, groups: &Groups) -> Heartbeat {
-        let room = RoomReport {
-            sizes: self.new_sizes(cx, groups),
-            quotas_wanted: cx.quotas.take_questions(),
-        };
+        let room = self.room_report(cx, groups);
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,

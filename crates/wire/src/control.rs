@@ -155,11 +155,28 @@ pub struct RoomReport {
     /// How many segments each group takes that it leads. Empty if that is what it last said.
     pub sizes: Vec<(GroupId, u32)>,
     /// Asks for [`ToNode::Quotas`] on these nodes.
-    pub quotas_wanted: Vec<NodeId>,
+    pub quotas_wanted: Vec<QuotaWanted>,
+}
+
+/// A primary's question, which the answer echoes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QuotaWanted {
+    /// The home node that is not acting.
+    pub node: NodeId,
+    /// How much the primary has ever added to that node's groups, so that a late answer gives nothing twice.
+    pub spent: u64,
 }
 
 /// One segment of a disk in this many is kept from tenants, for repair and for reservations that were late.
 pub const HELD_BACK: u32 = 32;
+
+/// How large a primary may let `its` groups grow with no quota, of `all` that an absent node is home to.
+///
+/// That is their even share of its disk, less an eighth, since the others may be larger than theirs.
+pub fn unasked_share(capacity: u32, its: usize, all: usize) -> u32 {
+    let share = u64::from(capacity - capacity / HELD_BACK) * its as u64 / all.max(1) as u64;
+    (share - share / 8).clamped()
+}
 
 /// The most segments that a group is believed to take, where others take the `usual` number.
 pub fn largest_group_beside(usual: u32) -> u32 {
@@ -194,6 +211,8 @@ pub struct GroupStatus {
     pub active: bool,
     /// The primary is sure of its log and has a sound backup, but the group is not active.
     pub held_up: bool,
+    /// The primary asks for a new interval, in which to withdraw writes that its backup has no room for.
+    pub wants_interval: bool,
     /// Members that peering found old or incomplete, perhaps the primary itself. A primary that is
     /// fit catches them up in place and asks to promote them; one that is not waits to be replaced.
     pub stale: Members,
@@ -334,7 +353,7 @@ pub enum ToNode {
     },
     /// How many segments the primary may add to the groups of each of these home nodes while it is
     /// not acting in them, so that it will have room to catch up.
-    Quotas(Vec<(NodeId, u32)>),
+    Quotas(Vec<(QuotaWanted, u32)>),
     /// The node has not been removed, so its disk is still its own.
     MayOpen {
         /// Echoes [`FromNode::AskToOpen`].

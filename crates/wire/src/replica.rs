@@ -168,6 +168,8 @@ pub enum Follow {
         /// Whether there was room.
         granted: bool,
     },
+    /// A backup has no room for the next entry.
+    Full,
     /// From a node with a copy that the map does not mention.
     Stray,
     /// A learner has no room for an entry that it missed, and needs a catch-up under a new feed.

@@ -68,7 +68,12 @@ impl Rig {
         let client = gateway.open(now, "volume");
         let mut rig = Self { gateway, now, client, requests: Vec::new(), told: Vec::new() };
 
-        let node = NodeInfo { address, incarnation: Incarnation(1), state: NodeState::Up };
+        let node = NodeInfo {
+            address,
+            incarnation: Incarnation(1),
+            state: NodeState::Up,
+            capacity_segments: 0,
+        };
         let nodes = (0..3).map(|id| (NodeId(id), node.clone())).collect();
         let map =
             Map { epoch: Epoch(5), nodes, groups: vec![group(0..3, Epoch(3))], ..Map::default() };

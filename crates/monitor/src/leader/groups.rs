@@ -62,7 +62,8 @@ impl Groups {
         self.heard.resize(state.map.groups.len(), Heard::default());
         for status in statuses {
             let GroupStatus { group, interval, active, held_up, stale, sound, .. } = status;
-            let GroupStatus { copying, needs_mending, spare, has_damage, .. } = status;
+            let GroupStatus { copying, needs_mending, spare, has_damage, wants_interval, .. } =
+                status;
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty();
@@ -70,6 +71,8 @@ impl Groups {
                 world.tell_node(from, ToNode::Salvage { group, interval });
             } else if stale.iter().any(|node| !doubts.is_behind(*node)) {
                 self.news.insert(group, (interval, GroupCommand::Stale(stale)));
+            } else if wants_interval {
+                self.news.insert(group, (interval, GroupCommand::NewInterval));
             } else if active && *doubts != doubts.settled() {
                 self.news.entry(group).or_insert((interval, GroupCommand::Active));
             } else if state.is_sound(from, doubts)

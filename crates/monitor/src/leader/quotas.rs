@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{GroupId, NodeId, NodeState, Time};
-use ballast_wire::control::{HELD_BACK, Heartbeat, ToNode, largest_group_beside};
+use ballast_wire::control::{HELD_BACK, Heartbeat, ToNode, largest_group_beside, unasked_share};
 
 use super::World;
 use crate::state::State;
@@ -22,6 +22,13 @@ pub struct Quotas {
     sizes: Vec<u32>,
     /// When each node was last found to have no room.
     refused: BTreeMap<NodeId, Time>,
+}
+
+/// On an absent node, in segments.
+struct Room {
+    left: u32,
+    /// What each primary of its groups has left of its [`unasked_share`].
+    unasked: BTreeMap<NodeId, u32>,
 }
 
 impl Quotas {
@@ -38,30 +45,45 @@ impl Quotas {
                 self.sizes[id.0 as usize] = size;
             }
         }
-        let mut nodes = report.quotas_wanted;
-        nodes.sort_unstable();
-        nodes.dedup();
-        let quotas: Vec<_> =
-            nodes.into_iter().filter_map(|it| Some((it, self.quota(state, it)?))).collect();
-        self.refused.extend(quotas.iter().filter(|it| it.1 == 0).map(|it| (it.0, world.now)));
+        let mut wanted = report.quotas_wanted;
+        wanted.sort_unstable_by_key(|it| it.node);
+        wanted.dedup_by_key(|it| it.node);
+        let quotas: Vec<_> = wanted
+            .into_iter()
+            .filter_map(|it| Some((it, self.quota(state, from, it.node)?)))
+            .collect();
+        self.refused.extend(quotas.iter().filter(|it| it.1 == 0).map(|it| (it.0.node, world.now)));
         if !quotas.is_empty() {
             world.tell_node(from, ToNode::Quotas(quotas));
         }
     }
 
-    /// Half of an even share of what is left, since others are using theirs meanwhile.
-    fn quota(&self, state: &State, node: NodeId) -> Option<u32> {
+    /// Half of an even share of what is left, since others are using theirs meanwhile. What they may
+    /// take unasked is given to `primary` only a segment at a time.
+    fn quota(&self, state: &State, primary: NodeId, node: NodeId) -> Option<u32> {
+        let Room { left, mut unasked } = self.room_on(state, node)?;
+        let parts = 2 * unasked.len().max(1).clamped::<u32>();
+        let common = unasked.values().fold(left, |left, taken| left.saturating_sub(*taken));
+        let own = unasked.remove(&primary).unwrap_or(0);
+        Some(left.div_ceil(parts).min((own + common.div_ceil(parts)).max(1)))
+    }
+
+    fn room_on(&self, state: &State, node: NodeId) -> Option<Room> {
         let capacity = state.nodes.get(&node)?.capacity_segments;
         let group = |id: GroupId| &state.map.groups[id.0 as usize];
-        let (mut sizes, mut primaries) = (Vec::new(), Vec::new());
+        let mut led = BTreeMap::<NodeId, Vec<u32>>::new();
         for id in state.groups_of(node).filter(|id| group(*id).home.contains(&node)) {
-            sizes.push(self.sizes.get(id.0 as usize).copied().unwrap_or(0));
-            primaries.push(group(id).primary());
+            let size = self.sizes.get(id.0 as usize).copied().unwrap_or(0);
+            led.entry(group(id).primary()).or_default().push(size);
         }
-        primaries.sort_unstable();
-        primaries.dedup();
+        let sizes: Vec<_> = led.values().flatten().copied().collect();
+        let unasked = led.into_iter().map(|(primary, its)| {
+            let share = unasked_share(capacity, its.len(), sizes.len());
+            (primary, its.into_iter().fold(share, u32::saturating_sub))
+        });
+        let unasked = unasked.collect();
         let left = (capacity - capacity / HELD_BACK).saturating_sub(plausible_total(sizes));
-        Some(left.div_ceil(2 * primaries.len().max(1).clamped::<u32>()))
+        Some(Room { left, unasked })
     }
 
     /// Nothing else in `status` would explain the refusals, since no disk need be full.
@@ -69,7 +91,8 @@ impl Quotas {
         let state = world.state;
         let lately = self.refused.iter().filter(|(_, at)| world.now - **at < WARN_FOR);
         let nodes = lately.map(|(node, _)| *node).filter(|node| {
-            state.map.state_of(*node) != NodeState::Lost && self.quota(state, *node) == Some(0)
+            let is_full = self.room_on(state, *node).is_some_and(|room| room.left == 0);
+            is_full && state.map.state_of(*node) != NodeState::Lost
         });
         nodes.take(8).map(|node| {
             format!(

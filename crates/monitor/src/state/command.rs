@@ -127,6 +127,8 @@ pub enum GroupCommand {
     Promote(Promotion),
     /// The member has no room for an entry.
     Full(NodeId),
+    /// The primary asks for one. See [`GroupStatus::wants_interval`](ballast_wire::control::GroupStatus).
+    NewInterval,
     /// Three members have no need of these former holders.
     Spare(Vec<NodeId>),
     /// The same, but for a block that is lost, and that one of them may yet read.

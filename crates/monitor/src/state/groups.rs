@@ -167,6 +167,7 @@ impl State {
                 doubts.note_full(node, &group.acting)
             }
             GroupCommand::Full(_) => {}
+            GroupCommand::NewInterval => return true,
             GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
             GroupCommand::LastHopes(nodes) => doubts.last_hopes = nodes,
             GroupCommand::Slow(node) => doubts.note_slow(node, group),

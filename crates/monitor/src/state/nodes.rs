@@ -229,7 +229,8 @@ impl State {
             DiskAge::Old => "with an old or damaged disk",
             DiskAge::Blank => "with a blank disk",
         };
-        let info = NodeInfo { address: boot.address, incarnation, state: node.state() };
+        let Boot { address, capacity_segments, .. } = boot;
+        let info = NodeInfo { address, incarnation, state: node.state(), capacity_segments };
         self.change(Change::Node(id, Some(info)));
         self.set_lagging(id, false);
         let worst = self.step.booted.entry(id).or_insert(continuity);

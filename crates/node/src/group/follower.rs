@@ -215,11 +215,14 @@ impl Follower {
             self.gap = Gap::Deferred;
         } else if self.must_leave_room(cx, &entry) {
             self.lack_room(cx, replica, sequence <= commit);
-        } else if replica.append(cx, entry).is_ok() {
+        } else if replica.follow(cx, entry).is_ok() {
             (self.gap, self.quiet_since) = (Gap::None, cx.now);
             replica.work.note_room_for_log(true);
         } else {
             cx.complain(cx.id, Trouble::Full(replica.id));
+            if self.stage == Stage::Backup {
+                replica.tell_primary(cx, Follow::Full);
+            }
             self.lack_room(cx, replica, sequence <= commit);
         }
     }

@@ -5,6 +5,7 @@
 //! has retained, and its repairs.
 
 mod confirm;
+mod first_writes;
 mod follower;
 mod primary;
 mod read;

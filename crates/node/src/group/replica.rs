@@ -13,6 +13,7 @@ use ballast_wire::{
 };
 
 use crate::context::Context;
+use crate::group::first_writes::FirstWrites;
 use crate::group::repair::Work;
 use crate::retained::Stretch;
 
@@ -28,6 +29,7 @@ pub(crate) struct Replica {
     /// fed takes its primary's word.
     pub(super) is_resuming: bool,
     pub work: Work,
+    pub(super) first_writes: FirstWrites,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
     journalling: VecDeque<(Ticket, u64)>,
@@ -60,6 +62,7 @@ impl Replica {
             has_been_active: false,
             is_resuming: true,
             work: Work::new(cx, id),
+            first_writes: FirstWrites::default(),
             durable: 0,
             journalling: VecDeque::new(),
         }
@@ -174,6 +177,7 @@ impl Replica {
         requests: Requests,
     ) -> Ticket {
         cx.retained.release(self.id);
+        self.first_writes = FirstWrites::default();
         cx.store.reset(self.id, state, commit, requests)
     }
 
@@ -223,6 +227,13 @@ impl Replica {
                 Op::Zero(span) | Op::Mask(span) => in_group() && span.is_valid(),
                 Op::Noop => true,
             }
+    }
+
+    /// Appends another primary's entry, beneath which that one may commit ours.
+    pub fn follow(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
+        self.append(cx, entry)?;
+        self.first_writes = FirstWrites::default();
+        Ok(())
     }
 
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
@@ -337,6 +348,7 @@ impl Replica {
         // First, so that no crash keeps the commit without them.
         gaps.into_iter().for_each(|gaps| cx.store.set_gaps(self.id, gaps));
         cx.store.commit(self.id, sequence);
+        self.first_writes.note_committed(sequence);
         assert_eq!(
             self.log(cx).commit.sequence,
             sequence,

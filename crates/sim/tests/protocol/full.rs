@@ -126,31 +126,58 @@ fn it_does_so_though_either_member_or_the_leader_is_killed() {
 }
 
 #[test]
-#[should_panic = "known issue own-6"]
 fn it_does_so_though_the_backup_has_lost_power() {
-    let (mut cluster, _, late, _) = with_entries_for_a_full_backup();
+    let (mut cluster, guest, late, old) = with_entries_for_a_full_backup();
     cluster.power_off(SMALL);
     cluster.start(SMALL);
+    cluster.mend(late);
+    assert!(cluster.run_until(seconds(60), is_idle), "the writes wait for room");
+    assert_eq!(fill(&mut cluster, guest, old.iter().copied()), old);
+    (0..CHUNKS).for_each(|at| _ = cluster.perform(guest, Intent::Read, block(at, 0)));
+    cluster.history.check();
+}
+
+/// Nobody is left who can tell the entries from ones that were acknowledged.
+#[test]
+#[should_panic = "known issue own-6"]
+fn and_though_the_primary_has_restarted_too() {
+    let (mut cluster, _, late, _) = with_entries_for_a_full_backup();
+    cluster.power_off(SMALL);
+    cluster.kill(NodeId(1));
+    [SMALL, NodeId(1)].into_iter().for_each(|node| cluster.start(node));
     cluster.mend(late);
     assert!(cluster.run_until(seconds(60), is_idle), "known issue own-6: the writes wait for room");
 }
 
 #[test]
-#[should_panic = "known issue own-6"]
-fn a_trim_does_not_wait_for_a_node_whose_groups_were_overfilled_while_the_monitors_were_down() {
-    let (mut cluster, guest) = with_a_small_node(1);
-    let monitors: Vec<_> = cluster.monitors().collect();
-    cluster.kill(SMALL);
-    cluster.run_for(seconds(1));
-    monitors.iter().for_each(|it| cluster.kill(*it));
-    assert_eq!(fill(&mut cluster, guest, 0..CHUNKS).len() as u64, CHUNKS);
-    monitors.iter().for_each(|it| cluster.start(*it));
-    cluster.start(SMALL);
-    cluster.run_for(seconds(5));
-    cluster.kill(NodeId(1));
-    cluster.submit(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
-    let is_answered = cluster.run_until(seconds(60), is_idle);
-    assert!(is_answered, "known issue own-6: the trim waits for the room that it would free");
+fn a_node_can_catch_up_however_much_was_written_while_the_monitors_were_down_too() {
+    for groups in [1, 16] {
+        let (mut cluster, guest) = with_a_small_node(groups);
+        let capacity = cluster.node(SMALL).unwrap().store().capacity_segments() as usize;
+        let monitors: Vec<_> = cluster.monitors().collect();
+        cluster.kill(SMALL);
+        cluster.run_for(seconds(1));
+        monitors.iter().for_each(|it| cluster.kill(*it));
+        let mut writes = Vec::new();
+        for at in 0..CHUNKS {
+            writes.push(cluster.submit(guest, Intent::Write, block(at, 0)));
+            cluster.run_for(millis(100));
+        }
+        let written = |cluster: &Cluster| {
+            writes.iter().filter(|it| cluster.history.request(**it).done().is_some()).count()
+        };
+        assert!(written(&cluster) >= capacity * 4 / 5, "{} of {capacity}", written(&cluster));
+        monitors.iter().for_each(|it| cluster.start(*it));
+        assert!(cluster.run_until(seconds(30), is_idle));
+        assert!(written(&cluster) >= capacity * 31 / 32, "{} of {capacity}", written(&cluster));
+        cluster.start(SMALL);
+        cluster.run_for(seconds(5));
+        cluster.kill(NodeId(1));
+        let trim = cluster.submit(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
+        let is_answered = cluster.run_until(seconds(60), is_idle);
+        assert!(is_answered, "the trim waits for the room that it would free");
+        assert!(cluster.history.request(trim).done().is_some());
+    }
 }
 
 /// The disks fail every write, as sparse ones do whose file system is full.
@@ -267,9 +294,13 @@ fn nor_one_that_is_left_from_an_earlier_absence_whether_or_not_the_monitors_answ
 }
 
 #[test]
-#[should_panic = "known issue own-6"]
 fn nor_if_the_leader_is_so_far_away_that_it_passes_for_dead() {
-    assert!(catches_up_after_a_flood(128, millis(60)), "known issue own-6: it cannot catch up");
+    for megabytes in [128, 400] {
+        for distance in [10, 37, 60, 200].map(millis) {
+            let is_clean = catches_up_after_a_flood(megabytes, distance);
+            assert!(is_clean, "a node of {megabytes} MiB cannot catch up, {distance:?} away");
+        }
+    }
 }
 
 #[test]

@@ -6,6 +6,8 @@ use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId};
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::check::{Intent, fill};
 use ballast_sim::world::{Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, seconds};
+use ballast_wire::Message;
+use ballast_wire::control::{QuotaWanted, ToNode};
 
 use crate::script::block;
 
@@ -50,13 +52,20 @@ fn chunks_that_lack_a_slot_hold_up_none_that_has_one() {
     let guest = cluster.open(gateway(0), "disk");
     allocate(&mut cluster, guest, 0..800);
 
-    // Tenants take the room that the rebuild was planned for, as they can if no quota arrives.
+    // Tenants take the room that the rebuild was planned for, as they can if their quotas are wrong.
     cluster.cut(Route::default().only("Quotas"), Cut::Drops);
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
     cluster.cut(Route::default().only("AskChunks"), Cut::Drops);
     cluster.kill(NodeId(3));
     cluster.run_for(seconds(5));
-    allocate(&mut cluster, guest, 800..1170);
+    let nodes = [0, 1, 2].map(NodeId);
+    let boundless = nodes.map(|node| (QuotaWanted { node, spent: 0 }, u32::MAX));
+    let boundless = Message::ToNode(ToNode::Quotas(boundless.into()));
+    let leader = cluster.leader().expect("there is a leader");
+    for chunk in 800..1170 {
+        nodes.into_iter().for_each(|node| cluster.inject(leader, node, boundless.clone()));
+        allocate(&mut cluster, guest, chunk..chunk + 1);
+    }
     cluster.mend_all();
     cluster.run_for(seconds(20));
     assert!(groups_short_of_copies(&cluster) > 16, "the rebuild has not run out of room");

@@ -99,6 +99,11 @@ impl Primary {
             Follow::Reserved { key, segment, granted } => {
                 self.admission.rooms.handle(key, segment, from, granted)
             }
+            // An active group's backup is a witness, and a group of three can do without it.
+            Follow::Full if replica.acting[1..] == [from] && !replica.is_active(cx) => {
+                replica.first_writes.note_refused();
+            }
+            Follow::Full => {}
             Follow::Quit { feed } => self.learners.handle_quit(cx.now, from, feed),
             Follow::Stray => self.handle_stray(cx, replica, from),
         }
@@ -181,6 +186,7 @@ impl Primary {
             interval: replica.interval,
             active,
             held_up,
+            wants_interval: replica.first_writes.is_refused(),
             sound: if held_up { self.peering.reporters() } else { Members::new() },
             stale: self.stale.clone(),
             copying: self.learners.copying(replica),
@@ -191,7 +197,8 @@ impl Primary {
         let is_news = match &self.status {
             Some(told) => *told != status || self.told_down != down,
             None => {
-                active || status.held_up || !status.stale.is_empty() || !status.copying.is_empty()
+                let has_request = status.held_up || status.wants_interval;
+                active || has_request || !status.stale.is_empty() || !status.copying.is_empty()
             }
         };
         if is_news {

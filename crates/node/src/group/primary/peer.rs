@@ -166,7 +166,7 @@ impl Primary {
             // Another member may lack it too. Without room, it is asked for again.
             let fits =
                 tails::fits_whole(&cx.store, replica.tail_weight(cx), tail_weight(&entry), 1);
-            if fits && replica.append(cx, entry).is_err() {
+            if fits && replica.follow(cx, entry).is_err() {
                 cx.complain(cx.id, Trouble::Full(replica.id));
             }
         } else if matches!(&entry.op, Op::Write(blocks) if blocks.is_writable(cx.store.checksum_key(), entry.key))
@@ -197,6 +197,10 @@ impl Primary {
     }
 
     fn gather(&mut self, cx: &mut Context, replica: &mut Replica) {
+        let log = replica.log(cx);
+        if let Some(keep) = replica.first_writes.withdraw(log) {
+            cx.store.truncate(replica.id, keep);
+        }
         if replica.witness && replica.rotten(cx).next().is_none() {
             self.peering.stage = Stage::Settled;
             return;

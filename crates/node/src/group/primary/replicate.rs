@@ -251,6 +251,9 @@ impl Primary {
             request.filter(|id| adds_run(cx, replica, *id)).map(|id| id.gateway.number);
         let entry = Entry { position, request, key, previous, op };
         replica.append(cx, entry.clone())?;
+        if new_segments > 0 {
+            replica.first_writes.note_proposed(position);
+        }
         self.in_flight.push_back(InFlight {
             position,
             receipt: origin.as_ref().map(|origin| origin.receipt),
