@@ -9,6 +9,7 @@ use std::time::Duration;
 use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure};
 
+use crate::desertion::Desertion;
 use crate::guest::{ClientId, Event, Opened, Opener};
 use crate::limit::Throttle;
 use crate::session::ASK_AGAIN;
@@ -119,6 +120,12 @@ impl Gateway {
         if let Some((slot, _)) = announced {
             return self.handle_announced(now, VolumeSlot(slot), token, result);
         }
+        let recanting = Desertion::Recanting(token);
+        if let Some((slot, _)) =
+            self.lane.volumes.all.iter().find(|(_, it)| it.desertion == recanting)
+        {
+            return self.handle_recanted(now, VolumeSlot(slot), result);
+        }
         let Some((_, volume)) =
             self.lane.volumes.all.iter_mut().find(|(_, volume)| volume.awaits(token))
         else {
@@ -188,7 +195,10 @@ impl Gateway {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
                 self.serve_clients(incarnation, slot);
-                self.announce(now, incarnation, slot);
+                match self.lane.volumes[slot].desertion {
+                    Desertion::None => self.announce(now, incarnation, slot),
+                    _ => self.recant(now, incarnation, slot),
+                }
                 self.report_made_way(incarnation, slot);
                 self.ask_monitor(now, incarnation, slot);
             }
@@ -243,6 +253,9 @@ impl Gateway {
         if self.lane.feed.map().deleted.contains(id) {
             return self.drop_volume(slot);
         }
+        if volume.desertion != Desertion::None {
+            return;
+        }
         let opening = std::mem::take(&mut volume.opening).into_iter();
         let (held, ready): (_, Vec<_>) = opening.partition(|it| volume.holds_back(it));
         volume.opening = held;
@@ -271,7 +284,7 @@ impl Gateway {
                     &volume.backlog.limiter,
                 );
                 volume.state = State::Detaching { token, volume: grant.volume };
-                volume.offered = None;
+                (volume.offered, volume.desertion) = (None, Desertion::None);
             }
             _ if now < volume.due || volume.offered.is_some() => return,
             _ => {}

@@ -17,6 +17,7 @@ mod backlog;
 mod catalogue;
 mod commands;
 mod credit;
+mod desertion;
 mod divide;
 mod drain;
 mod flatten;
@@ -283,6 +284,7 @@ impl Gateway {
             | ToGateway::Done { incarnation, .. }
             | ToGateway::Changed { incarnation, .. }
             | ToGateway::Arrived { incarnation, .. }
+            | ToGateway::AskDeserted { incarnation, .. }
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
                 self.lane.session.handle_renewed(now, Time(sent), lease);
@@ -292,6 +294,9 @@ impl Gateway {
             ToGateway::Done { token, .. } => self.handle_detached(now, token),
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
+            ToGateway::AskDeserted { incarnation, volume } => {
+                self.handle_ask_deserted(incarnation, volume)
+            }
         }
     }
 

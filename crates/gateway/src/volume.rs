@@ -11,6 +11,7 @@ use slab::Slab;
 
 use crate::arrivals::Arrivals;
 use crate::backlog::Backlog;
+use crate::desertion::Desertion;
 use crate::drain::Drain;
 use crate::guest::{ClientId, Event, Opener};
 use crate::limit::Debts;
@@ -67,6 +68,7 @@ pub struct Volume {
     pub state: State,
     pub opening: Vec<Opening>,
     pub arrivals: Arrivals,
+    pub desertion: Desertion,
     pub clients: Vec<ClientId>,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,

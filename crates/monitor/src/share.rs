@@ -52,6 +52,7 @@ impl Kind {
                 | FromGateway::Arrive { .. }
                 | FromGateway::MadeWay { .. }
                 | FromGateway::Detach { .. }
+                | FromGateway::Deserted { .. }
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }
                 | FromGateway::Describe { .. }

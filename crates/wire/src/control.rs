@@ -460,6 +460,16 @@ pub enum FromGateway {
         /// The volume to detach.
         volume: VolumeId,
     },
+    /// Answers [`ToGateway::AskDeserted`]: the volume has no clients, and is held only for their unfinished
+    /// writes. It will get none until an [`FromGateway::Attach`] with a higher token has been granted.
+    Deserted {
+        /// The lane's life.
+        incarnation: Incarnation,
+        /// From the same sequence as an attach's.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+    },
     /// The gateway acts on this revision of the volume, and so has given up any lease it withdrew.
     Heeded {
         /// The lane's life.
@@ -592,6 +602,13 @@ pub enum ToGateway {
         volume: VolumeId,
         /// Who waits.
         arrival: Arrival,
+    },
+    /// An operator would delete the volume. Repeated while that order waits.
+    AskDeserted {
+        /// The life that has the volume attached.
+        incarnation: Incarnation,
+        /// The volume.
+        volume: VolumeId,
     },
     /// Answers [`FromGateway::List`].
     Listed {

@@ -58,11 +58,9 @@ fn deleting_makes_room(is_down: bool) {
     let is_faulty = |node: &String| cluster.log(node).contains("the disk is faulty");
     let is_full = || pool.free_bytes() == 0 && nodes.iter().any(is_faulty);
     eventually("a full file system", || is_full().then_some(()));
-    // The volume stays open while its writes wait.
+    // The gateway keeps the volume for the writes that wait.
     writer.kill().unwrap();
     writer.wait().unwrap();
-    cluster.kill("gateway-0").unwrap();
-    cluster.restart("gateway-0").unwrap();
 
     if is_down {
         each_node(Cluster::kill);

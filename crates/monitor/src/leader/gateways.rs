@@ -47,6 +47,10 @@ pub struct Gateways {
     /// How many of those each gateway has, by its number.
     waiting_counts: BTreeMap<u32, usize>,
     heeded: BTreeMap<(Life, VolumeId), u64>,
+    /// The holders that are in the way of a deletion, and will be asked whether they have clients.
+    to_ask: BTreeSet<(Life, VolumeId)>,
+    /// Those that have none, with their tokens.
+    deserted: BTreeMap<(Life, VolumeId), u64>,
     /// The holders that have made way since the last decision, and for whom.
     made_way: BTreeSet<(Arrival, Life)>,
     /// Steps that have been asked for, and not yet taken.
@@ -184,6 +188,10 @@ impl Gateways {
                 self.boots.insert(gateway, (nonce, name, replaces, version));
                 return;
             }
+            FromGateway::Deserted { incarnation, token, volume } => {
+                self.deserted.insert(((gateway, incarnation), volume), token);
+                return;
+            }
             FromGateway::Heeded { incarnation, volume, revision } => {
                 self.heeded.insert(((gateway, incarnation), volume), revision);
                 return;
@@ -237,6 +245,15 @@ impl Gateways {
             {
                 let heeded = GatewayCommand::Heeded { volume, revision };
                 commands.push(Command::Gateway(gateway, life, heeded));
+            }
+        }
+        for (((gateway, life), volume), token) in std::mem::take(&mut self.deserted) {
+            let holder = state.holder(gateway, life, volume);
+            if state.is_current(gateway, life)
+                && holder.is_some_and(|it| !it.is_deserted() && token > it.token)
+            {
+                let deserted = GatewayCommand::Deserted { volume, token };
+                commands.push(Command::Gateway(gateway, life, deserted));
             }
         }
         for (id, step) in std::mem::take(&mut self.migrations) {
@@ -397,6 +414,11 @@ impl Gateways {
         }
     }
 
+    /// Writes that wait for room must not keep their volume from being deleted, which would make some.
+    pub fn ask_if_deserted(&mut self, obstacles: &[(VolumeId, Life)]) {
+        self.to_ask.extend(obstacles.iter().map(|&(volume, life)| (life, volume)));
+    }
+
     pub fn volume_changed(&mut self, volume: VolumeId) {
         self.changed.iter_mut().for_each(|changed| changed.add(volume));
         self.last_reminder = Time(0);
@@ -419,6 +441,9 @@ impl Gateways {
         }
         self.last_reminder = now;
         self.announced.clear();
+        for ((gateway, incarnation), volume) in std::mem::take(&mut self.to_ask) {
+            world.tell_gateway(gateway, ToGateway::AskDeserted { incarnation, volume });
+        }
         self.renewed
             .retain(|life, at| now - *at < LEASE_WITH_MARGIN || state.is_current(life.0, life.1));
         let all = || {

@@ -9,7 +9,9 @@ use postcard::experimental::serialized_size;
 
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::{Leader, World, outdated};
-use crate::admin::{Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request};
+use crate::admin::{
+    Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request, VolumeOrder,
+};
 use crate::consensus::TICK;
 use crate::forward::AdminMessage;
 use crate::state::{Command, Fate};
@@ -210,7 +212,11 @@ impl Leader {
             return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
         }
         // An order that is refused for an open volume first waits to see if it really is open.
-        let holders: Vec<_> = state.obstacles(order).into_iter().map(|(_, life)| life).collect();
+        let obstacles = state.obstacles(order);
+        if matches!(order, Order::Volume { order: VolumeOrder::Delete, .. }) {
+            self.gateways.ask_if_deserted(&obstacles);
+        }
+        let holders: Vec<_> = obstacles.into_iter().map(|(_, life)| life).collect();
         let user = self.gateways.contend(world.now, &holders, since, commands);
         let all_answer = holders.iter().all(|&life| self.gateways.is_up(world.now, life));
         if !holders.is_empty() && (user.is_none() || !all_answer) {

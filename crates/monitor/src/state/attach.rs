@@ -37,6 +37,8 @@ pub struct Holder {
     pub heeded: u64,
     /// The gateway has said that it has the grant. It may have given up before that came.
     pub accepted: bool,
+    /// The token with which it last said that the volume has no clients.
+    pub deserted: u64,
 }
 
 impl Gateway {
@@ -57,6 +59,11 @@ impl Gateway {
 }
 
 impl Holder {
+    /// Whether it has the volume only for the writes of clients that have gone.
+    pub fn is_deserted(&self) -> bool {
+        self.deserted > self.token
+    }
+
     /// Whether it would make any difference to hear that the gateway acts on `revision` of a volume
     /// that is at `latest`.
     pub fn is_news(&self, revision: u64, latest: u64) -> bool {
@@ -180,6 +187,11 @@ impl State {
                     self.review_passes(volume);
                 }
             }
+            GatewayCommand::Deserted { volume, token } => {
+                if let Some(holder) = self.holder_mut(id, life, volume) {
+                    holder.deserted = holder.deserted.max(token);
+                }
+            }
             GatewayCommand::Flattened { volume, done } => {
                 if self.holder(id, life, volume).is_some() {
                     self.note_flattened(volume, done);
@@ -211,9 +223,10 @@ impl State {
         let volume = self.catalogue.get_mut(volume_id).expect("just seen");
         // A stray grant from an earlier attachment must be older than this one.
         volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
-        volume
-            .holders
-            .insert(id, Holder { incarnation, token, heeded: volume.revision, accepted: false });
+        volume.holders.insert(
+            id,
+            Holder { incarnation, token, heeded: volume.revision, accepted: false, deserted: 0 },
+        );
         self.review_passes(volume_id);
     }
 

@@ -153,6 +153,10 @@ pub enum GatewayCommand {
         volume: VolumeId,
         token: u64,
     },
+    Deserted {
+        volume: VolumeId,
+        token: u64,
+    },
     Heeded {
         volume: VolumeId,
         revision: u64,

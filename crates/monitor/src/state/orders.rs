@@ -91,9 +91,10 @@ impl State {
         volume: &Volume,
         order: &VolumeOrder,
     ) -> Vec<(GatewayId, Incarnation)> {
-        let holders = volume.holders.iter().filter(|(id, _)| match order {
+        let holders = volume.holders.iter().filter(|(id, holder)| match order {
             // One that has ended may be reloading, with its guests still connected.
-            VolumeOrder::Delete | VolumeOrder::Rename(_) => true,
+            VolumeOrder::Delete => !holder.is_deserted(),
+            VolumeOrder::Rename(_) => true,
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
             _ => false,

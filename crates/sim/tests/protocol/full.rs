@@ -1,15 +1,16 @@
 //! On full disks, overwrites and trims go on, and a node that was away can come back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
 use ballast_monitor::admin::{Order, Request, Setting, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
-    Cluster, Connection, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
+    Cluster, Connection, ConnectionState, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
 };
 use ballast_wire::Message;
+use ballast_wire::control::AttachError;
 use ballast_wire::replica::{Body, Envelope, Lead};
 
 use crate::script::block;
@@ -181,20 +182,68 @@ fn a_node_can_catch_up_however_much_was_written_while_the_monitors_were_down_too
 }
 
 /// The disks fail every write, as sparse ones do whose file system is full.
-#[test]
-#[should_panic = "known issue store-6"]
-fn a_volume_whose_guest_has_gone_can_be_deleted_while_its_writes_wait() {
+fn with_writes_whose_guest_has_gone(has_clone: bool) -> Cluster {
     let (mut cluster, guest) = with_a_small_node(1);
-    for node in cluster.nodes().collect::<Vec<_>>() {
-        cluster.afflict(node, Some(DiskFault::Errors { reads: 0.0, writes: 1.0 }));
+    let orders = [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["clone".into()])];
+    for order in orders.into_iter().filter(|_| has_clone) {
+        cluster.order(Order::Snapshot { volume: "disk".into(), name: "s".into(), order });
     }
+    afflict_all(&mut cluster, Some(DiskFault::Errors { reads: 0.0, writes: 1.0 }));
     cluster.submit(guest, Intent::Write, block(0, 0));
     cluster.run_for(seconds(1));
     cluster.hang_up(guest);
     cluster.run_for(seconds(60));
-    let delete = Order::Volume { name: "disk".into(), order: VolumeOrder::Delete };
-    let answer = cluster.ask(Request::Order(delete));
-    assert!(answer.is_ok(), "known issue store-6: {answer:?}");
+    cluster
+}
+
+fn afflict_all(cluster: &mut Cluster, fault: Option<DiskFault>) {
+    cluster.nodes().collect::<Vec<_>>().into_iter().for_each(|node| cluster.afflict(node, fault));
+}
+
+fn deletion() -> Request {
+    Request::Order(Order::Volume { name: "disk".into(), order: VolumeOrder::Delete })
+}
+
+#[test]
+fn a_volume_whose_guest_has_gone_can_be_deleted_while_its_writes_wait() {
+    for has_clone in [false, true] {
+        let mut cluster = with_writes_whose_guest_has_gone(has_clone);
+        let answer = cluster.ask(deletion());
+        assert!(answer.is_ok(), "{answer:?}");
+        let late = cluster.connect(gateway(0), "disk");
+        cluster.run_for(seconds(1));
+        assert_eq!(*cluster.state_of(late), ConnectionState::Refused(AttachError::Unknown));
+    }
+}
+
+#[test]
+fn but_not_if_a_guest_comes_back_at_any_moment_of_that() {
+    let mut outcomes = BTreeSet::new();
+    for delay in (0..40).map(|step| millis(10 * step)) {
+        let mut cluster = with_writes_whose_guest_has_gone(false);
+        let leader = cluster.leader().expect("there is a leader");
+        cluster.network.path(leader, gateway(0)).delay = millis(30);
+        let key = cluster.send_admin(leader, deletion());
+        cluster.run_for(delay);
+        let guest = cluster.connect(gateway(0), "disk");
+        let has_opened = |it: &Cluster| *it.state_of(guest) == ConnectionState::Open;
+        let has_opened = cluster.run_until(seconds(5), has_opened);
+        cluster.run_for(seconds(5));
+        let is_deleted = cluster.answer(key).expect("it is answered").is_ok();
+        assert_ne!(has_opened, is_deleted, "with a guest that came after {delay:?}");
+        outcomes.insert(is_deleted);
+    }
+    assert_eq!(outcomes.len(), 2, "the guest came both in time and too late");
+}
+
+#[test]
+fn a_volume_whose_deletion_was_refused_opens_again_and_then_cannot_be_deleted() {
+    let mut cluster = with_writes_whose_guest_has_gone(true);
+    let reader = cluster.open(gateway(0), "disk@s");
+    assert!(cluster.ask(deletion()).is_err());
+    cluster.hang_up(reader);
+    cluster.open(gateway(0), "disk");
+    assert!(cluster.ask(deletion()).is_err());
 }
 
 fn roomy(nodes: u32) -> (Cluster, Connection) {
