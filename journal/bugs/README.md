@@ -92,6 +92,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
+- [store-6](store-6-writes-that-outlive-their-guest.md): writes that waited for room kept their volume from being deleted
 - [own-6](own-6-room-for-an-absent-node.md): a node could not catch up with what was written in its absence, and a full member held up a group of two
 - [own-6](own-6-room-without-the-monitors.md): the same with the monitors down or far away, or after a power cut. Open: both members restart just as one is overfilled
 - [promises-11a](promises-11a-room-for-a-second-copy.md): tenants took the room of a second copy. Open: disks that were full beforehand have none

@@ -11,7 +11,7 @@ Every root is also checked before it is written. If one is invalid the store bec
 **Tests.** In `store/src/root.rs`, `a_disk_opens_however_far_the_sweep_has_come` crosses 2^62, 2^63 and 2^64, and `a_root_that_would_not_be_read_is_not_written`
 covers the check. Both fail without the fix.
 
-**The reproducer,** with its offset moved for the new root, now has 0 of 3 nodes refuse their disks.
+**The reproducer,** with its offset moved past the four numbers of the checksums' key, now has 0 of 3 nodes refuse their disks.
 
 **Cost.** None.
 

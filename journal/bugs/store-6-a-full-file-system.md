@@ -15,9 +15,7 @@ The report suggested keeping a reserve allocated. That would cost every sparse d
 
 **Cost.** A revival after a lack of space reads the store twice. The monitors' answer to a starting node names the deleted volumes.
 
-Writes and trims still wait while the file system is full, since they must be journalled. They keep their volume open, so its gateway has to be restarted before that volume can be deleted.
-
-That stays open. `a_volume_whose_guest_has_gone_can_be_deleted…` shows it, and is expected to fail. A fix has not been tried: the gateway could tell the monitors that it keeps the volume only for such writes, since nodes refuse those of a deleted one.
+Writes and trims still wait while the file system is full, since they must be journalled. They used to keep their volume from being deleted, which is [mended too](store-6-writes-that-outlive-their-guest.md).
 
 **Attacked.** `shedding_after_a_torn_write…` sheds 200 random stores after a power cut in mid-write, cuts the power again, and compares each with a twin that was not shed. Other volumes read the same.
 The shed volume, which an old backup of the monitors could bring back, reads as it did or as damaged, and never as other bytes.

@@ -8,6 +8,7 @@ use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Grant, Tenure};
 
 use crate::Gateway;
+use crate::guest::Event;
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
 
@@ -25,10 +26,15 @@ impl Gateway {
     pub(crate) fn handle_ask_deserted(&mut self, incarnation: Incarnation, id: VolumeId) {
         let token = self.lane.next_number();
         let mut volumes = self.lane.volumes.all.iter_mut().map(|(_, volume)| volume);
-        let held = volumes.find(|it| it.grant().is_some_and(|grant| grant.volume == id));
-        if let Some(volume) = held.filter(|it| it.clients.is_empty() && it.opening.is_empty()) {
+        let Some(volume) = volumes.find(|it| it.grant().is_some_and(|grant| grant.volume == id))
+        else {
+            return;
+        };
+        if volume.clients.is_empty() && volume.opening.is_empty() {
             volume.desertion = Desertion::Told;
             self.lane.tell_monitor(FromGateway::Deserted { incarnation, token, volume: id });
+        } else {
+            self.lane.events.push_back(Event::Wanted { volume: volume.name.clone() });
         }
     }
 

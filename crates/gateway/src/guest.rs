@@ -200,6 +200,11 @@ pub enum Event {
         /// Who waits.
         arrival: Arrival,
     },
+    /// An operator would delete a volume that has clients. Any that have died should be closed.
+    Wanted {
+        /// The volume's name.
+        volume: String,
+    },
     /// Answers [`Gateway::list`](crate::Gateway::list).
     Listed {
         /// What that call returned.
@@ -244,6 +249,7 @@ impl Event {
             | Self::HostsChanged { client }
             | Self::Dropped { client } => Some(client),
             Self::Arrived { .. }
+            | Self::Wanted { .. }
             | Self::Listed { .. }
             | Self::Described { .. }
             | Self::Diffed { .. } => None,

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
 use ballast_verify::cluster::{Cluster, Options, has_namespaces};
 
@@ -65,7 +66,9 @@ fn deleting_makes_room(is_down: bool) {
     if is_down {
         each_node(Cluster::kill);
     }
+    let killed = Instant::now();
     eventually("the deletion", || cluster.run("volume delete hog --yes").ok());
+    assert!(killed.elapsed().as_secs() < 50, "it was left to TCP to find the writer dead");
     if is_down {
         each_node(Cluster::restart);
     }

@@ -195,10 +195,15 @@ impl Channel {
         mem::take(&mut self.withheld)
     }
 
-    /// Finds out whether a client that has hung up still reads, with no wait for its next reply, which
-    /// begins with `opening`. If it has gone, its kernel resets the connection.
+    /// As [`Channel::test_life`], for a client that has hung up.
     pub fn probe_if_hung_up(&mut self, output: &SendQueue, opening: &[u8]) -> io::Result<()> {
-        let is_unasked = self.hung_up && !self.probe.has_sent_early() && self.is_drained(output);
+        if self.hung_up { self.test_life(output, opening) } else { Ok(()) }
+    }
+
+    /// Finds out whether the client still reads, with no wait for the reply that it is owed, which
+    /// begins with `opening`. If it has gone, its kernel resets the connection.
+    pub fn test_life(&mut self, output: &SendQueue, opening: &[u8]) -> io::Result<()> {
+        let is_unasked = !self.probe.has_sent_early() && self.is_drained(output);
         if is_unasked && self.stream.unacknowledged()? == 0 {
             self.send_early(opening, true)?;
         }

@@ -63,6 +63,11 @@ pub trait Guest: Send {
     /// Whether the other end has said that it will send no more. Asks the kernel.
     fn has_hung_up(&self) -> bool;
 
+    /// Provokes a reset if its client has died while waiting for a reply. TCP would take a minute to tell.
+    fn test_life(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Another connection to its volume has arrived, which may be its client's successor.
     fn handle_arrival(&mut self, _route: Route) {}
 

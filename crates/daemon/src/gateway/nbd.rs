@@ -186,6 +186,13 @@ impl Guest for Connection {
         self.channel.has_hung_up()
     }
 
+    fn test_life(&mut self) -> io::Result<()> {
+        if self.pending.is_empty() || !self.is_tcp {
+            return Ok(());
+        }
+        self.channel.test_life(&self.replies, &self.session.reply_magic())
+    }
+
     fn handle_arrival(&mut self, route: Route) {
         if self.is_tcp || route == Route::Proxied {
             self.channel.handle_arrival(route);

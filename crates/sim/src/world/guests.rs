@@ -201,6 +201,7 @@ impl Cluster {
                 self.trace.note(self.now, format_args!("{}", self.history.request(number)));
                 self.notices.push_back(Notice::Answered(number));
             }
+            Event::Wanted { .. } => {}
             Event::Arrived { volume, arrival } => {
                 self.call(id, |machine, now| machine.make_way(now, &volume, arrival));
             }

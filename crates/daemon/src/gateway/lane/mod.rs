@@ -476,6 +476,13 @@ impl Lane {
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
             }
+            Event::Wanted { volume } => {
+                for client in
+                    self.clients(|it| it.volume == volume && it.guest.test_life().is_err())
+                {
+                    self.close(now, client);
+                }
+            }
             Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
             Event::Diffed { ticket, result } => answer(self.diffs.remove(&ticket), result),
             Event::Described { ticket, result } => {
