@@ -19,14 +19,27 @@ commits, so it never changes. Gaps are in the journal and in checkpoints, go to 
 A proof that waits is on the disk. Four stories in `forgotten` failed before: `the_proof_counts_though_…`, the two that follow it, and `a_proof_that_comes_during_peering_outlives_…`.
 It costs two kinds of record, new fields in a feed's offer, and one more record in each group after a restart or a split.
 
-A log keeps its last 32 gaps, since a checkpoint must hold them all. So a gateway must be heard before the members have restarted 32 more times without being caught up.
-`the_proof_counts_though_its_gateway_is_unheard_…` shows that limit, and is expected to fail.
-
 **An idle gateway kept its proof to itself.** It showed it only with its next request to that group. Meanwhile other gateways were served from the old disks, and if it ended first, the loss was never noticed.
-A lane now sends a `Reminder` with its proof whenever a member restarts, if two of them have restarted since the acknowledgement. `an_idle_gateway_shows_its_proof_unasked_…` failed before.
-The stories in which a proof comes late now lose those reminders on the way. It costs a new message, one from each lane to each such member for each group that the lane has written to.
+A lane now sends a `Reminder` with its proofs to each node that restarts. `an_idle_gateway_shows_its_proof_unasked_…` failed before.
+The stories in which a proof comes late now lose those reminders on the way.
 
-**Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible for a gateway that ends with the members. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
+**The group did not wait for a reminder,** and a lost one was not repeated. It is now repeated until answered. A node's welcome lists the lanes that hold each volume or have just given it back, and the node refuses other lanes' reads of that volume, and its diffs,
+until each has been heard or ended, or 10 s have passed. It does so after every start, so that a second restart does not end the wait. Writes do not wait, since they give no old data.
+`another_gateways_read_waits_…` and the two stories after it failed before. `a_dead_gateway_delays_…` shows the cost: where all of a group's members have just started, a silent gateway delays reads of its own volumes for 10 s, and of no others. `status` says so.
+A welcome grows by a few bytes for each open volume, and each lane that has had a volume sends one message to each node that starts.
+
+**A reload or a crash lost the proofs.** Each lane now appends them to a file in the host's memory before its guests hear of the writes, and every lane of the next process takes over all of them.
+`a_gateway_hands_its_proofs_…` and the story after it failed before, and `guests/forgotten.rs` does the same on real processes. The promise check's play in which the gateway restarts now holds.
+It costs one write to shared memory in each turn that ends a guest's write. A position that a lying node has made up now outlives the gateway's restart too, until a `declare-lost` or a salvage, or until that file is removed.
+
+**Any 32 restarts pushed the gap out.** Gaps that follow a proved restart, or a split, now go first. `the_proof_counts_though_its_gateway_is_unheard_…` failed before.
+
+**Still open: the gateway is not heard.** A silent gateway cannot be told from a dead one, so to wait for it without a limit would let any dead gateway stop its volumes for ever. After the wait others are served until it is heard.
+So they are by a node that was up all along and joins the group within those 10 s. Nor can any limit on the gaps be done without, which `and_through_as_many_power_cuts` shows, and is expected to fail.
+A forgotten write leaves no trace of its gateway on the disks, so it could lie in the gap of any power cut. To judge its proof the log must know where it stood at that one, and with tenants writing in between, no such place follows from the others.
+So an exact answer takes room for each power cut, in every checkpoint. To believe a proof that is older than the gaps would let a gateway stop a sound group by keeping one.
+
+**Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible for a gateway whose host ends with the members. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
 and every member's disk forgets it. In the other, it is never sent. Only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.
 
 - If it serves, it gives old data in the first run. If it waits, it waits after every such power cut, for an operator who cannot know either and can only tell it to serve.
@@ -37,12 +50,10 @@ and every member's disk forgets it. In the other, it is never sent. Only the gat
 Two stories broke the fix, and both are mended: [stalls2-1](stalls2-1-a-proof-outlived-its-write.md) and [stalls2-5](stalls2-5-a-proof-came-too-soon.md).
 
 **Attacked again.** The argument from two runs was checked independently, and holds. Its test did not fit it, since the gateway outlived the power cut by five seconds, which led to the reminders. It now ends before the members return.
-Two narrower fixes are left to try. A group does not wait for reminders, so another gateway can be served until one arrives, and a lost one is repeated only at the next restart. And a gateway that is reloaded or killed, on a host that stays up, could hand its proofs on.
 
 The two changes to the stories were checked independently. Losing the reminders keeps each older story as strict as it was: its steps and assertions are the same, and the proof still comes only with a request.
 With reminders, the members would be convicted before the restart, move or split that the story is about.
 The story in which the gateway is gone asks more than it did, since no gateway is left to help, and now fits the argument from two runs. The old form is not lost: it is the first case of `an_idle_gateway_shows_its_proof_…`, which must pass, and also checks `status`.
-No story yet shows the two narrower cases above, or a reminder that comes while a member is still down.
 
 A feed that overwrites a learner's gaps was read for a false conviction, and none was found: each gap lies between two neighbours in the committed log.
 A restore with `--forget-missing` may give writes up, and yet left their proofs good, with which a gateway could stop the restored group. It now voids them, as `declare-lost` does (`gateways_proofs_are_void_only_if_a_node_is_forgotten`, a unit test, which failed before).

@@ -43,6 +43,7 @@ use std::net::SocketAddr;
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
 use ballast_wire::control::{Listing, Migration, ToGateway};
+use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
 use catalogue::{Catalogue, Topic};
@@ -73,6 +74,8 @@ pub struct Config {
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.
     pub nonce: u64,
+    /// What the last process on this host has kept, from all of its lanes.
+    pub proofs: KeptProofs,
 }
 
 /// Every call that takes the time is an input: call [`Machine::advance`] after a batch of them, then
@@ -93,7 +96,8 @@ impl Gateway {
     pub fn new(config: Config) -> Self {
         let lane =
             Lane::new(MapFeed::new(config.monitors), Session::new(config.name, config.nonce));
-        let (commands, layering, in_flight, flattenings) = Default::default();
+        let (commands, layering, flattenings) = Default::default();
+        let in_flight = InFlight::new(config.proofs);
         let catalogue = Catalogue::new(config.nonce);
         Self { lane, commands, layering, in_flight, catalogue, flattenings }
     }
@@ -195,6 +199,16 @@ impl Gateway {
         self.lane.counters
     }
 
+    /// What to keep for the next process. Nothing until the lane has taken over what it was given.
+    pub fn kept_proofs(&self) -> Option<KeptProofs> {
+        self.in_flight.kept_proofs()
+    }
+
+    /// Gives out what is to be added to that, which must be done before any event is acted on.
+    pub fn take_new_proofs(&mut self, keep: impl FnMut(KeptProof)) {
+        self.in_flight.take_new_proofs(keep);
+    }
+
     /// The configuration now names these monitors.
     pub fn handle_configuration(&mut self, monitors: &BTreeMap<MonitorId, SocketAddr>) {
         self.lane.feed.add_seeds(monitors);
@@ -258,8 +272,10 @@ impl Gateway {
 
     fn handle_monitor(&mut self, now: Time, message: ToGateway) {
         match message {
-            ToGateway::Welcome { nonce, incarnation, checksum_key } => {
-                self.lane.session.handle_welcome(now, nonce, incarnation, checksum_key);
+            ToGateway::Welcome { nonce, incarnation, checksum_key, past } => {
+                if self.lane.session.handle_welcome(now, nonce, incarnation, checksum_key) {
+                    self.in_flight.reminders.handle_welcome(incarnation, past);
+                }
                 self.lane.volumes.due = now;
             }
             ToGateway::Occupied { nonce, incarnation } => {
@@ -344,6 +360,9 @@ impl Machine for Gateway {
             (Peer::Node(node), Message::Reply(reply)) => self.handle_reply(now, node, reply),
             (Peer::Node(node), Message::Pong { token, .. }) => {
                 self.in_flight.handle_pong(now, node, token)
+            }
+            (Peer::Node(node), Message::Reminded(incarnation)) => {
+                self.in_flight.reminders.handle_answer(self.lane.feed.map(), node, incarnation)
             }
             (Peer::Monitor(_), Message::ToGateway(message)) => self.handle_monitor(now, message),
             (_, Message::Map(message)) => self.handle_map(now, from, message),

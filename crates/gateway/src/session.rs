@@ -47,17 +47,20 @@ impl Session {
         now < self.lease_ends
     }
 
+    /// Returns whether it begins a life.
     pub fn handle_welcome(
         &mut self,
         now: Time,
         nonce: u64,
         incarnation: Incarnation,
         checksum_key: ChecksumKey,
-    ) {
-        if nonce == self.nonce && self.incarnation.is_none() {
+    ) -> bool {
+        let is_awaited = nonce == self.nonce && self.incarnation.is_none();
+        if is_awaited {
             (self.incarnation, self.checksum_key, self.due) =
                 (Some(incarnation), checksum_key, now);
         }
+        is_awaited
     }
 
     pub fn handle_occupied(&mut self, now: Time, nonce: u64, incarnation: Incarnation) {

@@ -27,6 +27,7 @@ use crate::tempo::TempoAdvice;
 use crate::upkeep::Upkeep;
 use crate::waiting::WaitingBytes;
 use crate::wakeups::Wakeups;
+use crate::writers::Writers;
 
 pub(crate) struct Context {
     pub now: Time,
@@ -55,6 +56,7 @@ pub(crate) struct Context {
     pub upkeep: Upkeep,
     pub waiting: WaitingBytes,
     pub wakeups: Wakeups,
+    pub writers: Writers,
     /// No group of this node moves a segment down a layer before then.
     pub next_merge: Time,
     tokens: u64,
@@ -88,6 +90,7 @@ impl Context {
             upkeep: Upkeep::default(),
             waiting: WaitingBytes::default(),
             wakeups: Wakeups::default(),
+            writers: Writers::default(),
             next_merge: Time(0),
             tokens: 0,
         }

@@ -31,6 +31,7 @@ mod tempo;
 mod upkeep;
 mod waiting;
 mod wakeups;
+mod writers;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -200,7 +201,7 @@ impl Node {
         }
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
-            (Peer::Gateway(_), Message::Reminder(reminder)) => self.reminder(from, reminder),
+            (Peer::Gateway(lane), Message::Reminder(reminder)) => self.reminder(lane, reminder),
             (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
             (Peer::Monitor(_), Message::ToNode(message)) => {
                 self.session.handle(&mut self.cx, &mut self.groups, message)
@@ -282,15 +283,23 @@ impl Node {
         }
     }
 
-    fn reminder(&mut self, from: Peer, reminder: Reminder) {
-        let Reminder { group, interval, acknowledged, proof } = reminder;
-        let cx = &mut self.cx;
-        if !self.session.is_serving() || interval > cx.map().epoch {
-            self.held.push(cx, from, interval, Message::Reminder(reminder));
-        } else if !cx.store.is_faulty()
-            && let Some(group) = self.groups.stir(group)
-        {
-            group.replica.heed_gateway(cx, acknowledged, proof);
+    fn reminder(&mut self, lane: GatewayId, reminder: Reminder) {
+        let (cx, from) = (&mut self.cx, Peer::Gateway(lane));
+        if !self.session.is_serving() || reminder.epoch > cx.map().epoch {
+            return self.held.push(cx, from, reminder.epoch, Message::Reminder(reminder));
+        }
+        if cx.store.is_faulty() {
+            return;
+        }
+        for proof in reminder.proofs.iter().take(Reminder::MAX_PROOFS) {
+            if let Some(group) = self.groups.stir(proof.group) {
+                group.replica.heed_gateway(cx, proof.acknowledged, proof.pass);
+            }
+        }
+        // One from before the node's start, or before a split, may have left some out.
+        if (reminder.incarnation, reminder.group_bits) == (cx.incarnation, cx.map().group_bits()) {
+            cx.writers.handle_reminder(lane);
+            cx.out.push_back((from, Message::Reminded(cx.incarnation)));
         }
     }
 

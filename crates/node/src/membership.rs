@@ -8,6 +8,7 @@ use crate::Node;
 
 impl Node {
     pub(crate) fn begin_serving(&mut self) {
+        self.cx.writers.begin_waiting(self.cx.now);
         self.follow_map(&MapNews::Everything);
     }
 

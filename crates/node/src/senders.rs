@@ -37,7 +37,7 @@ impl Senders {
             (_, Message::Ping { .. }) => true,
             // Its pass is checked next, so that it can be refused.
             (Peer::Gateway(_), Message::Request(_)) => true,
-            // It counts only with the primary's proof.
+            // Each position counts only with the primary's proof.
             (Peer::Gateway(_), Message::Reminder(_)) => true,
             (Peer::Node(_), Message::Pong { .. }) => true,
             (Peer::Node(node), Message::Replica(envelope)) => {

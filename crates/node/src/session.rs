@@ -127,7 +127,9 @@ impl Session {
                 key,
                 checksum_key,
                 scrubbed,
+                writers,
             } if self.awaits(nonce) => {
+                cx.writers.expect(&writers);
                 cx.repairs.scrub.resume(scrubbed);
                 (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
                 cx.pass_key = key;

@@ -128,7 +128,7 @@ fn lock(file: &File) -> io::Result<()> {
 }
 
 /// Anyone can make a directory in shared memory, so it counts only if it is ours alone.
-fn directory() -> io::Result<PathBuf> {
+pub(crate) fn directory() -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let dir = PathBuf::from(format!("/dev/shm/ballast-{user}"));
     DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
@@ -142,9 +142,16 @@ fn directory() -> io::Result<PathBuf> {
     Ok(dir)
 }
 
+/// How another kind of file must begin, to count in this boot alone and to be swept away with `owner`.
+pub(crate) fn preamble(owner: &Path) -> io::Result<Vec<u8>> {
+    let (words, boot) = ([0; size_of::<Words>()], fs::read(BOOT_ID)?);
+    Ok([&words[..], &boot, owner.as_os_str().as_bytes(), &[0]].concat())
+}
+
 fn remove_if_orphaned(path: &Path) -> Option<()> {
     let bytes = fs::read(path).ok()?;
     let disk = bytes.get(size_of::<Words>()..)?.splitn(2, |byte| *byte == b'\n').nth(1)?;
+    let disk = disk.split(|byte| *byte == 0).next()?;
     (!Path::new(OsStr::from_bytes(disk)).try_exists().ok()?).then_some(())?;
     File::open(path).ok()?.try_lock().ok()?;
     fs::remove_file(path).ok()

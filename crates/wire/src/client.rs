@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use crate::layers::{Absent, Stack};
+use crate::old_disks::Proof;
 use crate::share::{Credit, Demand};
 use crate::{Blocks, Checksum, Position};
 
@@ -42,17 +43,22 @@ pub struct Request {
     pub action: Action,
 }
 
-/// What a gateway last saw a group acknowledge, shown unasked to members that may have forgotten it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// All that a lane has seen a node's groups acknowledge, shown to it once it has restarted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reminder {
-    /// The group.
-    pub group: GroupId,
-    /// Its interval, as the gateway knows it. A node holds the reminder until it has that map.
-    pub interval: Epoch,
-    /// As in a [`Request`].
-    pub acknowledged: Position,
-    /// The same.
-    pub proof: Pass,
+    /// The node's life that it is meant for.
+    pub incarnation: Incarnation,
+    /// Of the lane's map. A node holds the reminder until it has that map.
+    pub epoch: Epoch,
+    /// How many low bits of a chunk's hash name a group in that map.
+    pub group_bits: u8,
+    /// There may be none.
+    pub proofs: Vec<Proof>,
+}
+
+impl Reminder {
+    /// Many times as many as a node has groups. It reads no more of one message.
+    pub const MAX_PROOFS: usize = 1 << 14;
 }
 
 /// How much a gateway's tenants would feel a delay. It is only advice, and changes no outcome.

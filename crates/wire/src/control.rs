@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{
-    CHUNK_SEGMENTS, ChunkKey, DiskId, Epoch, GroupId, Incarnation, Lineage, Members, NodeId,
-    UnknownFormat, Version, VolumeId, VolumeSet,
+    CHUNK_SEGMENTS, ChunkKey, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, Members,
+    NodeId, UnknownFormat, Version, VolumeId, VolumeSet,
 };
 use serde::{Deserialize, Serialize};
 
@@ -322,6 +322,8 @@ pub enum ToNode {
         key: PassKey,
         /// The node's disk must have this one, or none yet.
         checksum_key: ChecksumKey,
+        /// The lanes that may know of writes that its disk has forgotten, and to which volumes.
+        writers: Arc<[(GatewayId, VolumeSet)]>,
     },
     /// The node may not join.
     Rejected {
@@ -548,6 +550,8 @@ pub enum ToGateway {
         incarnation: Incarnation,
         /// For the blocks that it writes and reads.
         checksum_key: ChecksumKey,
+        /// What its earlier lives have left to it.
+        past: LanePast,
     },
     /// The lane has this incarnation, which a boot must name in order to end it.
     Occupied {
@@ -645,6 +649,17 @@ pub enum ToGateway {
     },
     /// Answers a boot: the gateway's program is too old for the cluster, or too new.
     Rejected(UnknownFormat),
+}
+
+/// What the monitors know of a lane's earlier lives, as it boots.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LanePast {
+    /// The last of them, or zero.
+    pub incarnation: Incarnation,
+    /// No proof of theirs comes from a later map than this.
+    pub epoch: Epoch,
+    /// The nodes that may be waiting for its [`Reminder`](crate::client::Reminder).
+    pub awaited_by: Vec<NodeId>,
 }
 
 /// One incarnation's hold on one volume. While it lasts, the volume keeps its name, is not rolled

@@ -81,8 +81,10 @@ pub enum Message {
     },
     /// Between the transports of two processes. No machine sees it.
     Keys(keys::KeyMessage),
-    /// Gateway to node. It has no answer.
+    /// Gateway to node. Repeated until answered.
     Reminder(client::Reminder),
+    /// Answers [`Message::Reminder`], with the node's life.
+    Reminded(ballast_map::Incarnation),
 }
 
 impl Message {

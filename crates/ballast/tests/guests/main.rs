@@ -7,6 +7,7 @@ mod cinder;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
+mod forgotten;
 mod full;
 mod initiator;
 mod isolation;

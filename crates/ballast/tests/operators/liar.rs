@@ -70,8 +70,12 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
     let keyring = Keyring::new(Credential::load(credential).unwrap()).unwrap();
     let mut reactor =
         Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane: 0 }).unwrap();
-    let gateway =
-        Gateway::new(ballast_gateway::Config { name: "gateway-1".into(), monitors, nonce: 1 });
+    let gateway = Gateway::new(ballast_gateway::Config {
+        name: "gateway-1".into(),
+        monitors,
+        nonce: 1,
+        proofs: Default::default(),
+    });
     let mut liar = Liar { gateway, victim: VolumeId(victim.exact::<u32>()), outcomes: Vec::new() };
 
     let client = liar.gateway.open(now(), "own");

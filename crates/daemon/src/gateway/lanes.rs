@@ -4,15 +4,16 @@
 //! one lane for as long as it is attached there. The lanes are asked, so no table can go stale.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{process, thread};
 
 use ballast_gateway::{ClientId, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
-use ballast_runtime::{Reactor, ReactorConfig, Sender};
+use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, Grant, Listing, Migration};
+use ballast_wire::old_disks::KeptProofs;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -71,10 +72,22 @@ struct Place {
 }
 
 impl Lanes {
-    pub fn start(config: &GatewayConfig, keyring: &Keyring, count: u8) -> anyhow::Result<Self> {
+    /// The `config` is that of the file at `path`.
+    pub fn start(
+        path: &Path,
+        config: &GatewayConfig,
+        keyring: &Keyring,
+        count: u8,
+    ) -> anyhow::Result<Self> {
         let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
         let pool = Pool::default();
-        let lane_handles = (0..count).map(|lane| spawn(config, keyring, lane, pool.clone(), route));
+        let complain = |error: &std::io::Error| {
+            tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
+        };
+        let files = ProofFile::open(&keyring.identity(), path, count).inspect_err(complain);
+        let mut files = files.into_iter().flatten();
+        let lane_handles =
+            (0..count).map(|lane| spawn(config, keyring, lane, pool.clone(), route, files.next()));
         Ok(Self {
             identity: keyring.identity().clone(),
             route,
@@ -246,11 +259,14 @@ fn spawn(
     lane: u8,
     pool: Pool,
     route: Route,
+    proofs: Option<(ProofFile, KeptProofs)>,
 ) -> anyhow::Result<LaneHandle> {
+    let (proof_file, proofs) = proofs.unzip();
     let gateway = Gateway::new(ballast_gateway::Config {
         name: keyring.identity().name.clone(),
         monitors: config.monitors.clone(),
         nonce: rand::random(),
+        proofs: proofs.unwrap_or_default(),
     });
     let (keyring, source) = (keyring.clone(), config.address);
     let mut reactor =
@@ -261,7 +277,8 @@ fn spawn(
     let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
     let (lane_handle, orders) = reactor.mailbox();
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) = Lane::new(gateway, reactor, writer, pool, route).run(&orders, &keyring)
+        if let Err(error) =
+            Lane::new(gateway, reactor, writer, pool, route).run(&orders, &keyring, proof_file)
         {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);

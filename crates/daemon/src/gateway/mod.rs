@@ -101,7 +101,7 @@ async fn serve(
     let lobby = Lobby::bind(setup, start)?;
     let mut exports =
         start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
-    let lanes = Arc::new(Lanes::start(config, keyring, lane_count(config)?)?);
+    let lanes = Arc::new(Lanes::start(&invocation.config, config, keyring, lane_count(config)?)?);
     lanes.follow_monitors(invocation.config.clone(), config)?;
     let scraped = lanes.clone();
     let metrics = metrics::serve(

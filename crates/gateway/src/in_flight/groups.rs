@@ -2,26 +2,28 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation, Map, Members, NodeId};
+use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation};
 use ballast_wire::Position;
-use ballast_wire::client::{Pass, Reminder};
+use ballast_wire::client::Pass;
+use ballast_wire::old_disks::{KeptProof, Proof};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Groups {
     bits: u8,
     given_up: Epoch,
-    /// The latest incarnation of any node. They are numbered in one series.
-    last_boot: Incarnation,
     notes: FxHashMap<GroupId, Notes>,
+    /// Those with a proof that [`Groups::take_new_proofs`] has not given out.
+    with_news: Vec<GroupId>,
 }
 
 #[derive(Default)]
 struct Notes {
     acknowledged: Position,
     proof: Pass,
-    /// [`Groups::last_boot`], when that was acknowledged.
+    /// The latest incarnation of any node, when that was acknowledged.
     last_boot: Incarnation,
+    has_news: bool,
     /// The primary committed a write of ours while it held this map, so nothing more can land from
     /// any gateway that had ended by then.
     fenced: Epoch,
@@ -42,18 +44,41 @@ impl Groups {
         }
     }
 
-    pub fn acknowledge(
-        &mut self,
-        key: ChunkKey,
-        (position, proof): (Position, Pass),
-        fenced: Epoch,
-    ) {
-        let last_boot = self.last_boot;
-        let notes = self.notes_mut(key);
-        if position >= notes.acknowledged {
-            (notes.acknowledged, notes.proof, notes.last_boot) = (position, proof, last_boot);
-        }
+    pub fn acknowledge(&mut self, proof: Proof, last_boot: Incarnation, fenced: Epoch) {
+        let notes = self.notes.entry(proof.group).or_default();
         notes.fenced = notes.fenced.max(fenced);
+        if proof.acknowledged >= notes.acknowledged {
+            (notes.acknowledged, notes.proof) = (proof.acknowledged, proof.pass);
+            notes.last_boot = last_boot;
+            if !std::mem::replace(&mut notes.has_news, true) {
+                self.with_news.push(proof.group);
+            }
+        }
+    }
+
+    /// The latest of each group.
+    pub fn proofs(&self) -> impl Iterator<Item = KeptProof> {
+        self.notes.keys().filter_map(|group| self.kept_proof(*group))
+    }
+
+    /// Those that have come since the last call.
+    pub fn take_new_proofs(&mut self, mut keep: impl FnMut(KeptProof)) {
+        while let Some(group) = self.with_news.pop() {
+            self.notes.entry(group).and_modify(|notes| notes.has_news = false);
+            self.kept_proof(group).into_iter().for_each(&mut keep);
+        }
+    }
+
+    fn kept_proof(&self, group: GroupId) -> Option<KeptProof> {
+        let &Notes { acknowledged, proof: pass, last_boot, .. } = self.notes.get(&group)?;
+        let (group_bits, given_up) = (self.bits, self.given_up);
+        let proof = Proof { group, acknowledged, pass };
+        (acknowledged != Position::ZERO).then_some(KeptProof {
+            proof,
+            group_bits,
+            given_up,
+            last_boot,
+        })
     }
 
     /// The last position that the group acknowledged, and the number below which every write to it
@@ -88,33 +113,6 @@ impl Groups {
         }
     }
 
-    /// What to tell whom, in the groups of which a member has just restarted. An idle lane would
-    /// otherwise keep its proofs to itself, while others were served from old disks.
-    pub fn follow_restarts(&mut self, map: &Map) -> Vec<(NodeId, Reminder)> {
-        let last_boot = map.nodes.values().map(|it| it.incarnation).max().unwrap_or_default();
-        let before = std::mem::replace(&mut self.last_boot, last_boot);
-        let mut reminders = Vec::new();
-        if last_boot <= before {
-            return reminders;
-        }
-        let booted_after =
-            |node, boot| map.nodes.get(&node).is_some_and(|it| it.incarnation > boot);
-        for (&group, &Notes { acknowledged, proof, last_boot, .. }) in &self.notes {
-            let Some(layout) = map.group(group) else { continue };
-            let members = layout.acting.iter().copied();
-            let restarted: Members = members.filter(|it| booted_after(*it, last_boot)).collect();
-            // It takes two old disks to forget a write.
-            if acknowledged != Position::ZERO
-                && restarted.len() >= 2
-                && restarted.iter().any(|it| booted_after(*it, before))
-            {
-                let reminder = Reminder { group, interval: layout.interval, acknowledged, proof };
-                reminders.extend(restarted.into_iter().map(|node| (node, reminder)));
-            }
-        }
-        reminders
-    }
-
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
     /// that are unsettled, are dealt out among them.
     pub fn split(&mut self, bits: u8, writes: impl Iterator<Item = (u64, ChunkKey)>) {
@@ -128,6 +126,7 @@ impl Groups {
             }
         }
         self.bits = bits;
+        self.with_news = self.notes.iter().filter(|it| it.1.has_news).map(|it| *it.0).collect();
         let mut writes: Vec<_> = writes.collect();
         writes.sort_unstable();
         writes.into_iter().for_each(|(number, key)| self.begin_write(key, number));
@@ -154,7 +153,8 @@ mod tests {
         let position = Position { interval: Epoch(3), sequence: 9 };
         let mut groups = Groups::default();
         writes.iter().for_each(|(number, key)| groups.begin_write(*key, *number));
-        groups.acknowledge(key_in(0), (position, Pass(0)), Epoch(3));
+        let proof = Proof { group: GroupId(0), acknowledged: position, pass: Pass(0) };
+        groups.acknowledge(proof, Incarnation(1), Epoch(3));
         assert_eq!(groups.progress(key_in(1)), (position, 5));
 
         groups.split(1, writes.into_iter().rev());

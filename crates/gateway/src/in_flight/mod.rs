@@ -13,6 +13,7 @@ mod groups;
 mod hedge;
 mod liveness;
 mod overdue;
+mod reminders;
 mod retry;
 mod steer;
 mod transit;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use ballast_map::{Epoch, Map, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
+use ballast_wire::old_disks::{KeptProofs, Proof};
 use ballast_wire::share::SMALL_COST;
 use ballast_wire::{Blocks, Message, Position};
 use rustc_hash::FxHashMap;
@@ -33,6 +35,7 @@ use self::groups::Groups;
 use self::hedge::Hedging;
 use self::liveness::Liveness;
 use self::overdue::Overdue;
+use self::reminders::Reminders;
 use self::steer::Steering;
 pub use self::steer::usual_member;
 use self::transit::Transits;
@@ -51,6 +54,7 @@ pub struct InFlight {
     /// By the number that their requests carry.
     pieces: FxHashMap<u64, Piece>,
     groups: Groups,
+    pub reminders: Reminders,
     steering: Steering,
     hedging: Hedging,
     transits: Transits,
@@ -77,6 +81,10 @@ pub enum Answered {
 }
 
 impl InFlight {
+    pub fn new(left: KeptProofs) -> Self {
+        Self { reminders: Reminders::new(left), ..Self::default() }
+    }
+
     /// Gives `piece` its number and its first try.
     pub fn launch(&mut self, lane: &mut Lane, now: Time, mut piece: Piece) {
         let volume = &lane.volumes[piece.volume];
@@ -194,6 +202,14 @@ impl InFlight {
                 self.note_lost(number, true);
                 self.handle_blocks(lane, now, number, from, blocks)
             }
+            // A reminder may have left this write out, and the disks may have forgotten it. The
+            // retry will find it, or make it again.
+            Outcome::Written(_)
+                if epoch
+                    < piece.group(lane.feed.map()).interval.min(self.reminders.last_boot.1) =>
+            {
+                None
+            }
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
                 self.overdue.handle_written(now, piece.latest().1);
@@ -229,7 +245,8 @@ impl InFlight {
         // Zeroing what is not there need not pass through the log, and so fences nothing.
         let is_zero = matches!(piece.work, Work::Write(Write::Zero(_) | Write::Erase(_)));
         let fenced = if is_zero { Epoch(0) } else { piece.first_epoch };
-        self.groups.acknowledge(piece.key, (position, proof), fenced);
+        let proof = Proof { group: map.group_of(piece.key), acknowledged: position, pass: proof };
+        self.groups.acknowledge(proof, self.reminders.last_boot.0, fenced);
         if let Work::Fence { sums_only } = piece.work {
             piece.work = Work::Read { sums_only, salvage: None };
             piece.begin_again();
@@ -348,6 +365,7 @@ impl InFlight {
         self.groups.follow_given_up(map.settings.given_up);
         let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
         self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
+        self.reminders.handle_map(map);
         self.has_new_map = true;
     }
 
@@ -372,11 +390,9 @@ impl InFlight {
     /// Sends again what a new map has overtaken, and what timers call for. Also drops the timers of
     /// answered pieces from the front, so that they wake nobody.
     pub fn send_due(&mut self, lane: &mut Lane, now: Time) {
+        self.remind(lane, now);
         if std::mem::take(&mut self.has_new_map) {
             self.retry_overtaken(lane, now);
-            for (node, reminder) in self.groups.follow_restarts(lane.feed.map()) {
-                lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
-            }
         }
         while let Some(&Reverse((due, number))) = self.timers.peek()
             && (due <= now || !self.pieces.contains_key(&number))
@@ -388,6 +404,7 @@ impl InFlight {
 
     pub fn poll_timeout(&self) -> Time {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
+        let timer = timer.min(self.reminders.poll_timeout());
         timer.min(self.sweep_due.unwrap_or(Time::NEVER)).min(self.overdue.poll_timeout())
     }
 

@@ -63,7 +63,12 @@ impl Rig {
     pub fn with_nonce(grant: Grant, nonce: u64) -> Self {
         let address = ([127, 0, 0, 1], 1).into();
         let monitors = BTreeMap::from([(MONITOR, address)]);
-        let mut gateway = Gateway::new(Config { name: "gateway".into(), monitors, nonce });
+        let mut gateway = Gateway::new(Config {
+            name: "gateway".into(),
+            monitors,
+            nonce,
+            proofs: Default::default(),
+        });
         let now = Time(1_000_000_000);
         let client = gateway.open(now, "volume");
         let mut rig = Self { gateway, now, client, requests: Vec::new(), told: Vec::new() };
@@ -82,6 +87,7 @@ impl Rig {
             Message::Map(MapMessage::Whole(Arc::new(map), Arc::default())),
         );
         rig.monitor_says(ToGateway::Welcome {
+            past: Default::default(),
             nonce,
             incarnation: INCARNATION,
             checksum_key: checksum_key(),

@@ -5,9 +5,10 @@
 //! old.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{Epoch, GatewayId, NodeId, Time, VolumeSet};
 use ballast_wire::control::{Boot, ToNode};
 
 use super::World;
@@ -24,6 +25,8 @@ pub struct Boots {
     challenges: BTreeMap<NodeId, u64>,
     believed: BTreeMap<NodeId, Boot>,
     proposed: Vec<(NodeId, u64)>,
+    /// Found once for all the welcomes of an epoch, since it takes a look at every open volume.
+    writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
     /// When a node last booted.
     pub latest: Time,
 }
@@ -35,7 +38,7 @@ impl Boots {
         if is_waiting {
             return liveness.hear_boot_again(world.now, node);
         }
-        if self.proposed.contains(&(node, nonce)) || welcome(world, node, nonce) {
+        if self.proposed.contains(&(node, nonce)) || self.welcome_one(world, node, nonce) {
             return;
         }
         if let Some(reason) = world.state.objection_to(node, &boot) {
@@ -77,35 +80,39 @@ impl Boots {
     }
 
     pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
-        for (node, nonce) in self.proposed.drain(..) {
-            if welcome(world, node, nonce) {
+        for (node, nonce) in std::mem::take(&mut self.proposed) {
+            if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
             }
         }
     }
-}
 
-/// Says whether this boot is the one that began the node's present incarnation.
-fn welcome(world: &mut World, node: NodeId, nonce: u64) -> bool {
-    let state = world.state;
-    let Some(record) = state.nodes.get(&node).filter(|record| record.nonce == nonce) else {
-        return false;
-    };
-    let incarnation = state.map.nodes[&node].incarnation;
-    let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
-    let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
-    world.tell_node(
-        node,
-        ToNode::Welcome {
-            nonce,
-            incarnation,
-            epoch,
-            disk,
-            unbroken_since,
-            scrubbed: record.progress.scrubbed,
-            key,
-            checksum_key,
-        },
-    );
-    true
+    /// Says whether this boot is the one that began the node's present incarnation.
+    fn welcome_one(&mut self, world: &mut World, node: NodeId, nonce: u64) -> bool {
+        let state = world.state;
+        let Some(record) = state.nodes.get(&node).filter(|record| record.nonce == nonce) else {
+            return false;
+        };
+        let incarnation = state.map.nodes[&node].incarnation;
+        let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
+        let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
+        if self.writers.0 != epoch {
+            self.writers = (epoch, state.writers());
+        }
+        world.tell_node(
+            node,
+            ToNode::Welcome {
+                nonce,
+                incarnation,
+                epoch,
+                disk,
+                unbroken_since,
+                scrubbed: record.progress.scrubbed,
+                key,
+                checksum_key,
+                writers: self.writers.1.clone(),
+            },
+        );
+        true
+    }
 }

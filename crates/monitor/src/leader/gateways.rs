@@ -219,7 +219,13 @@ impl Gateways {
             let reply = match state.map.gateways.get(&gateway).copied() {
                 _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
-                    ToGateway::Welcome { nonce, incarnation, checksum_key: state.checksum_key }
+                    let past = state.past_of(gateway, world.unix_ms);
+                    ToGateway::Welcome {
+                        nonce,
+                        incarnation,
+                        checksum_key: state.checksum_key,
+                        past,
+                    }
                 }
                 Some(incarnation) if *replaces != Some(incarnation) => {
                     ToGateway::Occupied { nonce, incarnation }

@@ -8,7 +8,6 @@ use ballast_wire::control::Wait;
 
 use super::World;
 use super::stalls::{FRESH, Stalls};
-use crate::state::State;
 
 const MAX_WARNINGS: usize = 8;
 
@@ -39,13 +38,14 @@ impl Waits {
                 world.state.name_of((*lane).into()),
                 wait.lasted.as_secs(),
                 wait.stall.group,
-                cause(world.state, stalls, wait)
+                cause(world, stalls, wait)
             )
         })
     }
 }
 
-fn cause(state: &State, stalls: &Stalls, wait: &Wait) -> String {
+fn cause(world: &World, stalls: &Stalls, wait: &Wait) -> String {
+    let state = world.state;
     let (id, asked) = (wait.stall.group, wait.stall.node);
     let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
     let name = |node: NodeId| state.name_of(node.into());
@@ -73,6 +73,9 @@ fn cause(state: &State, stalls: &Stalls, wait: &Wait) -> String {
         _ if !slow.is_empty() => format!("it has lately waited for {}", list(&slow)),
         _ if !down.is_empty() => {
             format!("it is without {}, which the monitors cannot reach", list(&down))
+        }
+        _ if !wait.is_write && group.acting.iter().all(|it| state.has_just_started(*it, world.unix_ms)) => {
+            "its members have just started, and may be waiting for another gateway that has had the volume".into()
         }
         _ => format!("{} is slow to answer", name(asked)),
     }

@@ -12,6 +12,7 @@ use ballast_map::{Change, GatewayId, Incarnation, Peer, Version, VolumeId};
 use ballast_wire::control::Grant;
 use serde::{Deserialize, Serialize};
 
+use super::writers::GivenBack;
 use super::{GatewayCommand, State, Volume};
 use crate::admin::EventKind;
 
@@ -23,7 +24,11 @@ pub struct Gateway {
     /// Of the latest boot.
     pub nonce: u64,
     pub version: Version,
+    /// Its latest life, even if that has ended, and the one before.
+    latest: Incarnation,
+    pub(super) previous: Incarnation,
     pub volumes: BTreeSet<VolumeId>,
+    pub(super) given_back: GivenBack,
     /// The token of each volume's last detach, and the highest such token that has been forgotten.
     detached: BTreeMap<VolumeId, u64>,
     forgotten: Option<u64>,
@@ -155,10 +160,11 @@ impl State {
             }
             self.fence(id, previous);
         }
-        let gateway = self.gateways.entry(id).or_default();
-        let volumes = std::mem::take(&mut gateway.volumes);
-        *gateway = Gateway { name, nonce, version, volumes, ..Gateway::default() };
         let incarnation = self.next_incarnation();
+        let gateway = self.gateways.entry(id).or_default();
+        (gateway.name, gateway.nonce, gateway.version) = (name, nonce, version);
+        (gateway.previous, gateway.latest) = (gateway.latest, incarnation);
+        (gateway.detached, gateway.forgotten) = Default::default();
         self.change(Change::Gateway(id, Some(incarnation)));
     }
 
@@ -272,6 +278,10 @@ impl State {
     }
 
     pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
+        if let Some(written) = self.written_through(volume) {
+            let unix_ms = self.step.unix_ms;
+            self.gateway_mut(id).given_back.note(written, unix_ms);
+        }
         self.gateway_mut(id).volumes.remove(&volume);
         self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
     }

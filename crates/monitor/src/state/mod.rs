@@ -30,6 +30,7 @@ mod stamps;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -15,10 +15,10 @@ mod salvage;
 mod table;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, GroupId, NodeId, VolumeId};
+use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, VolumeId};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
-use ballast_wire::layers::Census;
+use ballast_wire::layers::{Census, CensusTopic};
 use ballast_wire::replica::Body;
 use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
 
@@ -93,6 +93,9 @@ impl Group {
             return cx.refuse(receipt, Refusal::Busy);
         }
         match (action, &mut self.role) {
+            (Action::Read(_), _) if awaits_writer(cx, key.volume, Some(receipt.gateway)) => {
+                cx.refuse(receipt, Refusal::Busy)
+            }
             (Action::Read(read), role) => {
                 if matches!(role, Role::Follower(_))
                     && replica.is_active(cx)
@@ -222,7 +225,9 @@ impl Group {
     }
 
     pub fn handle_census(&mut self, cx: &mut Context, census: &Census) {
-        if let Role::Primary(primary) = &mut self.role {
+        if let Role::Primary(primary) = &mut self.role
+            && (census.topic == CensusTopic::Usage || !awaits_writer(cx, census.volume, None))
+        {
             primary.counts.begin(cx, &self.replica, census);
         }
     }
@@ -251,6 +256,11 @@ impl Role {
             Self::Follower(Follower::new(cx, replica))
         }
     }
+}
+
+/// Whether a lane other than the `reader` may yet prove that the volume lacks a write.
+fn awaits_writer(cx: &Context, volume: VolumeId, reader: Option<GatewayId>) -> bool {
+    cx.writers.awaited(cx.now, cx.map(), volume).any(|lane| Some(lane) != reader)
 }
 
 /// The read has finished, but its group has gone or has changed its role.

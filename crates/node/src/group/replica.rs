@@ -6,7 +6,7 @@ use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
 use ballast_store::{Log, NoSpace, Ticket, tail_weight};
 use ballast_wire::client::Pass;
-use ballast_wire::old_disks::is_witness;
+use ballast_wire::old_disks::{Restart, is_witness};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
 use ballast_wire::{
     Blocks, Checksum, CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests,
@@ -331,8 +331,10 @@ impl Replica {
         }
         let (is_retaining, mut previous) = (retains(cx, self.id), log.commit);
         let mut gaps = self.is_resuming.then(|| log.gaps.clone());
+        let is_proved = log.commit.interval >= cx.unbroken_since;
+        let restart = if is_proved { Restart::Proved } else { Restart::Unproved };
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
-            gaps.iter_mut().for_each(|gaps| gaps.note(previous, entry.position));
+            gaps.iter_mut().for_each(|gaps| gaps.note(restart, previous, entry.position));
             if entry.has_lost_bytes() {
                 // A copy that has missed it must catch up, from whoever has the blocks.
                 cx.retained.release(self.id);

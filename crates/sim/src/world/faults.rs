@@ -66,7 +66,9 @@ impl Cluster {
                 *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
-                *machine = Some(Box::new(Gateway::new(Spec::gateway_config(id, monitors, dice))));
+                let config = Spec::gateway_config(id, monitors, dice);
+                let config = ballast_gateway::Config { proofs: process.proofs.clone(), ..config };
+                *machine = Some(Box::new(Gateway::new(config)));
             }
             _ => unreachable!("a process has the role of its peer"),
         }
@@ -83,6 +85,7 @@ impl Cluster {
         let peer = peer.into();
         if self.is_up(peer) {
             self.trace.note(self.now, format_args!("kill {peer}"));
+            self.process(peer).keep_proofs();
             for other in self.stop(peer) {
                 self.send_reset(other, peer);
             }
@@ -102,9 +105,10 @@ impl Cluster {
         self.process(peer).powered = false;
     }
 
-    /// Takes away the process's marker, as a reboot of its host does.
+    /// Takes away the process's marker or proofs, as a reboot of its host does.
     pub fn lose_marker(&mut self, peer: impl Into<Peer>) {
-        self.process(peer).marker = None;
+        let process = self.process(peer);
+        (process.marker, process.proofs) = Default::default();
     }
 
     /// Asks a node to hand over and stop, as SIGTERM does.

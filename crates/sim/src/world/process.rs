@@ -8,6 +8,7 @@ use ballast_monitor::{Monitor, Save, Stored};
 use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
+use ballast_wire::old_disks::KeptProofs;
 use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
@@ -30,6 +31,8 @@ pub(super) struct Process {
     pub powered: bool,
     /// In the host's memory, which outlives the process but not a power cut.
     pub marker: Option<Marker>,
+    /// The same, of a gateway. It is brought up to date as the process ends.
+    pub proofs: KeptProofs,
     pub inbox: Vec<Input>,
     pub transport: Option<Box<Transport>>,
     next_turn: Time,
@@ -103,6 +106,7 @@ impl Process {
             leaving: false,
             powered: true,
             marker: None,
+            proofs: KeptProofs::default(),
             inbox: Vec::new(),
             transport: None,
             next_turn: Time::NEVER,
@@ -118,6 +122,14 @@ impl Process {
             Role::Monitor { machine, .. } => machine.as_deref().map(Monitor::marker),
             Role::Gateway { .. } => None,
         };
+    }
+
+    pub fn keep_proofs(&mut self) {
+        if let Role::Gateway { machine: Some(gateway) } = &self.role
+            && let Some(proofs) = gateway.kept_proofs()
+        {
+            self.proofs = proofs;
+        }
     }
 
     pub fn is_up(&self) -> bool {

@@ -126,7 +126,12 @@ impl Spec {
         dice: &mut Dice,
     ) -> ballast_gateway::Config {
         let monitors = monitor_addresses(monitors);
-        ballast_gateway::Config { name: name_of(id), monitors, nonce: dice.any() }
+        ballast_gateway::Config {
+            name: name_of(id),
+            monitors,
+            nonce: dice.any(),
+            proofs: Default::default(),
+        }
     }
 
     pub(super) fn monitor_config(

@@ -1,13 +1,14 @@
 //! Every member loses power and forgets its last write, of which only the gateway may know.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use ballast_map::{Epoch, GroupId, NodeId};
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Line, Route, Trace, gateway, seconds};
+use ballast_sim::world::{Connection, Cut, Line, Route, Trace, gateway, millis, seconds};
 use ballast_wire::client::{Reminder, Request};
+use ballast_wire::old_disks::Proof;
 use ballast_wire::{Message, Position};
 
 use crate::script::{Script, VOLUME, block};
@@ -223,31 +224,36 @@ fn nor_does_a_reminder_that_is_forged_or_comes_after_the_group_has_split() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
-    let seen = Rc::new(Cell::new(None));
+    let seen = Rc::new(RefCell::new(None));
     let note = seen.clone();
     s.trace = Trace::to(move |_, line| {
         if let Line::Message { message: Message::Reminder(reminder), .. } = line {
-            note.set(Some(*reminder));
+            note.replace(Some(reminder.clone()));
         }
     });
     [a, b].into_iter().for_each(|node| s.restart(node));
     s.settle();
-    let real = seen.get().expect("two members have restarted");
+    let real = seen.take().expect("two members have restarted");
     s.add_node();
     s.until("the group splits", |it| it.map().groups.len() == 2);
     s.settle();
 
-    let later = Position { sequence: real.acknowledged.sequence + 1000, ..real.acknowledged };
+    let proof = real.proofs[0];
+    let later = Position { sequence: proof.acknowledged.sequence + 1000, ..proof.acknowledged };
+    let with = |proof| Reminder { proofs: vec![proof], group_bits: 1, ..real.clone() };
     let reminders = [
-        real,
-        Reminder { group: GroupId(1), ..real },
-        Reminder { group: GroupId(u32::MAX), ..real },
-        Reminder { acknowledged: later, ..real },
-        Reminder { interval: Epoch(u64::MAX), ..real },
+        real.clone(),
+        with(proof),
+        with(Proof { group: GroupId(1), ..proof }),
+        with(Proof { group: GroupId(u32::MAX), ..proof }),
+        with(Proof { acknowledged: later, ..proof }),
+        Reminder { epoch: Epoch(u64::MAX), ..real.clone() },
     ];
     let epoch = s.map().epoch;
     for node in s.nodes().collect::<Vec<_>>() {
-        reminders.into_iter().for_each(|it| s.inject(gateway(1), node, Message::Reminder(it)));
+        for reminder in reminders.clone() {
+            s.inject(gateway(1), node, Message::Reminder(reminder));
+        }
     }
     s.run_for(seconds(10));
     assert_eq!(s.map().epoch, epoch, "a group has changed");
@@ -257,14 +263,147 @@ fn nor_does_a_reminder_that_is_forged_or_comes_after_the_group_has_split() {
 }
 
 #[test]
-#[should_panic = "known issue own-2"]
 fn the_proof_counts_though_its_gateway_is_unheard_through_more_restarts_than_a_log_has_gaps() {
     let (mut s, members) = forget_a_write();
     for _ in 0..32 {
         members.into_iter().for_each(|node| s.restart(node));
         s.run_for(seconds(2));
     }
+    assert!(!is_served(&mut s, Intent::Read), "the group has gone on");
+}
+
+/// The write could lie in any of the gaps, and a log cannot keep them all.
+#[test]
+#[should_panic = "known issue own-2"]
+fn and_through_as_many_power_cuts() {
+    let (mut s, members) = forget_a_write();
+    for _ in 0..32 {
+        members.into_iter().for_each(|node| s.power_off(node));
+        members.into_iter().for_each(|node| s.start(node));
+        s.run_for(seconds(2));
+    }
     assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+}
+
+/// The forgotten block is read, so the history shows any answer to be wrong.
+fn assert_is_not_read(s: &mut Script, reader: Connection, reminders: Route) {
+    let request = s.attempt(reader, Intent::Read, block(0, 1));
+    s.run_for(seconds(6));
+    assert!(!s.is_answered(request), "the group has not waited");
+    s.mend(reminders);
+    s.run_for(seconds(20));
+    assert!(!s.is_answered(request), "the group has gone on");
+    assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+}
+
+#[test]
+fn another_gateways_read_waits_for_a_reminder_that_is_late_or_lost() {
+    for cut in [Cut::Holds, Cut::Drops] {
+        let mut s = Script::shared();
+        let other = s.open(gateway(1), VOLUME);
+        let reminders = Route::out_of(gateway(0)).only("Reminder");
+        s.cut(reminders, cut);
+        lose_power_and_a_write(&mut s).into_iter().for_each(|node| s.start(node));
+        assert_is_not_read(&mut s, other, reminders);
+    }
+}
+
+#[test]
+fn even_if_the_members_restart_again_meanwhile() {
+    let mut s = Script::shared();
+    let other = s.open(gateway(1), VOLUME);
+    let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+    let members = lose_power_and_a_write(&mut s);
+    members.into_iter().for_each(|node| s.start(node));
+    s.until_active(&members);
+    members.into_iter().for_each(|node| s.restart(node));
+    assert_is_not_read(&mut s, other, reminders);
+}
+
+#[test]
+fn or_if_the_writer_has_given_the_volume_back() {
+    let mut s = Script::exclusive();
+    let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+    let members = lose_power_and_a_write(&mut s);
+    let writer = s.guest;
+    s.hang_up(writer);
+    let other = s.open(gateway(1), VOLUME);
+    members.into_iter().for_each(|node| s.start(node));
+    assert_is_not_read(&mut s, other, reminders);
+}
+
+#[test]
+fn a_dead_gateway_delays_reads_of_its_own_volumes_for_seconds_and_nothing_else() {
+    let mut s = Script::shared();
+    let [a, b, c, ..] = s.cast;
+    s.create_volume("other", 1 << 20, true);
+    let [sharer, stranger] = [VOLUME, "other"].map(|name| s.open(gateway(1), name));
+    s.kill(gateway(0));
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.until_active(&[a, b, c]);
+    let delayed = s.attempt(sharer, Intent::Read, block(0, 0));
+    let prompt = [(stranger, Intent::Read), (stranger, Intent::Write), (sharer, Intent::Write)];
+    for (guest, intent) in prompt {
+        let request = s.attempt(guest, intent, block(0, 1));
+        s.run_for(millis(100));
+        assert!(s.is_answered(request));
+    }
+    s.run_for(seconds(5));
+    let warnings = s.status().expect("there is a quorum").warnings;
+    assert!(warnings.iter().any(|it| it.contains("waiting for another gateway")), "{warnings:?}");
+    s.run_for(seconds(6));
+    assert!(s.is_answered(delayed));
+}
+
+#[test]
+fn one_that_has_lost_power_too_delays_nothing_once_it_is_back() {
+    let mut s = Script::shared();
+    let [a, b, c, ..] = s.cast;
+    let other = s.open(gateway(1), VOLUME);
+    s.power_off(gateway(0));
+    [a, b, c].into_iter().for_each(|node| s.restart(node));
+    s.until_active(&[a, b, c]);
+    let request = s.attempt(other, Intent::Read, block(0, 0));
+    s.start(gateway(0));
+    s.run_for(seconds(1));
+    assert!(s.is_answered(request));
+}
+
+#[test]
+fn a_gateway_hands_its_proofs_to_the_next_process() {
+    for (down_for, reader) in [(0, 0), (0, 1), (60, 0), (60, 1)] {
+        let mut s = Script::exclusive();
+        let members = lose_power_and_a_write(&mut s);
+        s.kill(gateway(0));
+        members.into_iter().for_each(|node| s.start(node));
+        s.run_for(seconds(down_for));
+        s.start(gateway(0));
+        s.guest = s.open(gateway(reader), VOLUME);
+        assert!(!is_served(&mut s, Intent::Read), "the group has gone on");
+        assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+
+        [0, 1].into_iter().for_each(|number| s.kill(gateway(number)));
+        s.order_node(members[0], NodeOrder::Salvage);
+        s.start(gateway(0));
+        s.guest = s.open(gateway(0), VOLUME);
+        assert!(is_served(&mut s, Intent::Write), "the proof has outlived the salvage");
+    }
+}
+
+#[test]
+fn and_they_count_though_the_group_has_split_in_between() {
+    let mut s = Script::exclusive();
+    let members = lose_power_and_a_write(&mut s);
+    s.kill(gateway(0));
+    members.into_iter().for_each(|node| s.start(node));
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.settle();
+    s.start(gateway(0));
+    s.run_for(seconds(1));
+    s.guest = s.open(gateway(0), VOLUME);
+    assert_stopped_for_all(&mut s);
 }
 
 /// Nothing that is kept can tell: this is just how things would stand had the write never been sent.
@@ -273,7 +412,7 @@ fn the_proof_counts_though_its_gateway_is_unheard_through_more_restarts_than_a_l
 fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {
     let mut s = Script::exclusive();
     let members = lose_power_and_a_write(&mut s);
-    s.kill(gateway(0));
+    s.power_off(gateway(0));
     members.into_iter().for_each(|node| s.start(node));
     s.run_for(seconds(5));
     s.guest = s.open(gateway(1), VOLUME);

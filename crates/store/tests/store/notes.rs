@@ -3,7 +3,7 @@
 use ballast_map::{Epoch, Span, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, Want};
 use ballast_wire::client::Pass;
-use ballast_wire::old_disks::Gaps;
+use ballast_wire::old_disks::{Gaps, Restart};
 use ballast_wire::{Blocks, CopyState, Position};
 
 use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
@@ -60,7 +60,7 @@ fn so_do_gaps_and_proofs_even_across_a_reset() {
     let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
     let lacks = Some((at(1, 8), Pass(9)));
     let mut gaps = Gaps::default();
-    gaps.note(at(1, 7), at(3, 8));
+    gaps.note(Restart::Unproved, at(1, 7), at(3, 8));
     let change = |rig: &mut Rig| {
         rig.store.set_gaps(GROUP, gaps.clone());
         rig.store.set_lacks(GROUP, lacks);

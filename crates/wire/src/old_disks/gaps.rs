@@ -10,16 +10,27 @@ use crate::Position;
 /// For each group, since every checkpoint holds them all.
 const MAX_GAPS: usize = 32;
 
-/// The latest places at which a log went on in a new interval after a restart: the last entry before,
-/// and that interval. Only committed entries make one, so none is ever taken back.
+/// How a copy came through a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Restart {
+    /// Its own disk had forgotten nothing, so only the copy that fed it can have.
+    Proved,
+    /// Nothing spoke for its disk, as after a power cut.
+    Unproved,
+}
+
+/// Places at which a log went on in a new interval after a restart: the last entry before, and that
+/// interval. Only committed entries make one, so none is ever taken back.
+///
+/// When there are too many, those of proved restarts go first, and then the oldest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps(BTreeSet<(Position, Epoch)>);
+pub struct Gaps(BTreeSet<(Restart, Position, Epoch)>);
 
 impl Gaps {
     /// Notes that the entry at `next` has committed, straight after the one at `previous`.
-    pub fn note(&mut self, previous: Position, next: Position) {
+    pub fn note(&mut self, restart: Restart, previous: Position, next: Position) {
         if previous.interval < next.interval {
-            self.0.insert((previous, next.interval));
+            self.0.insert((restart, previous, next.interval));
         }
         while self.0.len() > MAX_GAPS {
             self.0.pop_first();
@@ -28,7 +39,7 @@ impl Gaps {
 
     /// Whether the log went on without `position`.
     pub fn contains(&self, position: Position) -> bool {
-        self.0.iter().any(|&(last, interval)| last < position && position.interval < interval)
+        self.0.iter().any(|&(_, last, interval)| last < position && position.interval < interval)
     }
 
     /// Whether none has been noted.
@@ -45,8 +56,8 @@ mod tests {
     fn a_gap_holds_only_what_the_log_skipped() {
         let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
         let mut gaps = Gaps::default();
-        gaps.note(at(3, 9), at(3, 10));
-        gaps.note(at(3, 10), at(6, 11));
+        gaps.note(Restart::Unproved, at(3, 9), at(3, 10));
+        gaps.note(Restart::Unproved, at(3, 10), at(6, 11));
         assert!([at(3, 11), at(5, 12)].into_iter().all(|it| gaps.contains(it)));
         assert!(![at(2, 4), at(3, 10), at(6, 11)].into_iter().any(|it| gaps.contains(it)));
     }

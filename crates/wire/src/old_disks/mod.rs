@@ -11,7 +11,7 @@
 //! 3. "Everyone" must include the disk that has not gone back. So the monitors keep their [`Doubts`]
 //!    about each group, drop a member only beside a witness, and remember the [`Former`] member.
 //!
-//! If every disk has gone back, a gateway that saw the write can still show it to lie in a log's [`Gaps`].
+//! If every disk has gone back, a gateway's [`Proof`] can still show the write to lie in a log's [`Gaps`].
 //!
 //! These are pure functions, which the node and the monitor call. `docs/internals/old-disks.md` has
 //! the whole argument, and the monitor's `state/model.rs` tries it in every order.
@@ -20,10 +20,12 @@ mod doubts;
 mod gaps;
 mod judge;
 mod marker;
+mod proofs;
 mod witness;
 
 pub use doubts::{Doubts, Former};
-pub use gaps::Gaps;
+pub use gaps::{Gaps, Restart};
 pub use judge::{Continuity, LastSeen, judge};
 pub use marker::Marker;
+pub use proofs::{KeptProof, KeptProofs, Proof};
 pub use witness::{is_witness, suffices};

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket};
 use ballast_map::Time;
-use ballast_runtime::{Keyring, Mailbox, Reactor};
+use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, Grant, Listing, Migration, Tenure};
 use rustc_hash::FxHashMap;
@@ -131,7 +131,12 @@ impl Lane {
         }
     }
 
-    pub fn run(mut self, orders: &Mailbox<Order>, keyring: &Keyring) -> io::Result<()> {
+    pub fn run(
+        mut self,
+        orders: &Mailbox<Order>,
+        keyring: &Keyring,
+        mut proof_file: Option<ProofFile>,
+    ) -> io::Result<()> {
         while !self.is_finished() {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
             let due = self.next_review.min(self.next_probe).min(self.next_retry);
@@ -154,6 +159,10 @@ impl Lane {
             let now = ballast_runtime::now();
             self.gateway.advance(now);
             self.stirred = false;
+            if let Some(file) = &mut proof_file {
+                self.gateway.take_new_proofs(|proof| file.add(proof));
+                file.flush(|| self.gateway.kept_proofs());
+            }
             self.reactor.transmit(&mut self.gateway);
             while let Some(event) = self.gateway.poll_event() {
                 self.handle_event(now, event);

@@ -1,0 +1,40 @@
+//! Every disk forgets a write in a power cut, and the gateway that made it is reloaded or killed.
+
+use ballast_verify::cluster::{Cluster, Options};
+
+use crate::raw::Raw;
+use crate::reload::reload;
+use crate::{MIB, eventually, noise, options};
+
+fn forget_a_write_and(replace_gateway: fn(&Cluster)) {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
+    assert_eq!(client.write(0, &noise(1, 4096)), 0);
+    let (monitors, nodes) = (cluster.names("monitor"), cluster.names("node"));
+    // So that no heartbeat tells of the write.
+    monitors.iter().for_each(|name| cluster.power_off(name).unwrap());
+    nodes.iter().for_each(|name| cluster.pause(name).unwrap());
+    let disks: Vec<_> = nodes.iter().map(|name| cluster.back_up(name).unwrap()).collect();
+    nodes.iter().for_each(|name| cluster.resume(name).unwrap());
+    assert_eq!(client.write(0, &noise(2, 4096)), 0);
+    nodes.iter().for_each(|name| cluster.power_off(name).unwrap());
+    disks.iter().for_each(|disk| disk.restore().unwrap());
+
+    drop(client);
+    monitors.iter().for_each(|name| cluster.restart(name).unwrap());
+    eventually("a quorum", || cluster.status().ok());
+    replace_gateway(&cluster);
+    nodes.iter().for_each(|name| cluster.restart(name).unwrap());
+    let is_noticed = || cluster.status().is_ok_and(|status| !status.salvageable.is_empty());
+    eventually("the loss to be noticed", || is_noticed().then_some(()));
+}
+
+#[test]
+fn a_gateways_proofs_outlive_its_process() {
+    forget_a_write_and(|cluster| cluster.restart("gateway-0").unwrap());
+}
+
+#[test]
+fn and_its_reload() {
+    forget_a_write_and(reload);
+}

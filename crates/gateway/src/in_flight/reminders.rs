@@ -1,0 +1,169 @@
+//! Showing the lane's proofs, and those that the process before has left, to nodes that have restarted.
+//!
+//! Such a node lets nobody else read this lane's volumes until it has had a reminder. So it is sent one
+//! even if there is no proof to show, and again until it answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ballast_map::{Epoch, GroupId, Incarnation, Map, NodeId, Peer, Time};
+use ballast_wire::Message;
+use ballast_wire::client::Reminder;
+use ballast_wire::control::LanePast;
+use ballast_wire::old_disks::{KeptProof, KeptProofs, Proof};
+
+use super::InFlight;
+use super::groups::Groups;
+use crate::lane::Lane;
+
+/// The first and longest waits for an answer.
+const REPEAT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+
+#[derive(Default)]
+pub struct Reminders {
+    /// The lane's first life in this process.
+    incarnation: Incarnation,
+    /// What the process before has left, until it has been judged by a map as late as `past_epoch`.
+    left: Option<KeptProofs>,
+    past_epoch: Option<Epoch>,
+    /// What passed, until every node has seen it. Another lane's later proof need not cover it.
+    inherited: Vec<KeptProof>,
+    /// The latest incarnation of any node, and the epoch at which it was first seen.
+    pub last_boot: (Incarnation, Epoch),
+    /// The nodes that have started since the lane did, and have not answered.
+    owed: BTreeSet<NodeId>,
+    /// Nobody waits for a lane that has never had a volume.
+    is_awaited: bool,
+    /// When to send next, and how long to wait after that.
+    due: Option<(Time, Duration)>,
+}
+
+impl Reminders {
+    pub fn new(left: KeptProofs) -> Self {
+        Self { left: Some(left), ..Self::default() }
+    }
+
+    pub fn handle_welcome(&mut self, incarnation: Incarnation, past: LanePast) {
+        if self.past_epoch.is_none() {
+            (self.incarnation, self.past_epoch) = (incarnation, Some(past.epoch));
+            // The whole cluster has been put back on purpose, as far as anybody can tell.
+            if let Some(left) = self.left.as_mut().filter(|it| it.incarnation > past.incarnation) {
+                left.proofs.clear();
+            }
+        }
+        self.is_awaited |= !past.awaited_by.is_empty();
+        self.owed.extend(past.awaited_by);
+        self.hurry();
+    }
+
+    pub fn handle_map(&mut self, map: &Map) {
+        let before = self.last_boot.0;
+        for (&node, info) in map.nodes.iter().filter(|(_, info)| info.incarnation > before) {
+            self.last_boot = (self.last_boot.0.max(info.incarnation), map.epoch);
+            if self.past_epoch.is_some() && info.incarnation > self.incarnation {
+                self.owed.insert(node);
+                self.hurry();
+            }
+        }
+        self.owed.retain(|node| map.nodes.contains_key(node) || self.left.is_some());
+        if self.due.is_none() {
+            self.hurry();
+        }
+    }
+
+    pub fn handle_answer(&mut self, map: &Map, node: NodeId, incarnation: Incarnation) {
+        if map.nodes.get(&node).is_some_and(|info| info.incarnation == incarnation) {
+            self.owed.remove(&node);
+        }
+        if self.owed.is_empty() {
+            (self.inherited, self.due) = Default::default();
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let due = self.due.filter(|_| self.is_awaited && self.left.is_none());
+        due.map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    fn hurry(&mut self) {
+        self.due = (!self.owed.is_empty()).then_some((Time(0), REPEAT.0));
+    }
+
+    /// Every grant names a later map than the welcome did, so this comes before the first request.
+    fn inherit(&mut self, map: &Map, groups: &mut Groups) {
+        let is_time = self.past_epoch.is_some_and(|epoch| map.epoch >= epoch);
+        let Some(left) = self.left.take_if(|_| is_time) else { return };
+        let is_good = |it: &KeptProof| {
+            it.given_up == map.settings.given_up && it.proof.acknowledged.interval <= map.epoch
+        };
+        self.inherited = left.proofs.into_iter().filter(is_good).collect();
+        self.is_awaited |= !self.inherited.is_empty();
+        let started_after = |boot| map.nodes.iter().filter(move |it| it.1.incarnation > boot);
+        self.owed.extend(started_after(self.incarnation).map(|(node, _)| *node));
+        for kept in &self.inherited {
+            for proof in for_each_child(map, *kept) {
+                groups.acknowledge(proof, kept.last_boot, Epoch(0));
+                let is_new = |it: &NodeId| {
+                    map.nodes.get(it).is_some_and(|it| it.incarnation > kept.last_boot)
+                };
+                self.owed.extend(informed(map, proof).filter(is_new));
+            }
+        }
+        self.hurry();
+    }
+
+    fn send(&mut self, lane: &mut Lane, now: Time, groups: &Groups) {
+        let Some((_, wait)) = self.due.filter(|_| now >= self.poll_timeout()) else { return };
+        let map = lane.feed.map();
+        let alive = self.owed.iter().filter(|node| map.is_alive(**node));
+        let mut lists: BTreeMap<_, _> = alive.map(|node| (*node, Vec::new())).collect();
+        self.due = (!lists.is_empty()).then_some((now + wait, REPEAT.1.min(wait * 2)));
+        if lists.is_empty() {
+            return;
+        }
+        let all = groups.proofs().chain(self.inherited.iter().copied());
+        for proof in all.flat_map(|kept| for_each_child(map, kept)) {
+            for node in informed(map, proof) {
+                let list = lists.get_mut(&node).filter(|it| it.last() != Some(&proof));
+                list.into_iter().for_each(|list| list.push(proof));
+            }
+        }
+        let (epoch, group_bits) = (map.epoch, map.group_bits());
+        for (node, mut proofs) in lists {
+            proofs.truncate(Reminder::MAX_PROOFS);
+            let incarnation = map.nodes[&node].incarnation;
+            let reminder = Reminder { incarnation, epoch, group_bits, proofs };
+            lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
+        }
+    }
+}
+
+/// The proof for each group that its own has split into since.
+fn for_each_child(map: &Map, kept: KeptProof) -> impl Iterator<Item = Proof> {
+    let children = (kept.proof.group.0..1 << map.group_bits()).step_by(1 << kept.group_bits);
+    children.map(move |child| Proof { group: GroupId(child), ..kept.proof })
+}
+
+/// A summary may be out of date about who acts in the group, but not about these.
+fn informed(map: &Map, proof: Proof) -> impl Iterator<Item = NodeId> {
+    map.group(proof.group).into_iter().flat_map(|group| group.informed())
+}
+
+impl InFlight {
+    pub(super) fn remind(&mut self, lane: &mut Lane, now: Time) {
+        self.reminders.is_awaited |= !lane.volumes.all.is_empty();
+        self.reminders.inherit(lane.feed.map(), &mut self.groups);
+        self.reminders.send(lane, now, &self.groups);
+    }
+
+    pub fn kept_proofs(&self) -> Option<KeptProofs> {
+        let Reminders { incarnation, left, .. } = &self.reminders;
+        let kept =
+            || KeptProofs { incarnation: *incarnation, proofs: self.groups.proofs().collect() };
+        left.is_none().then(kept)
+    }
+
+    pub fn take_new_proofs(&mut self, keep: impl FnMut(KeptProof)) {
+        self.groups.take_new_proofs(keep);
+    }
+}

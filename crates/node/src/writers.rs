@@ -1,0 +1,47 @@
+//! The lanes that a node must hear after its start, before it lets others read what they wrote.
+//!
+//! If every member's disk has forgotten a write, only the lane that made it can tell. That lane's own
+//! requests carry its proof, and writes give no old data, so only other lanes' reads wait. They go to
+//! another member meanwhile, if there is one that has not just started too.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_map::{GatewayId, Map, Time, VolumeId, VolumeSet};
+
+/// A lane that is silent for this long may be dead, and must not stop its volumes for ever.
+const MAX_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Writers {
+    /// With the volumes that each has had.
+    unheard: BTreeMap<GatewayId, VolumeSet>,
+    until: Time,
+}
+
+impl Writers {
+    pub fn expect(&mut self, writers: &[(GatewayId, VolumeSet)]) {
+        self.unheard = writers.iter().cloned().collect();
+    }
+
+    /// The node has begun to serve, and so to hear them.
+    pub fn begin_waiting(&mut self, now: Time) {
+        self.until = now + MAX_WAIT;
+    }
+
+    pub fn handle_reminder(&mut self, lane: GatewayId) {
+        self.unheard.remove(&lane);
+    }
+
+    /// The lanes that may yet prove `volume` to lack a write. Nobody waits for one that has been ended.
+    pub fn awaited(
+        &self,
+        now: Time,
+        map: &Map,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = GatewayId> {
+        let unheard = self.unheard.iter().take_while(move |_| now < self.until);
+        let lanes = unheard.filter(move |(_, it)| it.contains(volume)).map(|(lane, _)| *lane);
+        lanes.filter(|lane| map.gateways.contains_key(lane))
+    }
+}

@@ -1,0 +1,173 @@
+//! Keeps a gateway's proofs in the host's memory, where they outlive a reload or a crash.
+//!
+//! Each lane has a file beside the [markers](crate::MarkerFile). It appends the proofs of each turn
+//! before any guest hears of those writes, and writes the file afresh once most of it is out of date.
+//! A process that dies as it appends leaves part of one record, which is ignored.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use ballast_map::mix;
+use ballast_wire::old_disks::{KeptProof, KeptProofs};
+use serde::Serialize;
+
+use crate::marker::{directory, preamble};
+use crate::trust::Identity;
+
+const VERSION: &[u8] = b"proofs 1\n";
+/// A file grows by this much, and by as much as it began with, before it is written afresh.
+const SLACK: usize = 32 << 10;
+
+/// One lane's file.
+pub struct ProofFile {
+    path: PathBuf,
+    header: Vec<u8>,
+    /// Those of lanes that the gateway no longer has. They go once this file has their proofs.
+    obsolete: Vec<PathBuf>,
+    /// Nothing until it has been written afresh, and after an error.
+    file: Option<File>,
+    /// How many more bytes may be appended.
+    room: usize,
+    pending: Vec<u8>,
+    has_failed: bool,
+}
+
+impl ProofFile {
+    /// For each lane of the gateway with this `config`: its file, and what all the lanes of the last
+    /// process have left. A volume may be on another lane now.
+    pub fn open(owner: &Identity, config: &Path, lanes: u8) -> io::Result<Vec<(Self, KeptProofs)>> {
+        let place = config.as_os_str().as_bytes().iter().fold(0, |it, b| mix(it ^ u64::from(*b)));
+        let stem = directory()?.join(format!("{}-{}-{place:016x}", owner.cluster, owner.name));
+        Ok(Self::open_at(&stem, &[&preamble(config)?, VERSION].concat(), lanes))
+    }
+
+    fn open_at(stem: &Path, header: &[u8], lanes: u8) -> Vec<(Self, KeptProofs)> {
+        let path = |lane| PathBuf::from(format!("{}-proofs-{lane}", stem.display()));
+        let left = (0..=u8::MAX).filter_map(|lane| Some((lane, read(&path(lane), header)?)));
+        let left: BTreeMap<_, _> = left.collect();
+        let proofs: Vec<_> = left.values().flat_map(|it| it.proofs.iter().copied()).collect();
+        let latest = left.values().map(|it| it.incarnation).max().unwrap_or_default();
+        let open = |lane| {
+            let file = Self {
+                path: path(lane),
+                header: header.to_vec(),
+                obsolete: left.range(lanes..).map(|(lane, _)| path(*lane)).collect(),
+                file: None,
+                room: 0,
+                pending: Vec::new(),
+                has_failed: false,
+            };
+            let incarnation = left.get(&lane).map_or(latest, |it| it.incarnation);
+            (file, KeptProofs { incarnation, proofs: proofs.clone() })
+        };
+        (0..lanes).map(open).collect()
+    }
+
+    /// It is kept by the next [`flush`](Self::flush).
+    pub fn add(&mut self, proof: KeptProof) {
+        encode(&proof, &mut self.pending);
+    }
+
+    /// Writes out what has been added, or else `all` that there is to keep, if that is known yet.
+    pub fn flush(&mut self, all: impl FnOnce() -> Option<KeptProofs>) {
+        let result = if self.pending.len() < self.room {
+            self.room -= self.pending.len();
+            self.file.as_mut().map_or(Ok(()), |file| file.write_all(&self.pending))
+        } else {
+            all().map_or(Ok(()), |all| self.rewrite(&all))
+        };
+        self.pending.clear();
+        if let Err(error) = result {
+            self.file = None;
+            if !std::mem::replace(&mut self.has_failed, true) {
+                tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
+            }
+        }
+    }
+
+    fn rewrite(&mut self, all: &KeptProofs) -> io::Result<()> {
+        let mut bytes = self.header.clone();
+        encode(all, &mut bytes);
+        self.room = SLACK + bytes.len();
+        let draft = self.path.with_added_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&bytes)?;
+        fs::rename(draft, &self.path)?;
+        self.file = Some(file);
+        self.obsolete.drain(..).for_each(|path| _ = fs::remove_file(path));
+        Ok(())
+    }
+}
+
+fn encode(record: &impl Serialize, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(record, std::mem::take(out)).expect("proofs serialize");
+}
+
+/// With each group's last proof, which covers the lane's earlier ones.
+fn read(path: &Path, header: &[u8]) -> Option<KeptProofs> {
+    let bytes = fs::read(path).ok()?;
+    let (KeptProofs { incarnation, mut proofs }, mut rest) =
+        postcard::take_from_bytes(bytes.strip_prefix(header)?).ok()?;
+    while let Ok((proof, later)) = postcard::take_from_bytes(rest) {
+        proofs.push(proof);
+        rest = later;
+    }
+    let last: BTreeMap<_, _> =
+        proofs.into_iter().map(|it| ((it.group_bits, it.proof.group), it)).collect();
+    Some(KeptProofs { incarnation, proofs: last.into_values().collect() })
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::{Epoch, GroupId, Incarnation};
+    use ballast_wire::Position;
+    use ballast_wire::client::Pass;
+    use ballast_wire::old_disks::Proof;
+
+    use super::*;
+
+    fn proof(group: u32, sequence: u64) -> KeptProof {
+        let acknowledged = Position { interval: Epoch(3), sequence };
+        let proof = Proof { group: GroupId(group), acknowledged, pass: Pass(sequence) };
+        KeptProof { proof, group_bits: 1, given_up: Epoch(0), last_boot: Incarnation(2) }
+    }
+
+    fn kept(proofs: &[KeptProof]) -> KeptProofs {
+        KeptProofs { incarnation: Incarnation(5), proofs: proofs.to_vec() }
+    }
+
+    #[test]
+    fn the_last_whole_proof_is_found_and_the_file_stays_small() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |header| ProofFile::open_at(&dir.path().join("it"), header, 1).remove(0);
+        let (mut file, _) = open(b"boot");
+        for sequence in 1..=10_000 {
+            file.add(proof(0, sequence));
+            file.flush(|| Some(kept(&[proof(0, sequence)])));
+        }
+        assert_eq!(open(b"boot").1, kept(&[proof(0, 10_000)]));
+        assert_eq!(open(b"another boot").1, KeptProofs::default());
+
+        let len = fs::metadata(&file.path).unwrap().len();
+        assert!(len < 2 * SLACK as u64);
+        file.file.unwrap().set_len(len - 1).unwrap();
+        assert_eq!(open(b"boot").1, kept(&[proof(0, 9_999)]));
+    }
+
+    #[test]
+    fn each_lane_gets_the_proofs_of_all_and_a_lane_that_has_gone_keeps_them_until_then() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |lanes| ProofFile::open_at(&dir.path().join("it"), b"boot", lanes);
+        for (group, (mut file, _)) in (0..).zip(open(2)) {
+            file.flush(|| Some(kept(&[proof(group, 1)])));
+        }
+        open(1)[0].0.flush(|| None);
+        let (mut file, left) = open(1).remove(0);
+        assert_eq!(left, kept(&[proof(0, 1), proof(1, 1)]));
+        file.flush(|| Some(kept(&[])));
+        assert_eq!(open(1)[0].1, kept(&[]));
+    }
+}
