@@ -5,6 +5,56 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The ninth check: `a76e7248`, with the operator's procedures
+
+It was made by someone who wrote none of that code, in a debug build on a busy machine, with new seeds (70101, and 70201 to 70401). **39 of the 43 earlier plays passed, and none of their 4.6 million answers under load was wrong.** No limit or seed was changed.
+
+| play that failed | why |
+| --- | --- |
+| all members forget a write, and the gateway restarts too | own-2: **the read was stale** |
+| a proxy that has not been declared | guests-8b: **the late write landed** |
+| two deaths on full disks | promises-11a: 10 groups took no writes |
+| overload | A tenant's request waited 61 s, past the play's 60, behind its own write of many MiB. Every group was clean. The eighth check saw the same |
+
+New plays reach rows that had never been checked, or only in part:
+
+- **Double restarts** of monitors and nodes, beside a dead one. With 60 at random moments, it lost the quorum in one run of three. With 400 more that are aimed at a monitor's first words, it did in both runs. That is [promises-11c](bugs/promises-11c-a-lingering-lock.md).
+- **A node that lies,** built from a patched copy. It claims a later epoch, volume, interval or signature, and forges the maps that it passes on.
+- 1,024 snapshots; a rebuild of shared data; weights; zeroes that keep their space in a full cluster; retried orders while leaders die; floods at the API and at NBD; foreign disks; the libvirt hook.
+- **A disk that stays 50 ms slow.** It was sidelined once and stayed out. That took 3 s in one run. In the other, with over a hundred processes ready to run on 32 cores, it took 97 s, in which the node lagged and returned 16 times.
+  That is what ci-2 describes, but that run's logs were not kept, so the cause is not proved.
+
+| result | rows |
+| --- | --- |
+| held | P1, P2, P4 to P7, P9, P10, P12 to P17, P20 to P27, P29 to P33, P35 to P37, P40, P43, P44, P46 to P49, P51, P54 to P63, P65 to P78, P80, P81, P84, P85, P87, P89, P91 to P94, P98 to P103, P109 |
+| held, as far as it was tried | P45: not the 400 ms. P50: drains, growth and splits. P82: volumes, and disks that are files. P86: gateways, and not NVMe hosts. P90: strangers and readers. P96: one new node, and one weight. P97: 35 commands. P105: restarts only. P108: deltas and whole maps, and not editions. P111: the dashboard |
+| **broken** in these plays | P3 and P18 (own-2). P28 (guests-8b). P38 and P42 (promises-11c). P41 and P53 (promises-11a). P79 (checker3-1). P88 (checker3-2). P106 (checker3-3; of Cinder only an upload was tried) |
+| **broken,** by tests that are expected to fail | P8, P11, P19, P34, P39, P52, P64, P83, P95, P107, P110. The slow disk and the overload above may be breaches of P11 and P64 |
+| not checked here | P104, beyond a Linux guest whose gateway restarts |
+
+Four reproducers that had needed other programs or another step were run too: operator-11 with `switch.secret` installed, operator-16 with release 0.1, operator-22 with the next release, and operator-23 with Cinder. None showed its bug.
+
+### The procedures, word for word and interrupted
+
+Six machines were namespaces with their own `/etc`, `/usr`, `/var`, `/run` and `/dev/shm`, and the real package was installed on each. A stand-in for `systemctl` read the package's units, and kept their users, directories and restarts, but not their sandbox.
+Disks were files. A tenant's history was judged throughout. To interrupt a procedure, each command was killed up to three times, at a system call chosen at random, and was then given again. Machines also lost power between steps, though their disks kept all that had been written.
+That made over 300 kills. `init` and `monitor restore` were also killed at every call that changes a file, and `replace-authority` between its files. **No answer was wrong, and nothing was lost.**
+
+| page | procedures | word for word | interrupted |
+| --- | --- | --- | --- |
+| deploy.md | making a cluster; joining; growing from one monitor; replacing every monitor; enlarging, removing and reusing a disk; a backup; issuing, renewing, revoking and recovering credentials | worked | checker3-4, in `init` |
+| deploy.md | replacing the signing key | worked | checker3-2 |
+| runbook.md | a slow disk's replacement; a dead node; a zeroed disk; a reinstalled machine | worked | worked |
+| runbook.md | a restore: alone, and from a backup older than the disks, the signing key, every monitor, or a finished upgrade | worked. checker3-1, if the state directory is emptied and not moved | checker3-4 |
+| runbook.md | a power cut from which one machine does not return | checker3-4, after such a restore | the same |
+| upgrades.md | forward, back, forward again and `finish` | worked | worked |
+| hosts.md | several disks; maintenance; sidelining; retiring a host | worked | worked |
+| snapshots.md, from-ceph.md | an image, clones, export, import and rollback; a real Ceph's streams, from files | worked | worked |
+| encryption.md, qemu.md, dashboard.md | LUKS by `qemu-img`; NBD with TLS; `vhost add`; the dashboard, with `curl` for a browser | worked | not tried |
+
+[checker3-1, 2 and 4](bugs/checker3-1-procedures-that-were-cut-short.md) and [checker3-3](bugs/checker3-3-a-policy-for-reads.md) are mended. The runbook's stalled groups, lost blocks and full cluster are in the earlier plays, as are guests on each transport.
+**Not followed:** `join --all-disks`, which needs real drives; LUKS on a block device; nvme.md's secrets; libvirt.md's migration; and openstack.md. Only the test suite tries those. Prometheus was not set up either.
+
 ## The eighth check: `b3ee08c`, with plays for the rows that were not checked
 
 It was made as the seventh was, in a debug build on a busy machine, with new seeds (61403 and 61404). **35 of 42 plays passed, and none of 4.2 million answers under load was wrong.** No limit or seed was changed.
