@@ -447,6 +447,7 @@ impl Gateways {
         }
         self.last_reminder = now;
         self.announced.clear();
+        self.to_ask.retain(|(life, _)| state.is_current(life.0, life.1));
         for ((gateway, incarnation), volume) in std::mem::take(&mut self.to_ask) {
             world.tell_gateway(gateway, ToGateway::AskDeserted { incarnation, volume });
         }
