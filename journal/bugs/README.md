@@ -85,7 +85,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [vms-6](vms-6-a-refusal-hung-an-nvme-host.md): one refusal stopped an NVMe host for two minutes
 - [monitor-4a, monitor-4b, layers-11e](monitor-4-work-that-grew-with-snapshots.md): the leader's work for a listing or a grant grew with the snapshots
 - [monitor-4b](monitor-4b-encoding-held-up-heartbeats.md): encoding a large state held up Raft's heartbeats
-- [monitor-R3](monitor-R3-running-out-of-numbers.md): open: volumes and snapshots can use up their numbers
+- [monitor-R3](monitor-R3-running-out-of-numbers.md): volumes and snapshots could use up their numbers
 - [monitor-6, monitor-R1, monitor-R2](monitor-6-three-queues-of-the-leader.md): one party crowded out the others at the leader
 - [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused

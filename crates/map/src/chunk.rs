@@ -64,7 +64,7 @@ impl ChunkKey {
 
     /// Stored data depends on this: it must never change.
     pub fn hash(self) -> u64 {
-        mix(u64::from(self.volume.0) << 32 | u64::from(self.index))
+        mix(self.volume.0.rotate_left(32) ^ u64::from(self.index))
     }
 
     /// The chunk's group among `1 << group_bits`.

@@ -37,8 +37,14 @@ id! {
 }
 id! {
     /// A volume's number. Never reused, so a deleted volume's chunks can be freed at leisure.
-    VolumeId(u32)
+    VolumeId(u64)
 }
+
+impl VolumeId {
+    /// The last that is given out. It fits an NVMe namespace's UUID, and is exact in JavaScript.
+    pub const LAST: Self = Self((1 << 48) - 1);
+}
+
 id! {
     /// The low bits of the hashes of a group's chunks.
     GroupId(u32)

@@ -9,15 +9,15 @@ use crate::VolumeId;
 
 /// Runs of ids, first to last. The set of deleted volumes has at most one run for each live one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VolumeSet(BTreeMap<u32, u32>);
+pub struct VolumeSet(BTreeMap<u64, u64>);
 
 /// Consecutive ids.
-pub type Run = RangeInclusive<u32>;
+pub type Run = RangeInclusive<u64>;
 
 /// Runs in rising order, made small for a disk or a file: how far each starts from the end of the
 /// last, and how far it goes on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Runs(Vec<(u32, u32)>);
+pub struct Runs(Vec<(u64, u64)>);
 
 impl VolumeSet {
     /// Whether the volume is in the set.
@@ -79,7 +79,7 @@ impl FromIterator<VolumeId> for VolumeSet {
 impl Runs {
     /// It ends early if they make no sense.
     pub fn iter(&self) -> impl Iterator<Item = Run> {
-        self.0.iter().scan(0, |end: &mut u32, &(gap, length)| {
+        self.0.iter().scan(0, |end: &mut u64, &(gap, length)| {
             let first = end.checked_add(gap)?;
             *end = first.checked_add(length)?;
             Some(first..=*end)
@@ -88,7 +88,7 @@ impl Runs {
 
     /// What they take, at seven bits to the byte.
     pub fn bytes(&self) -> usize {
-        let of = |number: u32| number.max(1).ilog2() as usize / 7 + 1;
+        let of = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
         self.0.iter().map(|&(gap, length)| of(gap) + of(length)).sum()
     }
 }

@@ -39,7 +39,7 @@ pub struct Namespace {
     /// name notices, and does not go on writing.
     pub cluster: u64,
     /// The number that no other volume or snapshot of the cluster ever has.
-    pub volume: u32,
+    pub volume: u64,
 }
 
 /// The structure that an Identify command asks for.
@@ -124,9 +124,10 @@ impl Namespace {
         let cluster = self.cluster.to_be_bytes();
         let mut uuid = [0; 16];
         uuid.set(0, &cluster[..6]);
-        uuid.set(6, [0x80, 0, 0x80, 0]);
+        let [_, _, high, next, low @ ..] = self.volume.to_be_bytes();
+        uuid.set(6, [0x80, high, 0x80, next]);
         uuid.set(10, &cluster[6..]);
-        uuid.set(12, self.volume.to_be_bytes());
+        uuid.set(12, low);
         uuid
     }
 }

@@ -54,7 +54,7 @@ impl Checksum {
     /// The layer is left out, since a merge moves blocks between layers. Stored data depends on the rest.
     pub fn of(secret: &ChecksumKey, key: ChunkKey, block: u16, bytes: &[u8]) -> Self {
         // As long as one packet of the hash, which then need not buffer the bytes.
-        let address = [key.volume.0.into(), key.index.into(), block.into(), bytes.len() as u64];
+        let address = [key.volume.0, key.index.into(), block.into(), bytes.len() as u64];
         let mut hasher = HighwayHasher::new(highway::Key(secret.0));
         hasher.append(address.map(u64::to_le_bytes).as_flattened());
         Self(hasher.hash64(bytes).max(Self::ZEROED.0 + 1))

@@ -239,7 +239,7 @@ impl PassKey {
         hasher.write(&self.pass(gateway_number, incarnation, volume).0.to_le_bytes());
         hasher.write(&[stack.has_parent.into(), stack.floor.is_some().into()]);
         hasher.write(&stack.floor.unwrap_or(0).to_le_bytes());
-        hasher.write(&stack.export.map_or(u64::MAX, |export| export.0.into()).to_le_bytes());
+        hasher.write(&stack.export.map_or(u64::MAX, |export| export.0).to_le_bytes());
         for (first, last) in stack.layers.ranges() {
             hasher.write(&first.to_le_bytes());
             hasher.write(&last.to_le_bytes());

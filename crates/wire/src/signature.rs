@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Digest;
 
 const GROUPS_IN_PAGE: u32 = 32;
-const VOLUMES_IN_PAGE: u32 = 256;
+const VOLUMES_IN_PAGE: u64 = 256;
 
 /// Signs the map. Only monitors know it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub struct Signer {
 #[derive(Default)]
 struct Pages {
     groups: Vec<Digest>,
-    volumes: BTreeMap<u32, Digest>,
+    volumes: BTreeMap<u64, Digest>,
     without_roles: bool,
 }
 
@@ -223,7 +223,7 @@ fn digest_groups(map: &Map, page: u32) -> Digest {
     Digest::of(&groups.iter().map(|group| (&group.home, guests(group))).collect::<Vec<_>>())
 }
 
-fn digest_volumes(map: &Map, page: u32) -> Option<Digest> {
+fn digest_volumes(map: &Map, page: u64) -> Option<Digest> {
     let first = page * VOLUMES_IN_PAGE;
     let ids = VolumeId(first)..=VolumeId(first.saturating_add(VOLUMES_IN_PAGE - 1));
     let frozen: Vec<_> = map.frozen.range(ids.clone()).collect();

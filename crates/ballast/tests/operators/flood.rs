@@ -30,7 +30,8 @@ impl Machine for Flooder {
         for &monitor in self.monitors.keys() {
             let (incarnation, revision) = (Incarnation(1), 1);
             let heeded = |it| FromGateway::Heeded { incarnation, volume: VolumeId(it), revision };
-            let batch = (0..BATCH).map(|it| (monitor.into(), Message::FromGateway(heeded(it))));
+            let batch =
+                (0..BATCH).map(|it| (monitor.into(), Message::FromGateway(heeded(it.into()))));
             self.outbox.extend(batch);
         }
     }

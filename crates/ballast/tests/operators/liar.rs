@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_cast::Cast;
 use ballast_daemon::config::{self, GatewayConfig};
 use ballast_gateway::{Command, Event, Gateway};
 use ballast_map::{Peer, Time, VolumeId};
@@ -76,7 +75,7 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
         nonce: 1,
         proofs: Default::default(),
     });
-    let mut liar = Liar { gateway, victim: VolumeId(victim.exact::<u32>()), outcomes: Vec::new() };
+    let mut liar = Liar { gateway, victim: VolumeId(victim), outcomes: Vec::new() };
 
     let client = liar.gateway.open(now(), "own");
     let deadline = now() + LIMIT;

@@ -145,7 +145,7 @@ async fn may_have_left(
 }
 
 fn number(claim: &Claim) -> u64 {
-    claim.standing.tenure.volume.0.into()
+    claim.standing.tenure.volume.0
 }
 
 async fn await_life(socket: &UnixStream, device: &mut Device, volume: &str) -> anyhow::Result<()> {

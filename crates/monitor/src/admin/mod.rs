@@ -38,12 +38,12 @@ impl Key {
 }
 
 /// In an order about a volume or a snapshot, this name means only the one that has the number `id`.
-pub fn with_number(name: &str, id: u32) -> String {
+pub fn with_number(name: &str, id: u64) -> String {
     format!("{name}#{id}")
 }
 
 /// The reverse of [`with_number`].
-pub(crate) fn split_number(name: &str) -> (&str, Option<u32>) {
+pub(crate) fn split_number(name: &str) -> (&str, Option<u64>) {
     let parts = name.split_once('#').and_then(|(name, id)| Some((name, id.parse().ok()?)));
     parts.map_or((name, None), |(name, id)| (name, Some(id)))
 }

@@ -361,7 +361,7 @@ pub struct VolumeDetail {
     /// Whether several gateways may have it open at once.
     pub shared: bool,
     /// The number by which nodes know it.
-    pub id: u32,
+    pub id: u64,
     /// Its limits and its weight.
     #[schema(value_type = schema::Limits)]
     pub limits: Limits,
@@ -400,7 +400,7 @@ pub struct SnapshotSummary {
     /// The volume's, when it was taken.
     pub size: u64,
     /// No other snapshot or volume of this cluster ever has this number.
-    pub id: u32,
+    pub id: u64,
     /// When it was taken.
     pub unix_ms: u64,
     /// How many clones read from it.

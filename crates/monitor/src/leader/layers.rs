@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
 use ballast_wire::control::{FlattenProgress, ToGateway};
 
@@ -232,5 +233,5 @@ fn choose_flattener(
             && export.is_granted_to(&state.gateways[&gateway].name)
     });
     let fit: Vec<_> = fit.map(|(gateway, _)| *gateway).collect();
-    fit.get((id.0 as usize).checked_rem(fit.len())?).copied()
+    fit.get(id.0.wrapped::<usize>().checked_rem(fit.len())?).copied()
 }

@@ -31,7 +31,7 @@ impl Reminders {
     pub fn send_round(&mut self, now: Time, mut remind: impl FnMut(VolumeId) -> bool) {
         let mut reminded = Vec::new();
         for doublings in 0..=MAX_DOUBLINGS {
-            let due = ((doublings, Time(0)), VolumeId(0))..=((doublings, now), VolumeId(u32::MAX));
+            let due = ((doublings, Time(0)), VolumeId(0))..=((doublings, now), VolumeId::LAST);
             while reminded.len() < MAX_IN_ROUND
                 && let Some(&(turn, volume)) = self.queue.range(due.clone()).next()
             {

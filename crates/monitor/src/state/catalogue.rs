@@ -15,7 +15,7 @@ const MAX_VOLUME_BYTES: u64 = 1 << 50;
 /// Every grant of a volume carries its NVMe hosts.
 const MAX_HOSTS: usize = 64;
 /// More volumes than can have been made between a backup and its use.
-const LOST_IDS: u32 = 1 << 24;
+const LOST_IDS: u64 = 1 << 24;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalogue {
@@ -190,7 +190,7 @@ impl Catalogue {
 
     /// Whether so many more volumes or exports can be numbered.
     pub(super) fn check_numbers(&self, count: usize) -> Result<(), Error> {
-        if count <= (u32::MAX - self.last_id.0) as usize {
+        if count as u64 <= VolumeId::LAST.0 - self.last_id.0 {
             return Ok(());
         }
         let why = "the cluster has run out of volume numbers. What it has goes on working, but it \
@@ -200,7 +200,7 @@ impl Catalogue {
 
     /// A new volume must never inherit the chunks of one that a backup knows nothing of.
     pub(super) fn skip_lost_ids(&mut self) {
-        self.last_id.0 = self.last_id.0.saturating_add(LOST_IDS);
+        self.last_id = VolumeId(self.last_id.0 + LOST_IDS).min(VolumeId::LAST);
     }
 }
 

@@ -71,7 +71,7 @@ impl State {
         });
         let names = BTreeSet::from_iter(renamed).into_iter().filter_map(|id| {
             let old = self.catalogue.get(id)?.name.clone();
-            let mut names = (u64::from(id.0)..).map(|number| {
+            let mut names = (id.0..).map(|number| {
                 let suffix = format!(".renamed-{number}");
                 old[..old.len().min(MAX_NAME - suffix.len())].to_owned() + &suffix
             });
@@ -113,7 +113,7 @@ mod tests {
     fn a_backup_is_refused_once_a_later_rewrite_has_been_forgotten() {
         let mut rewrites = Rewrites::default();
         for number in (1..).take(MAX_REWRITES + 1) {
-            rewrites.insert(Epoch(u64::from(number) + 10), Rewrite::Deleted(VolumeId(number)));
+            rewrites.insert(Epoch(number + 10), Rewrite::Deleted(VolumeId(number)));
         }
         assert!(matches!(check_reach(&rewrites, Epoch(10)), Err(RestoreError::TooOld)));
         assert!(check_reach(&rewrites, Epoch(11)).is_ok());

@@ -436,12 +436,11 @@ mod tests {
 
     /// Restores are the quickest way to spend numbers, and years of snapshots are another.
     #[test]
-    #[should_panic = "known issue monitor-R3"]
     fn a_cluster_of_two_volumes_can_make_a_third_whatever_its_past() {
         let mut state = cluster();
-        (0..256).for_each(|_| state.catalogue.skip_lost_ids());
+        (0..1_000_000).for_each(|_| state.catalogue.skip_lost_ids());
         let new = NewVolume { name: "c".into(), size: 1 << 20, shared: false };
-        state.catalogue.create(vec![new]).expect("known issue monitor-R3");
+        state.catalogue.create(vec![new]).unwrap();
     }
 
     #[test]
@@ -449,7 +448,7 @@ mod tests {
         let mut state = cluster();
         give(&mut state, [snapshot("a", "s", SnapshotOrder::Create)]);
         give(&mut state, [snapshot("a", "s", SnapshotOrder::Clone(vec!["clone".into()]))]);
-        (0..256).for_each(|_| state.catalogue.skip_lost_ids());
+        (0..1 << 24).for_each(|_| state.catalogue.skip_lost_ids());
         let contents = |it: &State| format!("{:?}", (&it.map, &it.catalogue, &it.forest));
         let new = NewVolume { name: "c".into(), size: 1 << 20, shared: false };
         for order in [

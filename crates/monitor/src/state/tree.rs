@@ -270,7 +270,7 @@ mod tests {
         tree.branch_from(layers.clone());
         let (size, fence, unix_ms, clones) = Default::default();
         let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
-        tree.snapshots.insert(VolumeId(tree.last_layer), snapshot);
+        tree.snapshots.insert(VolumeId(tree.last_layer.into()), snapshot);
         if let Some(target) = back.and_then(|back| tree.snapshots.values().nth_back(back)) {
             tree.branch_from(target.layers.clone());
         }
@@ -288,7 +288,7 @@ mod tests {
             for step in 0..40 {
                 let dice = mix(seed * 100 + step).to_le_bytes().map(usize::from);
                 branch(&mut tree, Some(dice[0] % 8).filter(|_| dice[1] < 128));
-                tree.snapshots.retain(|id, _| id.0 as usize % 16 != dice[2] % 64);
+                tree.snapshots.retain(|id, _| id.0 % 16 != dice[2] as u64 % 64);
                 assert_eq!(tree.floor(tree.head.as_ref().unwrap()), floor_by_definition(&tree));
             }
         }

@@ -60,7 +60,7 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
     let (honest, before) = (boot(&mut quorum, 2, 0), stored_bytes(&mut quorum));
     for number in 1..10_000 {
         for &(lane, incarnation) in &lanes {
-            let (token, volume) = (number.into(), VolumeId(number));
+            let (token, volume) = (number, VolumeId(number));
             say(&mut quorum, 1, lane, FromGateway::Detach { incarnation, token, volume });
         }
     }

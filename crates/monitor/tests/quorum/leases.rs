@@ -208,7 +208,7 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
     let volume = gateway.attach(&mut quorum, 1).unwrap().unwrap().volume;
     let detach = |token, volume| FromGateway::Detach { incarnation: gateway.1, token, volume };
     for token in 3..1100 {
-        let other = Message::FromGateway(detach(token, VolumeId(token.try_into().unwrap())));
+        let other = Message::FromGateway(detach(token, VolumeId(token)));
         quorum.deliver(quorum.leader().unwrap(), Peer::Gateway(gateway.0), other);
         quorum.run(Duration::from_millis(10));
     }

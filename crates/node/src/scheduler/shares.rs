@@ -203,7 +203,7 @@ mod tests {
                         used: (9 * 50 * cost).try_into().unwrap(),
                         ..Demand::default()
                     };
-                    shares.arrive(now, VolumeId(100 * crowd + volume), demand, cost);
+                    shares.arrive(now, VolumeId((100 * crowd + volume).into()), demand, cost);
                     shares.charge(class, cost);
                 }
             }

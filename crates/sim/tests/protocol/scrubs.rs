@@ -92,7 +92,8 @@ fn the_weekly_scrub_does_not_reopen_an_operators() {
     assert_eq!(progress(&mut cluster).nodes_left, 0);
     // This stands for the minutes that a full group takes.
     cluster.cut(Route::default().only("AskChunks"), Cut::Drops);
-    let stagger = |(id, _): (GroupId, _)| ChunkKey::new(VolumeId(id.0), 1).hash() % (7 * 24 * 3600);
+    let stagger =
+        |(id, _): (GroupId, _)| ChunkKey::new(VolumeId(id.0.into()), 1).hash() % (7 * 24 * 3600);
     let first = cluster.map().all_groups().map(stagger).min().expect("there are groups");
     cluster.run_for(seconds(first + 5));
     assert_eq!(progress(&mut cluster).nodes_left, 0);

@@ -9,7 +9,7 @@ use crate::script::{Script, block};
 const CHUNKS: u64 = 256;
 
 /// The first chunk of the volume whose group is as wanted.
-fn chunk_where(cluster: &Cluster, volume: u32, wanted: impl Fn(&Group) -> bool) -> u64 {
+fn chunk_where(cluster: &Cluster, volume: u64, wanted: impl Fn(&Group) -> bool) -> u64 {
     let map = cluster.map();
     let group = |chunk| map.group(map.group_of(ChunkKey::at(VolumeId(volume), chunk * CHUNK_SIZE)));
     (0..CHUNKS).find(|chunk| group(*chunk).is_some_and(&wanted)).expect("there is such a group")

@@ -13,7 +13,7 @@ const START: Position = Position { interval: Epoch(1000), sequence: 1 << 30 };
 
 /// Chunks are numbered across volumes of 256 GiB.
 pub fn key(chunk: u32) -> ChunkKey {
-    ChunkKey::new(VolumeId(chunk >> 16), chunk & 0xffff)
+    ChunkKey::new(VolumeId((chunk >> 16).into()), chunk & 0xffff)
 }
 
 pub struct Driver {

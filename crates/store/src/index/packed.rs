@@ -41,7 +41,7 @@ pub fn push(bytes: &mut Vec<u8>, previous: ChunkKey, key: ChunkKey, body: &[u8])
         }
         None => {
             put(bytes, u64::from(key.index) << 2 | WHOLE_KEY);
-            put(bytes, key.volume.0.into());
+            put(bytes, key.volume.0);
             put(bytes, key.layer.into());
         }
     }
@@ -71,7 +71,7 @@ impl<'a> Iterator for Records<'a> {
         let first = take(&mut rest)?;
         let (form, number) = (first & 3, u32::try_from(first >> 2).ok()?);
         if form == WHOLE_KEY {
-            (key.index, key.volume) = (number, VolumeId(take(&mut rest)?.try_into().ok()?));
+            (key.index, key.volume) = (number, VolumeId(take(&mut rest)?));
         } else {
             key.index = key.index.checked_add(number)?;
         }

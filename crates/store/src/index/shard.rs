@@ -10,7 +10,7 @@ use super::packed::{self, Records};
 const LEAF_BYTES: usize = 768;
 const CACHE_LINE_BYTES: usize = 64;
 /// No key packs into more.
-const MAX_KEY_BYTES: usize = 16;
+const MAX_KEY_BYTES: usize = 21;
 
 /// No leaf is empty. The largest shards have a few thousand, so one is cheap to put in its place.
 #[derive(Debug, Default)]
@@ -181,7 +181,7 @@ mod tests {
         let (mut shard, mut model) = (Shard::default(), BTreeMap::new());
         let mut rng = StdRng::seed_from_u64(1);
         for step in 0..60_000 {
-            let (volume, layer) = (VolumeId(rng.random_range(0..3)), rng.random_range(0..2));
+            let (volume, layer) = (VolumeId(rng.random_range(0..3) << 46), rng.random_range(0..2));
             let key = ChunkKey { volume, index: rng.random_range(0..300) << 23, layer };
             let body = vec![rng.random::<u8>(); [3, 3, 12, 90][rng.random_range(0..4)]];
             let body = rng.random_bool([0.9, 0.0, 0.5][step / 10_000 % 3]).then_some(body);

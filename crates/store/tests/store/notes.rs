@@ -74,7 +74,7 @@ fn so_do_gaps_and_proofs_even_across_a_reset() {
 
 /// One in `every` of a month's snapshots of 60,000 volumes, at random.
 fn scattered(every: u64) -> VolumeSet {
-    (0..30 * 60_000).filter(|it| mix(u64::from(*it)).is_multiple_of(every)).map(VolumeId).collect()
+    (0..30 * 60_000).filter(|it| mix(*it).is_multiple_of(every)).map(VolumeId).collect()
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
 
 impl Work {
     pub fn new(cx: &Context, group: GroupId) -> Self {
-        let stagger = ChunkKey::new(VolumeId(group.0), 1).hash() % SCRUB_EVERY.as_secs();
+        let stagger = ChunkKey::new(VolumeId(group.0.into()), 1).hash() % SCRUB_EVERY.as_secs();
         let next_scrub = cx.now + Duration::from_secs(stagger);
         let seeks_damage = cx.store.log(group).is_some_and(|log| log.has_damage);
         let mut damage = Damage::default();
