@@ -22,4 +22,4 @@ The other `quorum` tests, the simulator's stories and 600 seeds were also run wi
 
 **Attacked.** The monitors were restarted between two changes of members and their snapshot, and then made to depend on the new one (`changes_of_members_outlive…`). That held.
 Whether the two copies can differ was only read, and nothing was found.
-A command still gives up after 7 s and blames the quorum, so by these figures a state of twice this size could not be backed up with it. That has not been run.
+A command gave up after 7 s, which a state of twice this size would pass. That is [consensus3-1](consensus3-1-a-large-backup-timed-out.md).

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use axum::http::Method;
 use ballast_daemon::files;
 use ballast_daemon::units::show_size;
 use ballast_monitor::admin::MonitorStatus;
@@ -161,7 +160,7 @@ fn ok_to_stop(options: &Options, name: &str) -> anyhow::Result<()> {
 
 fn back_up(options: &Options, file: &Path, outdated: bool) -> anyhow::Result<()> {
     let path: &[_] = if outdated { &["backup", "outdated"] } else { &["backup"] };
-    let backup = options.client()?.send(Method::GET, path, Vec::new())?;
+    let backup = options.client()?.download(path)?;
     if file.is_file() {
         let refusal = || format!("{} is left as it is; name another file", file.display());
         ensure!(!outdated, "an outdated state replaces nothing, so {}", refusal());

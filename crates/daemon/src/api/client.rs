@@ -33,6 +33,9 @@ use crate::config::{Monitors, Ports};
 const STAGGER: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
+/// The same, for a [download](Client::download) while the monitors keep their quorum.
+const GIVE_UP_DOWNLOAD_AFTER: Duration = Duration::from_secs(3600);
+const CHECK_QUORUM_EVERY: Duration = Duration::from_secs(1);
 /// The same, when every monitor turns the connection or the certificate away.
 const HOPELESS_AFTER: Duration = Duration::from_secs(3);
 
@@ -153,24 +156,39 @@ impl Client {
         self.request(method, path, body)
     }
 
+    /// Reads a resource that may take long to make or to send. It waits while the monitors have a quorum.
+    pub fn download(&self, path: &[&str]) -> Result<Bytes, ClientError> {
+        self.found()?;
+        let get = |path| request_for(Method::GET, path, Vec::new());
+        let (request, probe) = (get(path)?, get(&["settings"])?);
+        let loss_of_quorum = async {
+            loop {
+                self.race(&probe, GIVE_UP_AFTER).await?;
+                sleep(CHECK_QUORUM_EVERY).await;
+            }
+        };
+        outcome_of(self.runtime.block_on(async {
+            tokio::select! {
+                answer = self.race(&request, GIVE_UP_DOWNLOAD_AFTER) => answer,
+                error = loss_of_quorum => error,
+            }
+        })?)
+    }
+
     fn request(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
-        let mut request = Request::builder()
-            .method(method)
-            .uri(uri(path))
-            .header(HOST, ANY_MONITOR)
-            .header(CONTENT_TYPE, "application/json")
-            .header(KEY_HEADER, format!("{}@{}", rand::random::<u64>(), super::unix_ms()))
-            .header(RESTORE_HEADER, "?")
-            .body(Full::from(body))
-            .map_err(|error| ClientError::Refused(error.to_string()))?;
-        let answer = self.runtime.block_on(self.race(&request))?;
+        let mut request = request_for(method, path, body)?;
+        let answer = self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?;
         // An order is refused with the last restore, and is first tried in earnest once it names that.
         let Some(last) = answer.headers().get(RESTORE_HEADER) else { return outcome_of(answer) };
         request.headers_mut().insert(RESTORE_HEADER, last.clone());
-        outcome_of(self.runtime.block_on(self.race(&request))?)
+        outcome_of(self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?)
     }
 
-    async fn race(&self, request: &Request<Full<Bytes>>) -> Result<Response<Bytes>, ClientError> {
+    async fn race(
+        &self,
+        request: &Request<Full<Bytes>>,
+        patience: Duration,
+    ) -> Result<Response<Bytes>, ClientError> {
         let start = Instant::now();
         let mut troubles = vec![Trouble::Silent; self.monitors.len()];
         let mut attempts = JoinSet::new();
@@ -187,7 +205,7 @@ impl Client {
         loop {
             let is_hopeless =
                 troubles.iter().all(|it| matches!(it, Trouble::Absent | Trouble::Failed(_)));
-            let deadline = start + if is_hopeless { HOPELESS_AFTER } else { GIVE_UP_AFTER };
+            let deadline = start + if is_hopeless { HOPELESS_AFTER } else { patience };
             let (index, outcome) = tokio::select! {
                 Some(Ok(finished)) = attempts.join_next() => finished,
                 () = sleep_until(deadline) => break,
@@ -205,6 +223,22 @@ impl Client {
         let lines: String = lines.map(|(at, trouble)| format!("\n  {at}: {trouble}")).collect();
         Err(ClientError::NoQuorum(lines + advice))
     }
+}
+
+fn request_for(
+    method: Method,
+    path: &[&str],
+    body: Vec<u8>,
+) -> Result<Request<Full<Bytes>>, ClientError> {
+    Request::builder()
+        .method(method)
+        .uri(uri(path))
+        .header(HOST, ANY_MONITOR)
+        .header(CONTENT_TYPE, "application/json")
+        .header(KEY_HEADER, format!("{}@{}", rand::random::<u64>(), super::unix_ms()))
+        .header(RESTORE_HEADER, "?")
+        .body(Full::from(body))
+        .map_err(|error| ClientError::Refused(error.to_string()))
 }
 
 fn is_refused(error: &anyhow::Error) -> bool {
