@@ -157,7 +157,10 @@ impl Cluster {
             let is_complete = log.is_some_and(|log| log.state == CopyState::Complete);
             // A block that a catch-up could get from nobody has its checksum alone, and the log says so.
             let at = (block % u64::from(CHUNK_BLOCKS)).exact::<u16>();
-            let owns_up = self.ledger.may_have_lost_blocks
+            // A round ends by overwriting what was lost, and the disk may have that only in its tail.
+            let is_overwritten =
+                log.is_some_and(|log| log.tail.iter().any(|it| it.touches(key, Span::block(at))));
+            let owns_up = (self.ledger.may_have_lost_blocks || is_overwritten)
                 && self.ledger.asked_for.contains(&(node.into(), key, at))
                 && log.is_some_and(|log| log.has_damage);
             if is_complete && !owns_up && !self.map().deleted.contains(id) {
