@@ -47,7 +47,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
 - [vms-8, vms-4, vms-9](vms-8-qemu-saw-its-socket-close.md): QEMU saw its socket close, and lost pages, repeated writes or hung
 - [vms-9](vms-9-a-source-repeated-its-writes.md): a source that was left running repeated its writes, even with no keeper
-- [keeper-1](keeper-1-a-keeper-can-be-killed.md): open: two of QEMU's flaws return if a guest's keeper is killed
+- [keeper-1](keeper-1-a-keeper-can-be-killed.md): a migration left stale pages if the guest's keeper was killed
+- [keeper-2](keeper-2-qemu-7-2-loses-its-socket.md): open: QEMU 7.2 loses track of its socket if a stopped guest's keeper is killed
 - [vhost2-1](vhost2-1-a-late-write-passed-an-open-target.md): a source's late write landed on that of a migration's target
 - [vhost2-2 to vhost2-7](vhost2-2-what-keepers-brought.md): what an attack on the keepers and the note found
 - [guests2-3](guests2-3-many-volumes-took-all-the-mappings.md): one tenant's volumes used up the gateway's room for mappings

@@ -1,21 +1,20 @@
-# keeper-1: two of QEMU's flaws return if a keeper is killed
+# keeper-1: a migration left stale pages if the guest's keeper was killed
 
-**How it shows.** A [keeper](vms-8-qemu-saw-its-socket-close.md) outlives its gateway, but not the container that both are in, or a signal of its own. QEMU's socket then closes. A running guest reconnects and goes on, but:
+**How it showed.** A [keeper](vms-8-qemu-saw-its-socket-close.md) outlives its gateway, but not the container that both are in, or a signal of its own. QEMU's socket then closes. A migration that ended before QEMU
+had reconnected left the guest with stale pages, and no error. The hang that this id also covered is now [keeper-2](keeper-2-qemu-7-2-loses-its-socket.md).
 
-1. A migration that ends before it has reconnected leaves the guest with stale pages, as in vms-8.
-2. With QEMU 7.2, a guest that was paused, arriving or in its handshake can hang, as in vms-4.
+**Cause,** from QEMU's source. On a close, `vhost_user_async_close` (`hw/virtio/vhost-user.c`) clears `started`. `vhost_sync_dirty_bitmap` (`hw/virtio/vhost.c`) then returns at once, so the log of dirty pages is never
+read again, and nothing fails the migration. We had answered reads whose pages were marked only in that log.
 
-**Cause,** from QEMU's source. On a close, `vhost_user_async_close` (`hw/virtio/vhost-user.c`) removes the socket's handlers and clears `started`.
+**Fix.** While the log is on, an answer that has changed the guest's memory is withheld until QEMU has collected the marks of those pages, which it shows by clearing them (`crates/vhost/src/withheld.rs`).
+Until then the request is still owed in the used ring, and `vhost_virtqueue_stop` marks that ring as dirty by itself, even after a close. So whatever the guest has been given will reach the target, and the rest is done again there.
+No process of ours has to survive. A queue that stops leaves such requests owed, a new log is marked again, and a cancelled migration releases them all. A status byte that already has the right value is not written, so Linux's writes do not wait.
 
-1. `vhost_sync_dirty_bitmap` (`hw/virtio/vhost.c`) returns at once if `started` is clear, so the log is never read again. Nothing fails the migration.
-2. Only the device's own callback puts the handlers back, and QEMU 7.2 calls that only if `vhost->vdev` is set, which it is only while the device runs. QEMU has since mended that ("vhost-user: fix lost reconnect").
+**What would not do.** Marking every page for a QEMU that reconnects was already done, and does not help one that never does. No message makes QEMU read its log, or fails a migration that has begun. A target's gateway could
+tell that pages may be stale, but only when the source has already reported success, and it could not restore them.
 
-**Why it is given up.** Both happen inside QEMU after the last process of ours has died, and one more process could be killed with the rest. In the second, nothing is listening for any message that we could send.
-In the first, a page is at risk from when we fill it until QEMU collects its mark, and only QEMU decides when that is. So the one way to need no survivor is to hold every answer until then. QEMU collects once in each pass
-over the memory, so every request of every migration would wait for seconds or minutes. That was not built.
+**Tests.** `they_reach_it_if_the_keeper_is_killed_too`, which was the reproducer and was expected to fail, and `and_so_do_those_that_the_guest_had_been_given_by_then`, both under QEMU. Six in `crates/vhost/tests/migration.rs` play the front end exactly.
+The older tests that read during a pass required the answer within that pass. They now require it by the end, and that the reader has seen the right bytes.
 
-**Tests.** `they_reach_it_if_the_keeper_is_killed_too` and `such_a_guest_needs_no_help_when_its_keeper_is_killed_again` are expected to fail.
-
-**Attacked.** Both causes were checked against QEMU's source, and hold. But the first is not shown to be beyond mending, since holding answers looks sound: QEMU clears each mark as it collects it, which a gateway can see,
-`vhost_virtqueue_stop` marks the used ring as dirty by itself, and what is held when the rings stop can be left owed. Its cost is that a guest reads nothing for a whole pass of every migration, with a keeper or without.
-The tests in `migration.rs` that read while a pass is held up would all have to be replaced. It has not been tried.
+**Cost.** It is large. **During a migration, each read of a vhost guest waits for the end of the current pass over its memory.** The first pass takes the guest's memory divided by the migration's bandwidth: about 15 s for 16 GiB at 10 Gbit/s.
+Writes wait too if the guest's driver resets their status, and one that is owed when the guest moves is done again on the target. NBD is not affected.

@@ -17,7 +17,7 @@ The gateway also watches QEMU's own socket, so that a slow keeper cannot hide th
 **Cost.** One process for each disk, with 1.6 MB of memory of its own in a debug build. Requests do not pass through it. A keeper runs the program that started it until its VM ends, so every later gateway must understand
 its three messages and its address. After a restart systemd notes the keepers as left-over processes. The unit's change has not been tried under a running systemd.
 
-**What is left** is what happens if the keeper is killed: [keeper-1](keeper-1-a-keeper-can-be-killed.md).
+**What is left** is what happens if the keeper is killed: [keeper-1](keeper-1-a-keeper-can-be-killed.md), which has since been mended, and [keeper-2](keeper-2-qemu-7-2-loses-its-socket.md).
 
 **Attacked.** As an ordinary user, with four lanes: a replaced program, a reload while the keeper was stopped, no room to fork, 4,800 random messages with restarts among them, and the end of `ballast up` with its output piped.
 Keepers ended with their front ends, and held no pipe of `up`'s. `systemd-analyze verify` accepts the unit. It found [vhost2-1](vhost2-1-a-late-write-passed-an-open-target.md), and [vhost2-2 and vhost2-4 to vhost2-7](vhost2-2-what-keepers-brought.md).

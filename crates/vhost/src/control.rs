@@ -292,6 +292,8 @@ impl Device {
             self.memory.doubt_every_page();
         }
         self.memory.set_logging(is_logging);
+        // If the migration has been cancelled, the log may be on again before the next look.
+        self.holder.clone().unless_replaced(|| self.release());
     }
 
     fn add_region(&mut self, region: Region, file: OwnedFd) -> Result<(), ControlError> {
@@ -303,6 +305,7 @@ impl Device {
         let (len, offset) = (body.try_get_u64_ne()?, body.try_get_u64_ne()?);
         self.count(self.usage().with_mapping(len))?;
         self.memory.set_log(file, offset, len)?;
+        self.withheld.mark_again(&self.memory);
         Ok(number(0))
     }
 
@@ -391,6 +394,7 @@ impl Device {
     /// Returns false while a queue is still draining.
     fn finish_stopping(&mut self) -> Result<bool, ControlError> {
         if let Some(index) = self.stopping.take_if(|index| self.queues[*index].is_drained()) {
+            self.withheld.forget(index);
             let base = self.queues[index].stop(&self.memory);
             let body = [index.exact::<u32>(), base.into()].map(u32::to_ne_bytes);
             self.reply(kind::GET_VRING_BASE, body.as_flattened())?;

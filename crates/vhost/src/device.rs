@@ -16,6 +16,7 @@ use crate::message::{Inbox, Message};
 use crate::queue::Queue;
 use crate::quota::Share;
 use crate::ring::{Buffers, Chain, Ring, RingError};
+use crate::withheld::{Completion, Withheld};
 
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
@@ -42,6 +43,7 @@ pub struct Device {
     /// A queue that must drain before the front end is told that it has stopped.
     pub(crate) stopping: Option<usize>,
     pub(crate) watches: VecDeque<Watch>,
+    pub(crate) withheld: Withheld,
     next_queue: usize,
     pending: Slab<Pending>,
     held: usize,
@@ -82,6 +84,8 @@ struct Pending {
     writable: Buffers,
     /// Where the status goes, unless the chain is so malformed that it has no such place.
     status: Option<u64>,
+    /// A previous life took it, and may have put a status there that the front end has not heard of.
+    is_inherited: bool,
     room: u64,
     cost: usize,
 }
@@ -113,6 +117,7 @@ impl Device {
             queues: Vec::new(),
             stopping: None,
             watches: VecDeque::new(),
+            withheld: Withheld::default(),
             next_queue: 0,
             pending: Slab::new(),
             held: 0,
@@ -126,6 +131,10 @@ impl Device {
     }
 
     fn take_next(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
+        self.release();
+        if self.withheld.is_full() {
+            return Taken::Blocked;
+        }
         for _ in 0..self.queues.len() {
             let queue = self.next_queue % self.queues.len();
             match self.take_from(queue, &mut admits) {
@@ -148,6 +157,8 @@ impl Device {
         self.held -= pending.cost;
         self.queues[pending.queue].outstanding -= 1;
         self.holder.clone().unless_replaced(|| {
+            // This answer may mark a page again that an earlier one has waited for.
+            self.release();
             let result = match result {
                 Ok(Answer::Read(data)) => {
                     block::put_data(&data, &mut pending.writable, &self.memory)
@@ -157,6 +168,12 @@ impl Device {
             };
             self.give_back(&pending, result);
         });
+    }
+
+    /// Whether answers wait for a migrating front end to collect their pages. No event says when it
+    /// has, so call [`Device::take`] and [`Device::announce`] from time to time.
+    pub fn has_withheld_answers(&self) -> bool {
+        !self.withheld.is_empty()
     }
 
     /// Interrupts the guest for what has been answered. Call it once for a batch.
@@ -185,7 +202,8 @@ impl Device {
         self.descriptors_read
     }
 
-    /// Whether every request that was taken has been answered.
+    /// Whether every request that was taken has been completed. A successor repeats those whose
+    /// answers are withheld.
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
     }
@@ -239,9 +257,10 @@ impl Device {
         if !admits(cost) {
             return Ok(Taken::Blocked);
         }
+        let (is_inherited, room) = (ring.is_next_inherited(), writable.len);
         ring.take(head, memory)?;
         let mut pending =
-            Pending { queue: index, head, room: writable.len, writable, status, cost };
+            Pending { queue: index, head, room, writable, status, is_inherited, cost };
         let result = match request.and_then(|request| request.command(&mut readable, memory)) {
             Ok(Some(command)) => {
                 queue.outstanding += 1;
@@ -259,13 +278,40 @@ impl Device {
 
     fn give_back(&mut self, pending: &Pending, result: Result<(), Status>) {
         let status = [result.err().unwrap_or(Status::Done) as u8];
-        let has_status = pending.status.is_some_and(|at| self.memory.write(at, &status).is_ok());
+        let is_logging = self.memory.is_logging();
+        // Linux leaves the last status in place, so its writes change no page and need not wait.
+        let is_in_place = |&at: &u64| {
+            let mut old = [0];
+            is_logging
+                && !pending.is_inherited
+                && self.memory.read(at, &mut old).is_ok_and(|()| old == status)
+        };
+        let to_write = pending.status.filter(|at| !is_in_place(at));
+        let has_status = pending.status.is_some()
+            && to_write.is_none_or(|at| self.memory.write(at, &status).is_ok());
         let written =
             (pending.room - pending.writable.len).wrapped::<u32>() + u32::from(has_status);
-        let ring =
-            self.queues[pending.queue].ring.as_mut().expect("a queue drains before it stops");
-        if let Err(error) = ring.give_back(pending.head, written, &self.memory) {
-            self.halt(pending.queue, error);
+        let completion = Completion { queue: pending.queue, head: pending.head, written };
+        let mut changed =
+            pending.writable.used_up().chain(to_write.map(|at| at..at + 1)).peekable();
+        if is_logging && changed.peek().is_some() {
+            self.withheld.push(completion, changed.collect());
+        } else {
+            self.publish(completion);
+        }
+    }
+
+    /// Gives the guest those withheld answers that it may now have.
+    pub(crate) fn release(&mut self) {
+        while let Some(completion) = self.withheld.pop_collected(&self.memory) {
+            self.publish(completion);
+        }
+    }
+
+    fn publish(&mut self, Completion { queue, head, written }: Completion) {
+        let ring = self.queues[queue].ring.as_mut().expect("a queue drains before it stops");
+        if let Err(error) = ring.give_back(head, written, &self.memory) {
+            self.halt(queue, error);
         }
     }
 

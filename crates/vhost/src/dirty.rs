@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use ballast_cast::Cast;
 use vm_memory::{MmapRegion, VolatileMemory};
 
 /// One bit stands for this much.
@@ -30,13 +31,19 @@ pub struct DirtyLog {
 impl DirtyLog {
     pub fn mark(&self, addresses: Range<u64>) {
         let Some(bits) = self.bits.as_ref().filter(|_| self.is_on) else { return };
-        let (mut page, end) = (addresses.start / PAGE, addresses.end.div_ceil(PAGE));
-        while page < end {
-            let count = (8 - page % 8).min(end - page);
-            let Ok(byte) = bits.get_atomic_ref::<AtomicU8>((page / 8) as usize) else { return };
-            byte.fetch_or(u8::MAX >> (8 - count) << (page % 8), Ordering::SeqCst);
-            page += count;
+        for (place, mask) in masks(addresses) {
+            let Ok(byte) = bits.get_atomic_ref::<AtomicU8>(place) else { return };
+            byte.fetch_or(mask, Ordering::SeqCst);
         }
+    }
+
+    /// Whether the front end has cleared the marks of these addresses, or no longer needs them.
+    pub fn is_collected(&self, addresses: Range<u64>) -> bool {
+        let is_clear = |(place, mask): (usize, u8)| {
+            let byte = self.bits.as_ref().and_then(|it| it.get_atomic_ref::<AtomicU8>(place).ok());
+            byte.is_some_and(|byte| byte.load(Ordering::SeqCst) & mask == 0)
+        };
+        !self.is_on || masks(addresses).all(is_clear)
     }
 
     /// The next piece of `regions` that must be marked, once there is a log to mark it in.
@@ -53,4 +60,13 @@ impl DirtyLog {
         self.unreported = piece.as_ref().map(|piece| piece.end);
         piece
     }
+}
+
+/// Each byte of a log that stands for some of these addresses, and its bits that do.
+fn masks(addresses: Range<u64>) -> impl Iterator<Item = (usize, u8)> {
+    let (first, end) = (addresses.start / PAGE, addresses.end.div_ceil(PAGE));
+    (first / 8..end.div_ceil(8)).map(move |place| {
+        let (from, to) = (first.saturating_sub(8 * place), (end - 8 * place).min(8));
+        (place.exact::<usize>(), u8::MAX << from & u8::MAX >> (8 - to))
+    })
 }

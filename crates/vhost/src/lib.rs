@@ -24,6 +24,7 @@ mod record;
 mod ring;
 mod saved;
 mod used;
+mod withheld;
 
 pub use control::{ControlError, Slots};
 pub use device::{Device, Taken, Watch};

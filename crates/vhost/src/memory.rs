@@ -159,11 +159,21 @@ impl Memory {
     pub fn report_more(&mut self) -> bool {
         let regions = self.regions.iter().map(|it| it.guest..it.guest.saturating_add(it.size));
         let Some(piece) = self.log.next_unreported(regions) else { return false };
-        self.access(|| {
-            self.log.mark(piece);
+        self.mark(piece);
+        !self.is_lost()
+    }
+
+    /// Marks pages as dirty. A fault shows in [`Memory::is_lost`].
+    pub fn mark(&self, addresses: Range<u64>) {
+        let _ = self.access(|| {
+            self.log.mark(addresses);
             Ok(())
-        })
-        .is_ok()
+        });
+    }
+
+    /// Whether the front end has taken note of every change that was marked at these addresses.
+    pub fn is_collected(&self, addresses: Range<u64>) -> bool {
+        self.access(|| Ok(self.log.is_collected(addresses))) == Ok(true)
     }
 
     pub fn is_lost(&self) -> bool {

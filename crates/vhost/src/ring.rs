@@ -1,6 +1,7 @@
 //! A split virtqueue: the table of descriptors, the guest's available ring and our used ring.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
 use ballast_cast::Cast;
@@ -119,6 +120,11 @@ impl Ring {
         if head < size { Ok(Some(head)) } else { Err(RingError::Index) }
     }
 
+    /// Whether a previous life has taken the chain that [`Ring::peek`] shows.
+    pub fn is_next_inherited(&self) -> bool {
+        !self.inherited.is_empty()
+    }
+
     /// Takes the chain that [`Ring::peek`] showed.
     pub fn take(&mut self, head: u16, memory: &Memory) -> Result<(), RingError> {
         if self.inherited.pop_front().is_none() {
@@ -195,7 +201,9 @@ pub struct Chain {
 #[derive(Debug, Default)]
 pub struct Buffers {
     pieces: SmallVec<[(u64, u32); 2]>,
+    /// The piece that is next to be used, and how much of it has been.
     first: usize,
+    offset: u32,
     pub len: u64,
 }
 
@@ -233,12 +241,23 @@ impl Buffers {
         Ok(())
     }
 
+    /// The addresses that have been read or written.
+    pub fn used_up(&self) -> impl Iterator<Item = Range<u64>> {
+        let begun = self.pieces.get(self.first).filter(|_| self.offset > 0);
+        let begun = begun.map(|&(address, _)| (address, self.offset));
+        let pieces = self.pieces[..self.first].iter().copied().chain(begun);
+        pieces.map(|(address, len)| address..address + u64::from(len))
+    }
+
     fn next(&mut self, most: usize) -> Result<(u64, usize), BadAddress> {
         let (address, len) = *self.pieces.get(self.first).ok_or(BadAddress)?;
-        let part = most.min(len as usize);
-        self.pieces[self.first] = (address + part as u64, len - part.exact::<u32>());
-        self.first += usize::from(part == len as usize);
+        let (start, part) =
+            (address + u64::from(self.offset), most.min((len - self.offset) as usize));
+        self.offset += part.exact::<u32>();
+        if self.offset == len {
+            (self.first, self.offset) = (self.first + 1, 0);
+        }
         self.len -= part as u64;
-        Ok((address, part))
+        Ok((start, part))
     }
 }

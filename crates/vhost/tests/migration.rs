@@ -4,9 +4,9 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
 use ballast_cast::Cast;
-use ballast_gateway::{Answer, Command};
+use ballast_gateway::{Answer, Command, Segment};
 use ballast_vhost::front_end::{
-    AVAILABLE, FrontEnd, MEMORY_SIZE, MIGRATING, RING_SIZE, USED, message, request, tell,
+    AVAILABLE, FEATURES, FrontEnd, MEMORY_SIZE, MIGRATING, RING_SIZE, USED, message, request, tell,
 };
 use ballast_vhost::{Device, Taken};
 
@@ -104,4 +104,134 @@ fn a_migration_that_loses_no_gateway_sends_no_page_again_even_over_a_reload() {
     while next.handle_message().unwrap() {}
     // The first page holds the rings.
     assert_eq!(log.read(0, LOG_BYTES), [&[1][..], &[0; LOG_BYTES - 1]].concat());
+}
+
+/// A guest whose migration has begun.
+struct Migrating {
+    guest: FrontEnd,
+    socket: UnixStream,
+    device: Device,
+    log: FrontEnd,
+}
+
+impl Migrating {
+    fn new(guest: FrontEnd) -> Self {
+        let (socket, mut device) = connect(|socket| guest.introduce(socket));
+        let log = give_log(&socket, &mut device);
+        Self { guest, socket, device, log }
+    }
+
+    /// With a read that has filled the second and third pages.
+    fn after_a_read() -> Self {
+        let mut it = Self::new(FrontEnd::default());
+        it.guest.prepare(0, request::READ, 0, DATA, 8192);
+        it.guest.offer(0);
+        it.serve();
+        assert_eq!(it.guest.read(DATA, 8192), [7; 8192]);
+        it
+    }
+
+    fn serve(&mut self) {
+        let Taken::Command(tag, command) = self.device.take(|_| true) else { panic!("no request") };
+        let answer = match command {
+            Command::Read { len, .. } => {
+                Answer::Read([Segment::Data(vec![7; len as usize].into())].into_iter().collect())
+            }
+            _ => Answer::Done,
+        };
+        self.device.complete(tag, Ok(answer));
+    }
+
+    fn tell(&mut self, kind: u32, word: u64) {
+        tell(&self.socket, kind, &word.to_ne_bytes(), None);
+        while self.device.handle_message().unwrap() {}
+    }
+
+    /// Clears these marks of the first eight pages, as the front end does when it collects them.
+    fn collect(&self, marks: u8) {
+        self.log.write(0, &[self.log.read(0, 1)[0] & !marks]);
+    }
+
+    fn answers(&mut self) -> u16 {
+        assert!(matches!(self.device.take(|_| true), Taken::Nothing));
+        self.guest.index(USED)
+    }
+}
+
+#[test]
+fn a_read_is_answered_only_when_the_front_end_has_collected_every_page_that_it_changed() {
+    for last in [0b001, 0b010, 0b100] {
+        let mut source = Migrating::after_a_read();
+        source.collect(!last);
+        assert_eq!(source.answers(), 0);
+        assert!(source.device.has_withheld_answers());
+        source.collect(last);
+        assert_eq!(source.answers(), 1);
+        assert_eq!(source.guest.read(USED + 4, 8), [0, 8193].map(u32::to_le_bytes).concat());
+        assert!(!source.device.has_withheld_answers());
+    }
+}
+
+#[test]
+fn or_when_the_migration_is_cancelled() {
+    let mut source = Migrating::after_a_read();
+    assert_eq!(source.answers(), 0);
+    source.tell(message::SET_FEATURES, FEATURES);
+    source.tell(message::SET_FEATURES, MIGRATING);
+    assert_eq!(source.answers(), 1);
+}
+
+#[test]
+fn a_new_log_does_not_pass_for_one_that_has_been_collected() {
+    let mut source = Migrating::after_a_read();
+    source.log = give_log(&source.socket, &mut source.device);
+    assert_eq!(source.answers(), 0);
+    source.collect(u8::MAX);
+    assert_eq!(source.answers(), 1);
+}
+
+/// The front end could lose its socket before it has stopped the other queues and read the log.
+#[test]
+fn a_queue_stops_with_a_withheld_answer_owed_and_the_target_reads_again() {
+    let mut source = Migrating::after_a_read();
+    source.tell(message::GET_VRING_BASE, 0);
+    assert!(!source.device.is_stopping());
+    source.collect(u8::MAX);
+    assert_eq!(source.answers(), 0);
+
+    let mut target = Migrating::new(migrate(&source.guest));
+    target.tell(message::SET_FEATURES, FEATURES);
+    target.serve();
+    assert_eq!(target.answers(), 1);
+}
+
+#[test]
+fn a_reload_loses_no_withheld_answer() {
+    let mut source = Migrating::after_a_read();
+    let steps = source.device.save().unwrap();
+    (source.socket, source.device) = connect(|_| ());
+    source.device.restore(steps).unwrap();
+    source.serve();
+    assert_eq!(source.answers(), 0);
+    source.collect(u8::MAX);
+    assert_eq!(source.answers(), 1);
+}
+
+#[test]
+fn a_write_waits_only_if_its_status_has_changed_the_guests_memory() {
+    let mut source = Migrating::new(FrontEnd::default());
+    offer(&source.guest, 0);
+    source.serve();
+    assert_eq!(source.answers(), 0);
+
+    // The next gateway finds the status in place, but the mark has gone with the old log.
+    let mut source = Migrating::new(source.guest);
+    source.serve();
+    assert_eq!(source.answers(), 0);
+    source.collect(u8::MAX);
+    assert_eq!(source.answers(), 1);
+
+    source.guest.offer(0);
+    source.serve();
+    assert_eq!(source.answers(), 2);
 }

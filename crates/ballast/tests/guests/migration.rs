@@ -21,8 +21,9 @@ use crate::{MIB, eventually, options, path_of};
 const FILLER: u8 = 0xb7;
 const CARD: &str = "-object memory-backend-file,id=card,mem-path=card,size=32M \
     -device ivshmem-plain,memdev=card,master=on";
-const READ_DIRECTLY: &str = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct";
 const COMPARE: &str = "cmp -s -n 1048576 /dev/vda /bin/busybox";
+/// Gives the reader three seconds. It needs far less, unless its answers are withheld.
+const AWAIT_READER: &str = "for i in $(seq 30); do [ -e /read ] || sleep 0.1; done; [ -e /read ]";
 
 /// A migration that the test carries, so that it goes no further than the test allows.
 struct Migration {
@@ -38,13 +39,27 @@ impl Migration {
         let mut monitor = UnixStream::connect(cluster.scratch("first.monitor")).unwrap();
         writeln!(monitor, "migrate_set_parameter downtime-limit 10\nmigrate -d unix:migration")
             .unwrap();
-        let (mut socket, mut sent) = (listener.accept().unwrap().0, Vec::new());
+        let mut migration =
+            Self { socket: listener.accept().unwrap().0, sent: Vec::new(), monitor };
+        migration.carry_until(FILLER);
+        migration
+    }
+
+    /// Returns when QEMU has looked for changed pages once more. A file of `filler` keeps that pass from ending.
+    fn begin_next_pass(&mut self, source: &mut Machine, filler: u8) {
+        // The last file stays meanwhile, or this one would get pages that the current pass has yet to send.
+        let fill = format!("head -c 8388608 /dev/zero | tr '\\0' '\\{filler:o}'");
+        source.run(&format!("rm -f /filler-{} && {fill} >/filler-{filler}", filler - 2));
+        // The buffers that it was written through may be among those too, but they are small.
+        (0..512).for_each(|_| self.carry_until(filler));
+    }
+
+    fn carry_until(&mut self, filler: u8) {
         let mut piece = [0; 2048];
-        while piece != [FILLER; 2048] {
-            socket.read_exact(&mut piece).unwrap();
-            sent.extend(piece);
+        while piece != [filler; 2048] {
+            self.socket.read_exact(&mut piece).unwrap();
+            self.sent.extend(piece);
         }
-        Self { socket, sent, monitor }
     }
 
     fn finish(mut self, cluster: &Cluster) -> Machine {
@@ -75,16 +90,32 @@ fn signal_nodes(cluster: &Cluster, signal: Signal) {
     cluster.names("node").iter().for_each(|node| cluster.signal(node, signal).unwrap());
 }
 
-/// Has the gateway fill pages of the guest's cache that a migration has already sent.
+/// Has the gateway fill pages of the guest's cache that a migration has already sent. The reader may
+/// still be waiting for them.
 fn read_during_a_migration() -> (Cluster, Machine, Migration) {
     let (cluster, mut source) = boot();
     source.run("dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct && exec 3</dev/vda");
     signal_nodes(&cluster, Signal::STOP);
-    source.run(&format!("{COMPARE} & {AWAIT_REQUEST}"));
+    source.run(&format!("({COMPARE} && touch /read) & {AWAIT_REQUEST}"));
     let migration = Migration::begin(&cluster);
     signal_nodes(&cluster, Signal::CONT);
-    source.run(&format!("wait; {COMPARE}"));
+    source.succeeds(AWAIT_READER);
     (cluster, source, migration)
+}
+
+/// The reader must have seen the right bytes, wherever it ended, and so must the next.
+#[track_caller]
+fn check_cache(machine: &mut Machine) {
+    machine.run(&format!("wait; [ -e /read ] && {COMPARE} && {NO_ERRORS}"));
+}
+
+/// Carries as many passes as the reader needs to end on the source.
+fn finish_reading(source: &mut Machine, migration: &mut Migration) {
+    let mut fillers = FILLER + 1..FILLER + 40;
+    while !source.succeeds("sleep 1; [ -e /read ]") {
+        migration.begin_next_pass(source, fillers.next().expect("the reader is never answered"));
+    }
+    check_cache(source);
 }
 
 /// Kills the source's gateway with a write in hand, and migrates. Returns the source and the target.
@@ -167,12 +198,12 @@ fn nor_does_it_repeat_the_write_if_the_target_has_come_and_gone_however_often_it
 #[test]
 fn pages_that_a_gateway_filled_before_it_restarted_reach_the_target() {
     for meanwhile in [|_: &Cluster| (), kill_keepers] {
-        let (cluster, mut source, migration) = read_during_a_migration();
+        let (cluster, mut source, mut migration) = read_during_a_migration();
         cluster.kill("gateway-0").unwrap();
         meanwhile(&cluster);
         cluster.restart("gateway-0").unwrap();
-        source.run(READ_DIRECTLY);
-        migration.finish(&cluster).run(COMPARE);
+        finish_reading(&mut source, &mut migration);
+        check_cache(&mut migration.finish(&cluster));
     }
 }
 
@@ -182,7 +213,7 @@ fn a_gateway_that_is_told_to_stop_lets_a_migration_end_first() {
     cluster.signal("gateway-0", Signal::TERM).unwrap();
     let has_heard = |log: String| log.contains("live migration") || log.contains("stopping");
     eventually("the signal", || has_heard(cluster.log("gateway-0")).then_some(()));
-    migration.finish(&cluster).run(COMPARE);
+    check_cache(&mut migration.finish(&cluster));
     eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
 }
 
@@ -192,7 +223,7 @@ fn a_reload_during_that_wait_does_not_cancel_the_stop() {
     cluster.signal("gateway-0", Signal::TERM).unwrap();
     eventually("the signal", || cluster.log("gateway-0").contains("live migration").then_some(()));
     cluster.signal("gateway-0", Signal::USR2).unwrap();
-    migration.finish(&cluster).run(COMPARE);
+    check_cache(&mut migration.finish(&cluster));
     eventually("the stop", || (!cluster.is_alive("gateway-0").unwrap()).then_some(()));
 }
 
@@ -200,16 +231,37 @@ fn a_reload_during_that_wait_does_not_cancel_the_stop() {
 fn pages_that_a_gateway_filled_before_it_died_for_good_reach_the_target() {
     let (cluster, _source, migration) = read_during_a_migration();
     cluster.kill("gateway-0").unwrap();
-    migration.finish(&cluster).run(COMPARE);
+    check_cache(&mut migration.finish(&cluster));
 }
 
 /// QEMU drops the log of dirty pages unread when the socket closes, and lets the migration end.
 #[test]
-#[should_panic = "known issue keeper-1"]
 fn they_reach_it_if_the_keeper_is_killed_too() {
     let (cluster, _source, migration) = read_during_a_migration();
     cluster.kill("gateway-0").unwrap();
     kill_keepers(&cluster);
-    let mut target = migration.finish(&cluster);
-    assert!(target.succeeds(COMPARE), "known issue keeper-1: the target has stale pages");
+    check_cache(&mut migration.finish(&cluster));
+}
+
+#[test]
+fn and_so_do_those_that_the_guest_had_been_given_by_then() {
+    let (cluster, mut source, mut migration) = read_during_a_migration();
+    finish_reading(&mut source, &mut migration);
+    cluster.kill("gateway-0").unwrap();
+    kill_keepers(&cluster);
+    check_cache(&mut migration.finish(&cluster));
+}
+
+#[test]
+fn a_reader_goes_on_when_its_migration_is_cancelled() {
+    let (_cluster, mut source, mut migration) = read_during_a_migration();
+    writeln!(migration.monitor, "migrate_cancel").unwrap();
+    check_cache(&mut source);
+}
+
+#[test]
+fn a_guest_goes_on_writing_while_a_pass_of_its_migration_lasts() {
+    let (cluster, mut source) = boot();
+    let _migration = Migration::begin(&cluster);
+    source.run("dd if=/bin/busybox of=/dev/vda bs=4k count=256 oflag=direct");
 }

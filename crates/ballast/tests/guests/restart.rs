@@ -82,7 +82,7 @@ fn a_guest_that_is_paused_while_its_gateway_restarts_goes_on() {
 
 /// QEMU 7.2 watches its socket no more once that has closed while the device was stopped.
 #[test]
-#[should_panic = "known issue keeper-1"]
+#[should_panic = "known issue keeper-2"]
 fn such_a_guest_needs_no_help_when_its_keeper_is_killed_again() {
     let (cluster, mut machine) = boot();
     restart_while_paused(&cluster, kill_keepers);
@@ -95,7 +95,7 @@ fn such_a_guest_needs_no_help_when_its_keeper_is_killed_again() {
     eventually("the gateway", || cluster.run("vhost list").ok());
     assert!(runs_after(&cluster, "first", "stop\ncont"));
     machine.run(&format!("wait; {READ}"));
-    assert!(went_on, "known issue keeper-1: the disk hung until the guest was paused and resumed");
+    assert!(went_on, "known issue keeper-2: the disk hung until the guest was paused and resumed");
 }
 
 /// Stops the gateway, and has a guest write meanwhile. Returns it, and the path of its socket.

@@ -104,6 +104,11 @@ pub trait Guest: Send {
         false
     }
 
+    /// Whether it waits for something that no event announces, and so needs a turn from time to time.
+    fn needs_polling(&self) -> bool {
+        false
+    }
+
     /// Whether it has kept memory waiting on its socket since the last call.
     fn is_hoarding(&mut self) -> bool {
         false

@@ -202,6 +202,10 @@ impl Guest for Connection {
         self.device.is_migrating()
     }
 
+    fn needs_polling(&self) -> bool {
+        self.device.has_withheld_answers()
+    }
+
     fn has_hung_up(&self) -> bool {
         let mut sockets = [self.device.as_fd()].into_iter().chain(self.device.kept_socket());
         sockets.any(|socket| far_end(socket) != FarEnd::Open)

@@ -70,6 +70,8 @@ pub struct Lane {
     to_flush: Vec<ClientId>,
     /// Blocked while the lane was behind, so that no completion of their own may come to wake them.
     starved: BTreeSet<ClientId>,
+    /// Guests that get a turn at the next retry, because they [need polling](Guest::needs_polling).
+    polled: BTreeSet<ClientId>,
     route: Route,
     /// Those who are not yet served, and until when each waits for others' probes.
     newcomers: Vec<(Newcomer, Time)>,
@@ -118,6 +120,7 @@ impl Lane {
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
+            polled: BTreeSet::new(),
             route,
             newcomers: Vec::new(),
             heralds: FxHashMap::default(),
@@ -445,6 +448,9 @@ impl Lane {
         if seat.guest.is_withholding() && self.withholding.insert(client) {
             self.next_probe = now;
         }
+        if seat.guest.needs_polling() {
+            self.polled.insert(client);
+        }
         let held = seat.guest.held();
         let before = self.accounts.count(&mut seat.holding, held);
         match seat.pulled {
@@ -543,9 +549,10 @@ impl Lane {
         if self.next_retry <= now {
             self.next_retry = Time::NEVER;
             let first: Vec<_> = self.accounts.first_in_line().collect();
-            first.into_iter().for_each(|client| self.wake(client));
+            let polled = mem::take(&mut self.polled);
+            first.into_iter().chain(polled).for_each(|client| self.wake(client));
         }
-        if self.accounts.first_in_line().next().is_some() {
+        if self.accounts.first_in_line().next().is_some() || !self.polled.is_empty() {
             self.next_retry = self.next_retry.min(now + budget::RETRY);
         }
     }
