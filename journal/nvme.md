@@ -55,6 +55,7 @@ Our NVMe client went on waiting for the rest of a reply while it had requests to
 
 **Linux logs errors for read-ahead when the gateway is killed.** We added a reader through the page cache to the guest's test, and three deaths of the gateway gave three lines of
 `I/O error ... op 0x0:(READ) flags 0x4080700`. Those flags ask the driver to fail fast, so it cancels such a request and does not send it again. The page cache then reads the pages itself,
-and the reader saw the right bytes and no error. A target that is dead can do nothing about it. The committed test reads past the page cache, and allows no such line.
+and the reader saw the right bytes and no error. A target that is dead can do nothing about it. One test reads past the page cache, and allows no such line. Another also reads through it,
+and allows only those lines: its reader must get the right bytes and no error.
 
 The fuzz target ran 3.3 million inputs under libFuzzer, and found nothing.

@@ -93,7 +93,7 @@ own-2 where the gateway restarts too (P3 and P18), guests-8b (P28) and promises-
 | the simulator's time to heal | A group may be late only for a held-up link among its own nodes and the monitors. It used to be any link at all. | the same |
 | scenarios that take two copies | The victims are frozen, and lagging is allowed for 0.1 s before they are killed. | With the roll call of a lag removed, `sound-survivor` fails in 3 runs of 4, and did in neither of 2 before. Five variants of `long-absence` still bar lagging, since their monitors die before the fault |
 | `collapse` | No request waits for 10 s. | It passed, with a longest wait of 1.0 s, in one run. Like all long scenarios it is not in CI |
-| Linux guests | Two readers compare a file beside the faults, on NVMe too, and the kernel may log no error. | They pass. They read past the page cache, as Linux [logs its own cancelled read-ahead](nvme.md#what-is-left) as an error |
+| Linux guests | Two readers compare a file beside the faults, on NVMe too, and the kernel may log no error. | They pass. They read past the page cache. A third has since been added that reads through it. On NVMe that is a second test, which lets Linux [log its own cancelled read-ahead](nvme.md#what-is-left) and nothing else |
 | tests that need root, FUSE or loop devices | With `CI` set, one that cannot run fails. | Run as a normal user, they fail with it and are skipped without |
 
 ### The check of those changes, and of others

@@ -134,7 +134,7 @@ impl Machine {
         self.run(AWAIT_PROGRESS);
     }
 
-    /// It is reads that change the guest's memory behind QEMU's back.
+    /// One reader goes through the page cache, and so reads ahead.
     pub fn begin_reading(&mut self) {
         self.run(
             "cp /bin/busybox /mnt; sync; (until [ -e /enough ]; do echo 3 >/proc/sys/vm/drop_caches; \
@@ -142,8 +142,7 @@ impl Machine {
         );
     }
 
-    /// Two readers go past the page cache, whose
-    /// read-ahead asks to be failed rather than sent again, and is then logged as an error.
+    /// Two readers go past the page cache.
     pub fn begin_reading_directly(&mut self) {
         self.run("head -c 1048576 /dev/urandom >/fixed && cp /fixed /mnt && sync");
         self.run(
@@ -153,8 +152,13 @@ impl Machine {
     }
 
     pub fn stop_and_reboot_and_check(&mut self) {
+        self.stop_and_reboot_and_check_with(NO_ERRORS);
+    }
+
+    /// `check_log` judges what the kernel has logged.
+    pub fn stop_and_reboot_and_check_with(&mut self, check_log: &str) {
         self.run(STOP_WRITING);
-        self.run(NO_ERRORS);
+        self.run(check_log);
         self.run("reboot -f");
         self.run(&self.attach.clone());
         self.run(CHECK_FILES);

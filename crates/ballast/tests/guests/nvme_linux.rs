@@ -31,8 +31,8 @@ fn connect(cluster: &Cluster, machine: &mut Machine) {
     ));
 }
 
-#[test]
-fn a_guest_on_nvme_keeps_its_files_through_faults() {
+/// Its readers go past the page cache.
+fn boot_and_begin_work() -> (Cluster, Machine) {
     let cluster = qemu::cluster();
     export(&cluster, 256 * MIB);
     let mut machine = Machine::boot(&cluster, NETWORK);
@@ -43,7 +43,30 @@ fn a_guest_on_nvme_keeps_its_files_through_faults() {
         until("[ -e /dev/nvme0n1 ]")
     ));
     machine.run("[ $(cat /sys/class/nvme/nvme0/queue_count) = 3 ]");
-    qemu::write_files_through_faults(&cluster, &mut machine);
+    machine.begin_writing();
+    machine.begin_reading_directly();
+    (cluster, machine)
+}
+
+#[test]
+fn a_guest_on_nvme_keeps_its_files_through_faults() {
+    let (cluster, mut machine) = boot_and_begin_work();
+    qemu::cause_faults(&cluster, &mut machine);
+    machine.stop_and_reboot_and_check();
+}
+
+/// When its connection breaks, Linux fails a read-ahead itself, logs that, and reads the pages again.
+/// Only that may be logged, and the reader must see no error and no wrong byte.
+#[test]
+fn and_so_does_one_that_reads_through_its_page_cache() {
+    let (cluster, mut machine) = boot_and_begin_work();
+    machine.begin_reading();
+    qemu::cause_faults(&cluster, &mut machine);
+    // The block layer's line has the flag of a read-ahead. The driver's says that the host aborted a read.
+    let excused = "I/O error, .* op 0x0:.READ. flags 0x[0-9a-f]*[89a-f][0-9a-f]{4} |\
+        Cmd.0x2. @ .*sct 0x3 / sc 0x7[01]";
+    let check_log = NO_ERRORS.replace("dmesg", &format!("dmesg | grep -v -E '{excused}'"));
+    machine.stop_and_reboot_and_check_with(&check_log);
 }
 
 #[test]

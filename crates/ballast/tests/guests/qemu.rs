@@ -19,10 +19,17 @@ pub fn vhost_device(socket: &str) -> String {
     )
 }
 
-pub fn write_files_through_faults(cluster: &Cluster, machine: &mut Machine) {
-    let acting = cluster.acting("disk", 0).unwrap();
+fn write_files_through_faults(cluster: &Cluster, machine: &mut Machine) {
     machine.begin_writing();
     machine.begin_reading_directly();
+    machine.begin_reading();
+    cause_faults(cluster, machine);
+    machine.stop_and_reboot_and_check();
+}
+
+/// The guest's writers must make progress after each.
+pub fn cause_faults(cluster: &Cluster, machine: &mut Machine) {
+    let acting = cluster.acting("disk", 0).unwrap();
     cluster.disk_fault(&acting[1], "slow 50 50 1").unwrap();
     machine.run(AWAIT_PROGRESS);
     cluster.kill(&acting[0]).unwrap();
@@ -31,7 +38,6 @@ pub fn write_files_through_faults(cluster: &Cluster, machine: &mut Machine) {
         cluster.restart("gateway-0").unwrap();
         machine.run(AWAIT_PROGRESS);
     }
-    machine.stop_and_reboot_and_check();
 }
 
 #[test]
@@ -81,6 +87,7 @@ fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let mut source = Machine::boot(&cluster, &vhost_device(&export(&cluster, 256 * MIB)));
     source.begin_writing();
+    // It is reads that change the guest's memory behind QEMU's back.
     source.begin_reading();
 
     cluster.run("volume share disk").unwrap();
