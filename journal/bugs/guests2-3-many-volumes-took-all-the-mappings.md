@@ -8,6 +8,7 @@
 And half of each limit is now set aside as 512 equal allowances, one for each volume, which no other volume can take (`quota.rs`).
 
 **Tests.** `whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate`, which was the reproducer and was expected to fail, and `whoever_holds_many_volumes_leaves_a_large_guest_room_to_migrate`.
+`whoever_holds_many_volumes_leaves_room_for_a_newcomer` fails if volumes get no allowances.
 
 **Cost.** One volume's guests can map 16 TiB, where they could map 32. The room is still finite. Once it is full, a new guest is refused if it has over 64 GiB, or if 512 volumes are served already. The allowances of descriptors are large enough only with the package's `LimitNOFILE`, or one near it.
 

@@ -166,18 +166,28 @@ fn ledger() -> MutexGuard<'static, Ledger> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate() {
-        let (mut guest, memory) = (Share::new("guest"), Usage::NONE.with_mapping(4 << 30));
-        guest.set(memory).unwrap();
+    /// Holds 32 volumes, each with the largest mapping that it can get.
+    fn greedy_tenant() -> Vec<Share> {
         let grab = |volume: u32| {
             let mut share = Share::new(&volume.to_string());
             (12..46).rev().any(|bits| share.set(Usage::NONE.with_mapping(1 << bits)).is_ok());
             share
         };
-        let _greedy = Vec::from_iter((0..32).map(grab));
+        Vec::from_iter((0..32).map(grab))
+    }
+
+    #[test]
+    fn whoever_holds_many_volumes_leaves_a_connected_guest_room_to_migrate() {
+        let (mut guest, memory) = (Share::new("guest"), Usage::NONE.with_mapping(4 << 30));
+        guest.set(memory).unwrap();
+        let _greedy = greedy_tenant();
         let with_log = guest.set(memory.with_mapping(128 << 10));
         assert!(with_log.is_ok(), "the guest is disconnected");
+    }
+
+    #[test]
+    fn whoever_holds_many_volumes_leaves_room_for_a_newcomer() {
+        let _greedy = greedy_tenant();
         let newcomer = Share::new("newcomer").set(Usage::NONE.with_mapping(32 << 30));
         assert!(newcomer.is_ok(), "an ordinary guest is kept out");
     }
