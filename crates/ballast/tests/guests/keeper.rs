@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ballast_verify::cluster::{Cluster, has_namespaces};
 use ballast_vhost::front_end::{FrontEnd, message, request, tell};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, geteuid, kill_process};
 
 use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
 use crate::needs;
@@ -17,7 +17,7 @@ use crate::qemu::vhost_device;
 use crate::raw::Raw;
 use crate::restart::{READ, await_log, boot, restart_while_paused};
 use crate::vhost::export;
-use crate::{MIB, PROGRAM, eventually, options, path_of};
+use crate::{LIMIT, MIB, PROGRAM, eventually, options, path_of, sh};
 
 const WRITE: &str = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct";
 
@@ -242,6 +242,21 @@ fn one_socket_has_few_keepers_however_often_it_is_connected_to() {
     eventually("a keeper", || (connect(), keepers(&cluster)).1.pop());
 }
 
+/// So does a paused VM that has reconnected, until it is resumed.
+#[test]
+fn front_ends_that_stop_after_their_handshake_keep_no_other_from_their_socket() {
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    let connect = || {
+        let socket = UnixStream::connect(&path).unwrap();
+        socket.set_read_timeout(Some(LIMIT)).unwrap();
+        ask(&socket, message::GET_FEATURES);
+        socket
+    };
+    let _idle = Vec::from_iter((0..12).map(|_| connect()));
+    ask_for_size(&connect());
+}
+
 #[test]
 fn a_keeper_holds_no_lock_that_its_gateway_was_started_with() {
     let cluster = options().start().unwrap();
@@ -253,6 +268,33 @@ fn a_keeper_holds_no_lock_that_its_gateway_was_started_with() {
     assert_eq!(keepers(&cluster).len(), 1);
     let lock = fs::File::open(lock).unwrap();
     eventually("the lock", || lock.try_lock().ok());
+}
+
+/// The limit binds only an ordinary user, so the gateway becomes one that keeps its right to our files.
+#[test]
+fn a_gateway_serves_a_guest_however_few_processes_are_left_for_its_keeper() {
+    if !geteuid().is_root() {
+        return needs::skip("it runs a gateway as another user");
+    }
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    let (user, right) = (1_000_000 + std::process::id(), "+dac_override");
+    let as_user = format!("setpriv --reuid {user} --inh-caps {right} --ambient-caps {right}");
+    for spare in 0..3 {
+        restart_through(&cluster, &format!("exec {as_user}"));
+        eventually("the gateway", || Raw::open(&cluster.uri(0, "disk")).ok());
+        let pid = cluster.process("gateway-0").unwrap().pid;
+        let limit = fs::read_dir(format!("/proc/{pid}/task")).unwrap().count() + spare;
+        sh(&cluster, &format!("{as_user} prlimit --pid {pid} --nproc={limit}"));
+
+        let (guest, socket) = (FrontEnd::default(), UnixStream::connect(&path).unwrap());
+        ask_for_size(&socket);
+        guest.introduce(&socket);
+        guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
+        guest.offer(0);
+        assert_eq!(eventually("the write", || guest.status(0)), 0);
+    }
+    assert!(cluster.log("gateway-0").contains("has no keeper"), "the limit did not bind");
 }
 
 /// They could not outlive it, and each would be left as a zombie.

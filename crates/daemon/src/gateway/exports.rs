@@ -17,6 +17,7 @@ use ballast_wire::control::Migration;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +30,7 @@ use crate::config::GatewayConfig;
 const CONTROL: &str = "control";
 /// What follows a volume's name in that of its socket.
 pub const SUFFIX: &str = ".sock";
-/// How many of a socket's connections may be waiting for its volume. Others wait to be accepted.
+/// How many of a socket's connections may be waiting for its volume to open. Others wait to be accepted.
 const MAX_WAITING: usize = 4;
 const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
@@ -171,15 +172,16 @@ impl Exports {
 }
 
 async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lanes: Arc<Lanes>) {
-    let (mut waiting, keepers) = (JoinSet::new(), Arc::new(Keepers::default()));
+    let (mut in_lobby, keepers) = (JoinSet::new(), Arc::new(Keepers::default()));
+    let places = Arc::new(Semaphore::new(MAX_WAITING));
     loop {
-        if waiting.len() == MAX_WAITING {
-            waiting.join_next().await;
-        }
+        let place = places.clone().acquire_owned().await.expect("it is never closed");
         let (socket, export, lanes) = (accept(&listener).await, export.clone(), lanes.clone());
         let keepers = keepers.clone();
-        waiting.spawn(async move {
-            if let Err(error) = vhost_lobby::admit(socket, &export, &keepers, slots, &lanes).await {
+        while in_lobby.try_join_next().is_some() {}
+        in_lobby.spawn(async move {
+            let admitted = vhost_lobby::admit(socket, &export, &keepers, slots, &lanes, place);
+            if let Err(error) = admitted.await {
                 // The protocol has no way to tell the front end why.
                 tracing::warn!(volume = export.volume, "refused a vhost-user-blk guest: {error}");
             }

@@ -20,6 +20,7 @@ use ballast_vhost::{Device, Slots};
 use ballast_wire::control::AttachError::{Forbidden, InUse, Unknown};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
@@ -32,12 +33,16 @@ use super::vhost_note::Note;
 const OPEN_RETRY: Duration = Duration::from_millis(500);
 
 /// Moves the guest to its volume's lane, or says why it was dropped.
+///
+/// It gives up its `place` when the volume first opens. From then on it waits only for its own front
+/// end, which may take for ever, and it is bounded as a seated guest is.
 pub async fn admit(
     socket: UnixStream,
     export: &Export,
     keepers: &Keepers,
     slots: Slots,
     lanes: &Lanes,
+    place: OwnedSemaphorePermit,
 ) -> anyhow::Result<()> {
     let volume = &export.volume;
     let (socket, is_kept) = keep(socket, export, keepers, slots).await;
@@ -46,7 +51,8 @@ pub async fn admit(
         // What a keeper says first decides what may be opened.
         answer(&socket, &mut device).await?;
     }
-    let claim = open(&socket, &mut device, volume, lanes).await.inspect_err(|_| device.refuse())?;
+    let opened = open(&socket, &mut device, volume, lanes, place).await;
+    let claim = opened.inspect_err(|_| device.refuse())?;
     device.bind_to(number(&claim))?;
     device.resize(claim.size);
     claim.seat(Connection::new(device)?);
@@ -80,8 +86,9 @@ async fn open(
     device: &mut Device,
     volume: &str,
     lanes: &Lanes,
+    place: OwnedSemaphorePermit,
 ) -> anyhow::Result<Claim> {
-    let (mut has_warned, mut is_in_doubt) = (false, false);
+    let (mut place, mut has_warned, mut is_in_doubt) = (Some(place), false, false);
     loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
@@ -90,6 +97,7 @@ async fn open(
             opened = lanes.open(volume.to_owned()) => opened,
             error = converse(socket, device) => return Err(error.into()),
         };
+        place.take_if(|_| opened.is_ok());
         let refusal = match opened {
             Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
                 break;
