@@ -58,11 +58,9 @@ impl Server {
         authority: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        runtime.spawn(crate::renewal::look_after(
-            keyring.clone(),
-            credential.to_owned(),
-            authority,
-        ));
+        let (own_keyring, credential) = (keyring.clone(), credential.to_owned());
+        let renew = move || crate::renewal::look_after(own_keyring, credential, authority);
+        thread::Builder::new().name("renewal".into()).spawn(renew)?;
         let server = Self { runtime: runtime.handle().clone(), keyring: keyring.clone() };
         let run = move || runtime.block_on(future::pending::<()>());
         thread::Builder::new().name("http".into()).spawn(run)?;

@@ -7,7 +7,7 @@
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
@@ -15,8 +15,6 @@ use axum::http::Method;
 use ballast_monitor::admin::CREDENTIAL_LIFETIME;
 use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Orders, TrustError};
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use crate::api::{Certified, Client, ClientError, CredentialInUse, RenewalRequest};
 use crate::{SwitchSecret, files};
@@ -65,8 +63,8 @@ pub fn authorities_digest(credential: &Credential) -> u64 {
     hash.as_ref()[..6].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-/// Never returns.
-pub(crate) async fn look_after(keyring: Keyring, path: PathBuf, authority: Option<PathBuf>) {
+/// Never returns. It needs a thread of its own from the start, since none may be had later.
+pub(crate) fn look_after(keyring: Keyring, path: PathBuf, authority: Option<PathBuf>) {
     // While the signing key is being replaced, the monitors must hear even of the one that it starts with.
     let first = keyring.credential();
     let reported = (first.authorities().len() == 1).then_some(first.identity().serial);
@@ -74,7 +72,7 @@ pub(crate) async fn look_after(keyring: Keyring, path: PathBuf, authority: Optio
     let (mut modified, mut retry_at, mut retry) = (None, Instant::now(), RENEWAL_POLL);
     let mut secret_modified = None;
     loop {
-        sleep(RENEWAL_POLL).await;
+        thread::sleep(RENEWAL_POLL);
         if has_changed(&SwitchSecret::path_beside(&care.path), &mut secret_modified) {
             retry_at = Instant::now();
         }
@@ -85,10 +83,7 @@ pub(crate) async fn look_after(keyring: Keyring, path: PathBuf, authority: Optio
         let Some(orders) = care.keyring.orders().filter(|_| Instant::now() >= retry_at) else {
             continue;
         };
-        let turn = spawn_blocking(move || (care.take_turn(&orders), care));
-        let outcome;
-        (outcome, care) = turn.await.expect("a panic ends the process");
-        match outcome {
+        match care.take_turn(&orders) {
             Ok(()) => retry = RENEWAL_POLL,
             Err(error) => {
                 tracing::warn!("{error:#}");

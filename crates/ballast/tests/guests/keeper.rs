@@ -270,7 +270,27 @@ fn a_keeper_holds_no_lock_that_its_gateway_was_started_with() {
     eventually("the lock", || lock.try_lock().ok());
 }
 
-/// The limit binds only an ordinary user, so the gateway becomes one that keeps its right to our files.
+/// Restarts the gateway, and lets it start only so many more threads and processes. The limit binds
+/// only an ordinary user, so it becomes one that keeps its right to our files.
+fn restart_with_spare_processes(cluster: &Cluster, spare: usize) {
+    let (user, right) = (1_000_000 + std::process::id(), "+dac_override");
+    let as_user = format!("setpriv --reuid {user} --inh-caps {right} --ambient-caps {right}");
+    restart_through(cluster, &format!("exec {as_user}"));
+    eventually("the gateway", || Raw::open(&cluster.uri(0, "disk")).ok());
+    let pid = cluster.process("gateway-0").unwrap().pid;
+    let limit = fs::read_dir(format!("/proc/{pid}/task")).unwrap().count() + spare;
+    sh(cluster, &format!("{as_user} prlimit --pid {pid} --nproc={limit}"));
+}
+
+fn connect_and_write(path: &str) {
+    let (guest, socket) = (FrontEnd::default(), UnixStream::connect(path).unwrap());
+    ask_for_size(&socket);
+    guest.introduce(&socket);
+    guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
+    guest.offer(0);
+    assert_eq!(eventually("the write", || guest.status(0)), 0);
+}
+
 #[test]
 fn a_gateway_serves_a_guest_however_few_processes_are_left_for_its_keeper() {
     if !geteuid().is_root() {
@@ -278,23 +298,26 @@ fn a_gateway_serves_a_guest_however_few_processes_are_left_for_its_keeper() {
     }
     let cluster = options().start().unwrap();
     let path = export(&cluster, MIB);
-    let (user, right) = (1_000_000 + std::process::id(), "+dac_override");
-    let as_user = format!("setpriv --reuid {user} --inh-caps {right} --ambient-caps {right}");
     for spare in 0..3 {
-        restart_through(&cluster, &format!("exec {as_user}"));
-        eventually("the gateway", || Raw::open(&cluster.uri(0, "disk")).ok());
-        let pid = cluster.process("gateway-0").unwrap().pid;
-        let limit = fs::read_dir(format!("/proc/{pid}/task")).unwrap().count() + spare;
-        sh(&cluster, &format!("{as_user} prlimit --pid {pid} --nproc={limit}"));
-
-        let (guest, socket) = (FrontEnd::default(), UnixStream::connect(&path).unwrap());
-        ask_for_size(&socket);
-        guest.introduce(&socket);
-        guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
-        guest.offer(0);
-        assert_eq!(eventually("the write", || guest.status(0)), 0);
+        restart_with_spare_processes(&cluster, spare);
+        connect_and_write(&path);
     }
     assert!(cluster.log("gateway-0").contains("has no keeper"), "the limit did not bind");
+}
+
+#[test]
+fn with_none_left_it_outlives_a_check_of_its_credential_and_a_reload() {
+    if !geteuid().is_root() {
+        return needs::skip("it runs a gateway as another user");
+    }
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    restart_with_spare_processes(&cluster, 0);
+    thread::sleep(Duration::from_secs(3));
+    connect_and_write(&path);
+    cluster.signal("gateway-0", Signal::USR2).unwrap();
+    await_log(&cluster, "not reloading");
+    connect_and_write(&path);
 }
 
 /// They could not outlive it, and each would be left as a zombie.

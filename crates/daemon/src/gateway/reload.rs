@@ -28,7 +28,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use socket2::{SockAddr, Socket};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::lanes::Lanes;
@@ -161,8 +161,12 @@ impl Invocation {
         let mut trial = self.command();
         trial.arg("--check").arg(format.to_string());
         trial.env(trial::RUNNING, "1").stdin(file_of(&serde_json::to_vec(&running)?)?);
-        let outcome = spawn_blocking(move || trial.output()).await?;
-        let outcome = outcome.with_context(|| format!("cannot run {}", self.program.display()))?;
+        // Tokio's `spawn_blocking` would panic if keepers had left no room for a thread.
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        let run = move || drop(done.send(trial.output()));
+        std::thread::Builder::new().spawn(run).context("cannot start a thread")?;
+        let outcome =
+            outcome.await?.with_context(|| format!("cannot run {}", self.program.display()))?;
         ensure!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stderr).trim());
         // Without the monitors this program can go on serving, and the next could open nothing.
         let answer = lanes.describe(String::new(), None).await;
