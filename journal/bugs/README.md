@@ -92,6 +92,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [monitor-6, monitor-R1, monitor-R2](monitor-6-three-queues-of-the-leader.md): one party crowded out the others at the leader
 - [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused
+- [forgot-1](forgot-1-a-flattening-outlived-its-grant.md): a gateway went on flattening a clone after its grant had been withdrawn
 - [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing

@@ -174,6 +174,11 @@ impl Gateway {
                 Event::Opened { result: Ok(Opened { size, .. }), .. } => {
                     flattening.size = Some(size)
                 }
+                // The grant has been withdrawn. If it has not, the monitor will ask again.
+                Event::Completed { client, result: Err(CommandError::Denied), .. } => {
+                    self.flattenings.swap_remove(at);
+                    self.close(now, client);
+                }
                 Event::Completed { client, result, .. } => {
                     let writes = flattening.handle_answer(now, result);
                     if flattening.size == Some(flattening.done()) {

@@ -78,7 +78,7 @@ impl Layers {
 
     pub fn hear_progress(&mut self, state: &State, gateway: GatewayId, progress: FlattenProgress) {
         let FlattenProgress { incarnation, export, .. } = progress;
-        if state.holder(gateway, incarnation, export).is_some() {
+        if state.may_flatten(gateway, incarnation, export) {
             self.flattenings.insert(export, ((gateway, incarnation), progress));
         }
     }
@@ -190,7 +190,9 @@ impl Layers {
     fn flatten(&mut self, world: &mut World, gateways: &Gateways, commands: &mut Vec<Command>) {
         let (now, state) = (world.now, world.state);
         let flattening = &state.forest.flattening;
-        self.flattenings.retain(|export, _| flattening.contains_key(export));
+        self.flattenings.retain(|export, ((gateway, _), _)| {
+            flattening.contains_key(export) && is_granted(state, *export, *gateway)
+        });
         for (&volume, &(life, FlattenProgress { done, .. })) in &self.flattenings {
             if done > flattening[&volume] && state.is_current(life.0, life.1) {
                 let flattened = GatewayCommand::Flattened { volume, done };
@@ -216,7 +218,11 @@ impl Layers {
 pub const UNSPREAD: &str = "the volume was taken from a gateway, and a node of a group that is \
     stalled has yet to hear of that; see `ballast status`";
 
-/// Whoever is doing it, unless that one has long been silent, or else any that may open the clone.
+fn is_granted(state: &State, export: VolumeId, gateway: GatewayId) -> bool {
+    state.catalogue.get(export).is_some_and(|it| it.is_granted_to(&state.gateways[&gateway].name))
+}
+
+/// Whoever is doing it, unless that one has long been silent or lost its grant, or else any that may open the clone.
 fn choose_flattener(
     world: &World,
     gateways: &Gateways,
@@ -225,12 +231,12 @@ fn choose_flattener(
 ) -> Option<GatewayId> {
     let state = world.state;
     let silence = |gateway| gateways.silence(world.now, (gateway, state.map.gateways[&gateway]));
-    if let Some(holder) = state.users_of(export).find(|it| silence(*it) < MAX_SILENCE) {
+    let mut holders = state.users_of(export).filter(|it| is_granted(state, id, *it));
+    if let Some(holder) = holders.find(|it| silence(*it) < MAX_SILENCE) {
         return Some(holder);
     }
     let fit = state.map.gateways.iter().filter(|&(&gateway, &incarnation)| {
-        gateways.is_up(world.now, (gateway, incarnation))
-            && export.is_granted_to(&state.gateways[&gateway].name)
+        gateways.is_up(world.now, (gateway, incarnation)) && is_granted(state, id, gateway)
     });
     let fit: Vec<_> = fit.map(|(gateway, _)| *gateway).collect();
     fit.get(id.0.wrapped::<usize>().checked_rem(fit.len())?).copied()

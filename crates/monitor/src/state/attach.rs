@@ -199,7 +199,7 @@ impl State {
                 }
             }
             GatewayCommand::Flattened { volume, done } => {
-                if self.holder(id, life, volume).is_some() {
+                if self.may_flatten(id, life, volume) {
                     self.note_flattened(volume, done);
                 }
             }

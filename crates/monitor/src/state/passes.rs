@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{Change, VolumeId};
+use ballast_map::{Change, GatewayId, Incarnation, VolumeId};
 
 use super::{State, Volume};
 
@@ -29,8 +29,9 @@ impl State {
         let mut passes = std::mem::take(&mut volume.passes);
         let is_free = volume.is_shared() || volume.holders.is_empty();
         passes.retain(|lane, _| {
-            volume.holders.contains_key(lane)
-                || is_free && volume.is_granted_to(&self.gateways[lane].name)
+            // No order waits for a flattening, so its holder may have lost the grant.
+            (is_free || volume.holders.contains_key(lane))
+                && volume.is_granted_to(&self.gateways[lane].name)
         });
         volume.passes = passes;
         let bearers = volume.bearers();
@@ -38,6 +39,12 @@ impl State {
         if bearers != before || is_unlisted {
             self.change(Change::Bearers(id, bearers));
         }
+    }
+
+    /// Whether the lane holds a flattening's `export`, and has not lost the right to it.
+    pub fn may_flatten(&self, lane: GatewayId, life: Incarnation, export: VolumeId) -> bool {
+        self.holder(lane, life, export).is_some()
+            && self.catalogue.get(export).is_some_and(|it| it.passes.get(&lane) == Some(&life))
     }
 
     /// The volume is being deleted, but its chunks may stay for its clones.

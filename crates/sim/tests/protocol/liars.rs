@@ -9,7 +9,7 @@ use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Route, gateway, kind_of, micros, millis, name_of, seconds};
 use ballast_wire::client::{Action, Outcome, Read, Refusal, Reply, Request, Write};
-use ballast_wire::control::{FromNode, ToGateway};
+use ballast_wire::control::{FlattenProgress, FromGateway, FromNode, ToGateway};
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
 use ballast_wire::{MapMessage, Message, Position, Signature};
 
@@ -326,6 +326,65 @@ fn the_pass_for_a_parent_ends_with_the_clone_or_its_grant() {
         });
         assert_eq!(outcome, DENIED);
     }
+}
+
+/// Gateway 0 is held up in the middle of its copy, and then loses its grant. Returns its write.
+fn withdraw_a_flattening(s: &mut Script, tap: &Tap) -> Request {
+    s.write(block(0, 0));
+    take_snapshot(s);
+    let clone = SnapshotOrder::Clone(vec!["clone".into()]);
+    s.order(Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order: clone });
+    s.lose(Route::out_of(gateway(0)).only("Blocks"));
+    grant_clone(s, &[0]);
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.run_for(seconds(1));
+    let write = tap.last_write();
+    assert!(write.stack.as_ref().is_some_and(|it| it.is_for_flattening()));
+    s.lose(Route::out_of(gateway(0)).only("Detach"));
+    grant_clone(s, &[]);
+    write
+}
+
+fn grant_clone(s: &mut Script, gateways: &[u32]) {
+    let names = gateways.iter().map(|number| name_of(gateway(*number))).collect();
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Grant(Some(names)) });
+    s.run_for(millis(100));
+}
+
+fn is_flattened(s: &Script, write: &Request) -> bool {
+    s.map().deleted.contains(write.stack.as_ref().and_then(|it| it.export).expect("it has one"))
+}
+
+#[test]
+fn a_flattening_s_pass_ends_with_its_grant_and_whoever_has_one_goes_on() {
+    for successor in [0, 1] {
+        let mut s = Script::exclusive();
+        let tap = Tap::new(&mut s);
+        let write = withdraw_a_flattening(&mut s, &tap);
+        assert_eq!(tap.trim(&mut s, write.clone()), DENIED);
+        s.run_for(seconds(3));
+        s.mend_all();
+        grant_clone(&mut s, &[successor]);
+        s.run_for(seconds(3));
+        assert!(is_flattened(&s, &write));
+        s.guest = s.open(gateway(successor), "clone");
+        s.read(block(0, 0));
+    }
+}
+
+/// The clone would lose all that had not been copied.
+#[test]
+fn nor_is_that_gateway_believed_when_it_says_that_it_has_finished() {
+    let mut s = Script::exclusive();
+    let tap = Tap::new(&mut s);
+    let write = withdraw_a_flattening(&mut s, &tap);
+    let export = write.stack.as_ref().and_then(|it| it.export).expect("it has one");
+    let progress =
+        FlattenProgress { incarnation: write.incarnation, export, done: u64::MAX, obstacle: None };
+    let leader = s.leader().expect("there is one");
+    s.inject(gateway(0), leader, Message::FromGateway(FromGateway::Flattening(progress)));
+    s.run_for(seconds(1));
+    assert!(!is_flattened(&s, &write));
 }
 
 /// A clone has no snapshot, and so only its pass keeps a gateway from the layer beneath it.
