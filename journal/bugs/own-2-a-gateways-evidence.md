@@ -30,7 +30,7 @@ A welcome grows by a few bytes for each open volume, and each lane that has had 
 
 **A reload or a crash lost the proofs.** Each lane now appends them to a file in the host's memory before its guests hear of the writes, and every lane of the next process takes over all of them.
 `a_gateway_hands_its_proofs_…` and the story after it failed before, and `guests/forgotten.rs` does the same on real processes. The promise check's play in which the gateway restarts now holds.
-It costs one write to shared memory in each turn that ends a guest's write. A position that a lying node has made up now outlives the gateway's restart too, until a `declare-lost` or a salvage, or until that file is removed.
+It costs one write to shared memory in each turn that ends a guest's write, which has not been measured. A position that a lying node has made up now outlives the gateway's restart too, until a `declare-lost` or a salvage, or until that file is removed.
 
 **Any 32 restarts pushed the gap out.** Gaps that follow a proved restart, or a split, now go first. `the_proof_counts_though_its_gateway_is_unheard_…` failed before.
 

@@ -5,7 +5,7 @@
 
 | who lies | what it could do | its test |
 | --- | --- | --- |
-| a gateway | move the lead of every group among its members, again and again | `a_gateway_that_lies_about_its_waits…`, which is expected to fail |
+| a gateway | move the lead of every group among its members, every 2 s | `a_gateway_that_lies_about_its_waits…`, which is expected to fail |
 | a primary | have a healthy member left out of the groups that it leads, and start copies for them | `a_primary_that_lies_about_its_waits…` |
 
 No data is lost, no group goes below two members, and no node is lagged or sidelined for it. The rate of changes is [bounded](../../docs/internals/monitor.md#groups-that-make-no-progress), and revoking the liar's credential ends them.
@@ -18,6 +18,14 @@ that is cut off, and a liar need only keep silent towards them. The leader sees 
 If it was right, its successor names the same member. A node that is really stalled is named by many primaries at once, so that cure is as quick as before. One that only a single primary waits for takes a few seconds more.
 A primary is still believed in a group that has no three sound members, where its word starts a copy. Two liars can still have a member left out.
 
+**What bounds a gateway now.** A lane that has nothing open is not heard. To keep a lead moving, a liar must name every member in turn, which helps no honest gateway. So once a credential has named them all,
+the wait for each change doubles after the sixth, up to 16 s. In three minutes a liar moved one lead 90 times, and now 13 (`but_it_moves_them_ever_more_seldom`, which failed before, as did `and_none_if_it_has_no_volume`).
+A gateway that names fewer members is served as quickly as before. The cost falls on one that has long reached no member and then reaches only one: it may wait about 35 s more, unless its complaints move the lead first (`a_gateway_that_has_long_reached_no_node_…`).
+The wait cannot grow further, since the first member would be forgiven, and lead again, before the third had been tried.
+
+**Two other ideas do not help.** A member could be asked whether it has heard the gateway, but a liar need only keep silent towards it. That would pass the expected-failure test, whose liar happens to keep its links, and stop no real one.
+Only groups that hold an open volume could count, but a volume with a few chunks for each group is in nearly all of them, and needs no space.
+
 **What would mend the rest.** Members could pass a gateway's writes on to the primary, so that no lead need move for a cut. That is a second path for every write, on which a node speaks for a gateway.
 We have not built it: the harm that it would prevent is a few milliseconds for each group, and a mistake in it could lose data.
 
@@ -25,4 +33,3 @@ We have not built it: the harm that it would prevent is a few milliseconds for e
 
 **Attacked.** A lying primary named both backups, all three members, and each backup in turn, for 400 reports, and no other node was left out. A member that every primary fails to feed is dropped after 5 s, if only one group shows it.
 A fault between one primary and one member stalled the group again and again, which is [gateway4-3](gateway4-fixes-that-cost-too-much.md). The argument about gateways was checked, and holds for one that has a large volume open.
-The leader could ignore a gateway that has none, but a liar can usually open one.

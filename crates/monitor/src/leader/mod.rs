@@ -209,7 +209,7 @@ impl Leader {
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Waits(waits)))
                 if world.state.map.gateways.contains_key(&gateway) =>
             {
-                self.stalls.hear_gateway(world, &self.groups, &waits);
+                self.stalls.hear_gateway(world, &self.groups, gateway, &waits);
                 self.waits.hear(world, gateway, &waits);
             }
             (_, Message::FromGateway(FromGateway::Waits(_))) => {}

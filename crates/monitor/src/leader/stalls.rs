@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{Epoch, GroupId, NodeId, Peer, Time};
+use ballast_map::{Epoch, GatewayId, GroupId, NodeId, Peer, Time};
 use ballast_wire::control::{Stall, Wait};
 
 use super::groups::{Groups, led_by};
@@ -24,6 +24,9 @@ const ROUND: Duration = Duration::from_millis(250);
 const MOST_CHANGES: (usize, usize) = (16, 128);
 /// Each change of a group doubles the wait for its next, so that slow work gets done in the end.
 const MAX_DOUBLINGS: u32 = 5;
+/// For a gateway that has named every member, the wait begins to double after so many changes, and does
+/// so this often. It must get round the members before the first is forgiven.
+const IN_CIRCLES: (u32, u32) = (6, 3);
 /// A primary that answers pings and reports no stall is most likely just busy, and so is everyone in a
 /// cold start. Such waits must last this many times as long.
 const BUSY: u32 = 4;
@@ -42,6 +45,8 @@ pub struct Stalls {
     claims: BTreeMap<(GroupId, Waiter, NodeId), Claim>,
     /// When each node was last named by each primary, in any group.
     named: BTreeMap<(NodeId, NodeId), Time>,
+    /// When each gateway, by its number, last said that it hears nothing from each member of a group.
+    unheard: BTreeMap<(u32, GroupId, NodeId), Time>,
     /// When each primary last gave up a group's lead for naming a member, and for how long.
     resigned: BTreeMap<(GroupId, NodeId), (Time, Duration)>,
     /// When each node in a group's doubts was last waited for. A new leader starts afresh.
@@ -59,6 +64,8 @@ enum Waiter {
     Primary,
     /// A gateway that hears nothing from the primary.
     CutOff,
+    /// One that has lately said so of every member. It reaches none, or lies, and no change has helped.
+    Circling,
     /// One whose pings it answers.
     Gateway,
 }
@@ -80,14 +87,28 @@ impl Stalls {
         }
     }
 
-    pub fn hear_gateway(&mut self, world: &World, groups: &Groups, waits: &[Wait]) {
+    pub fn hear_gateway(
+        &mut self,
+        world: &World,
+        groups: &Groups,
+        from: GatewayId,
+        waits: &[Wait],
+    ) {
+        // It has nothing to wait for. One that only reads may: a fence needs the primary too.
+        if world.state.gateways.get(&from).is_none_or(|it| it.volumes.is_empty()) {
+            return;
+        }
         for wait in waits.iter().take(Stall::MAX_IN_REPORT).filter(|wait| wait.is_write) {
             let Stall { group: id, interval, node } = wait.stall;
             let Some(group) = led_by(world.state, node, id, interval) else { continue };
             let is_active = groups.is_active(id, group);
             // Otherwise a gateway could end each interval before its primary has reported a stall.
             if wait.is_silent && (is_active || !self.changed.contains_key(&id)) {
-                self.note(world.now, Waiter::CutOff, wait.stall);
+                self.unheard.insert((from.number, id, node), world.now);
+                let is_named = |it: &NodeId| self.unheard.contains_key(&(from.number, id, *it));
+                let is_circling = group.acting.iter().all(is_named);
+                let waiter = if is_circling { Waiter::Circling } else { Waiter::CutOff };
+                self.note(world.now, waiter, wait.stall);
             } else if is_active && self.awaited(id).next().is_none() {
                 self.note(world.now, Waiter::Gateway, wait.stall);
             }
@@ -124,6 +145,7 @@ impl Stalls {
         self.changed.retain(|_, (last, _)| now - *last < MEMORY);
         self.cured.retain(|_, (last, _)| now - *last < MEMORY);
         self.resigned.retain(|_, (last, hold)| now - *last < *hold * 2 + MEMORY);
+        self.unheard.retain(|_, last| now - *last < MEMORY);
         self.named.retain(|_, last| now - *last < HOLD.1);
         self.claims.retain(|(id, ..), claim| {
             now - claim.last < FRESH && state.map.groups[id.0 as usize].interval == claim.interval
@@ -204,6 +226,10 @@ impl Stalls {
         let patience = match waiter {
             // No work is lost by passing over a primary that the request never reached.
             Waiter::CutOff => Stall::AFTER,
+            Waiter::Circling => {
+                let doublings = count(&self.changed, id).saturating_sub(IN_CIRCLES.0);
+                Stall::AFTER * (1 << doublings.min(IN_CIRCLES.1))
+            }
             Waiter::Primary => doubled(&self.cured),
             Waiter::Gateway => doubled(&self.changed) * BUSY,
         };

@@ -304,6 +304,45 @@ fn a_gateway_that_lies_about_its_waits_moves_only_a_few_primaries() {
 }
 
 #[test]
+fn but_it_moves_them_ever_more_seldom() {
+    let (mut cluster, _) = serving(Spec::default());
+    slander(&mut cluster, None, 120);
+    let mut moves = 0;
+    for _ in 0..180 {
+        let before = cluster.map().groups[0].primary();
+        slander(&mut cluster, None, 1);
+        moves += u32::from(cluster.map().groups[0].primary() != before);
+    }
+    assert!(moves <= 13, "it moved one lead {moves} times in three minutes");
+}
+
+#[test]
+fn and_none_if_it_has_no_volume() {
+    let (mut cluster, guests) = serving(Spec::default());
+    cluster.hang_up(guests[0]);
+    cluster.run_for(seconds(1));
+    let epoch = cluster.map().epoch;
+    slander(&mut cluster, None, 10);
+    assert_eq!(cluster.map().epoch, epoch);
+}
+
+#[test]
+fn a_gateway_that_has_long_reached_no_node_is_served_once_it_reaches_one_rack() {
+    let (mut cluster, guests) = serving(Spec { racks: 3, ..Spec::default() });
+    let sever_from = |cluster: &mut Cluster, racks| {
+        // Only its waits speak for it.
+        cluster.cut(Route::out_of(gateway(0)).only("Complaints"), Cut::Drops);
+        (0..racks).for_each(|far| sever_from_rack(cluster, 0, far));
+    };
+    sever_from(&mut cluster, 3);
+    (0..CHUNKS).for_each(|chunk| _ = cluster.submit(guests[0], Intent::Write, block(chunk, 1)));
+    cluster.run_for(seconds(200));
+    cluster.mend_all();
+    sever_from(&mut cluster, 2);
+    assert_served(&mut cluster, &guests, seconds(40));
+}
+
+#[test]
 fn a_primary_that_lies_about_its_waits_costs_no_group_a_member() {
     let ((mut cluster, _), liar) = (serving(Spec::default()), NodeId(0));
     let is_short = |it: &Cluster| it.map().groups.iter().any(|group| !group.acting.is_full());
