@@ -130,7 +130,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors
-- [final-1](final-1-a-quota-from-an-earlier-absence.md): a flood spent a quota that was left from an earlier absence
+- [final-1, consensus3-2](final-1-a-quota-from-an-earlier-absence.md): a flood spent a quota that was left from an earlier absence
 - [again-1](again-1-a-flood-outran-the-leaders-answer.md): a flood outran the quotas unless the leader answered at once
 - [node-6, own-7](again-what-the-stricter-brake-costs.md): what the stricter brake costs
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck

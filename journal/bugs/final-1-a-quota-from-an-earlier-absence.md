@@ -10,3 +10,7 @@ If the monitors had been down during its first absence, up to 3,301 were. It cou
 **Test.** `full::nor_one_that_is_left_from_an_earlier_absence_…` failed before. There is no other reproducer.
 
 **Cost.** While a home node is absent, a flood of first writes that follows a pause may wait for the leader's answer. If the monitors are down, each such flood waits 50 ms once, or 250 ms if the node was nearly full.
+
+**Attacked (consensus3-2).** A refusal was left over in the same way. A node was too full in one absence, came back, was emptied, and went away again. With the monitors down, first writes then waited for good,
+since a primary that has been refused does not fall back on its share. It now forgets the refusal when that node rejoins one of its groups.
+`full::a_refusal_from_an_earlier_absence_…` failed before, and is the first reproducer. The fix costs nothing.

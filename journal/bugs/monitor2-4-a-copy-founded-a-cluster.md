@@ -23,7 +23,12 @@ came up the next day, or its directory had been copied, or merely made private w
 Every file and process is then just as in a first deployment from that copy, so no rule can allow the one and refuse the other. The guide now has the copy taken after the first command.
 `even_if_the_monitors_machine_has_been_installed_afresh` is expected to fail.
 
+**Checked independently.** That argument holds for as long as an ordinary command founds a cluster. Whatever the first founding leaves behind is in a directory or on a machine that this story has lost.
+Keeping the leave outside the directory, or letting it lapse, only moves the corner, and brings monitor4-2 back. The one cure is that `init` gives no leave at all, so that every deployment must say `ballast monitor found`.
+That adds a step to the guide, and every script that follows it today would then wait for a quorum. It has not been adopted.
+
 **Cost.** One small file for each monitor, outside its `state`. A monitor that cannot write it warns, and goes on.
 
 The note was attacked with three monitors that had all lost their state, on real processes. A command with `founding = true` founded nothing, and after a restore the same directory worked.
 `nor_does_a_copy_…` was moved onto a shared fixture, and an independent check found the same steps and assertions.
+The test of monitor3-3 was later seen to fail with its fix taken out. Nothing checked that a real monitor names its format, which a refusal in `operators/commands.rs` now does.

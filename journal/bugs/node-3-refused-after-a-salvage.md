@@ -12,10 +12,11 @@ A salvage made the log leap past it only if the copy was incomplete.
 
 **Later.** `status` did not name a member's refusal as the cause of a wait. That is [gateway3-3](gateway3-small-faults.md).
 
-**Test.** `former::a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write` in the simulator, seen to fail without the fix. No test misses a `declare-lost`, which now takes the same path.
+**Test.** `former::a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write` in the simulator, seen to fail without the fix.
 
 **The reproducer afterwards.** `salvage-hang.sh`: the guest is served after the salvage.
 
 **Cost.** The map has one more number. A salvage makes gateways forget their evidence for every group until its next write, as `declare-lost` always did.
 
 **Attacked.** An acknowledgement that was delayed until after the order brought the bug back. That is mended as [node2-3](node2-3-a-late-acknowledgement.md).
+A gateway that reached no monitor then missed a `declare-lost` and a salvage, and learnt of both only from a node's whole map. It was served (`so_is_one_that_learns_of_a_lost_node…`).

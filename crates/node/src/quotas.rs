@@ -86,6 +86,11 @@ impl Quotas {
         }
     }
 
+    /// The node has caught up with a group, so a refusal from before may no longer hold.
+    pub fn note_return(&mut self, node: NodeId) {
+        self.all.entry(node).and_modify(|quota| quota.full_since = None);
+    }
+
     pub fn has_questions(&self) -> bool {
         !self.to_ask.is_empty()
     }

@@ -23,7 +23,8 @@ fn a_volume_lives_and_dies() {
     eventually("three members", || {
         (cluster.acting("disk", 1 << 30).unwrap().len() == 3).then_some(())
     });
-    assert!(cluster.run("volume locate disk 2G").is_err());
+    let refusal = cluster.run("volume locate disk 2G").unwrap_err().to_string();
+    assert!(!refusal.contains("too old"), "the monitors did not name their format: {refusal}");
 
     cluster.run("volume limit disk --iops 100").unwrap();
     cluster.run("volume limit disk --bandwidth 50M").unwrap();

@@ -80,3 +80,16 @@ fn events_are_dated_by_the_wall_clock_as_it_is_now() {
     let Ok(Reply::Events(events)) = events else { panic!() };
     assert!(events.last().unwrap().unix_ms > stepped);
 }
+
+#[test]
+fn a_wall_clock_that_leaps_a_year_and_comes_back_shuts_no_order_out_and_repeats_none() {
+    let mut quorum = Quorum::new(1, 34);
+    (0..1100).for_each(|number| _ = quorum.ask(1, create(&format!("v{number}"))).unwrap());
+    let key = Key::dated(1 + quorum.now.0 / 1_000_000, 1);
+    for (step, stepped) in [0, 365 * 24 * 3_600_000, 0].into_iter().enumerate() {
+        quorum.seat(1).monitor.as_mut().unwrap().handle_wall_clock(stepped);
+        quorum.submit(1, key, create("once"));
+        quorum.ask(1, create(&format!("step{step}"))).unwrap();
+        assert!(matches!(quorum.answer(key), Some(Ok(_))));
+    }
+}

@@ -65,6 +65,9 @@ impl Group {
         }
         self.replica.work.damage.hurry_all(cx.now);
         if cx.layout(self.replica.id).interval != self.replica.interval {
+            let acting = cx.layout(self.replica.id).acting.clone();
+            let returned = acting.into_iter().filter(|node| !self.replica.acting.contains(node));
+            returned.for_each(|node| cx.quotas.note_return(node));
             self.end_interval(cx);
             self.replica.enter_interval(cx);
             self.role = Role::new(cx, &self.replica);

@@ -210,6 +210,32 @@ fn a_gateway_that_stayed_up_is_served_after_a_salvage_gives_up_its_write() {
 }
 
 #[test]
+fn so_is_one_that_learns_of_a_lost_node_and_a_salvage_only_from_a_node_s_whole_map() {
+    let mut s = Script::exclusive();
+    let [a, b, c, _, spare] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.write(block(0, 1));
+    let monitors: Vec<_> = s.monitors().map(Into::into).collect();
+    s.partition(&[gateway(0).into()], &monitors);
+    [a, b].into_iter().for_each(|node| s.replace_disk(node, None));
+    s.give_up_writes();
+    [b, c].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    s.order_node(a, NodeOrder::DeclareLost);
+    s.order_node(c, NodeOrder::Salvage);
+    for order in [NodeOrder::Sideline, NodeOrder::Readmit].into_iter().cycle().take(40) {
+        s.order_node(spare, order);
+    }
+    s.run_for(seconds(5));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.await_answer(read);
+    s.write(block(0, 2));
+}
+
+#[test]
 fn so_is_one_whose_acknowledgement_of_that_write_comes_after_the_salvage() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;

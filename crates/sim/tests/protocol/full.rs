@@ -343,6 +343,22 @@ fn nor_one_that_is_left_from_an_earlier_absence_whether_or_not_the_monitors_answ
 }
 
 #[test]
+fn a_refusal_from_an_earlier_absence_holds_no_write_up_while_the_monitors_are_down() {
+    let (mut cluster, guest) = with_a_small_node(16);
+    cluster.kill(SMALL);
+    assert!(fill(&mut cluster, guest, 0..CHUNKS).len() < 256);
+    cluster.start(SMALL);
+    cluster.perform(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
+    assert!(cluster.becomes_clean(seconds(120)));
+    cluster.run_for(seconds(10));
+
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(2));
+    cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|it| cluster.kill(it));
+    flood(&mut cluster, guest, &Vec::from_iter(0..8));
+}
+
+#[test]
 fn nor_if_the_leader_is_so_far_away_that_it_passes_for_dead() {
     for megabytes in [128, 400] {
         for distance in [10, 37, 60, 200].map(millis) {
