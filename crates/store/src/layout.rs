@@ -7,7 +7,7 @@
 //! A disk is formatted with one region, and gains another each time that it grows:
 //!
 //! ```text
-//! | image | checksum pages, side 0 | side 1 | extents ...
+//! | image | checksum pages, side 0 | side 1 | their twins, side 0 | side 1 | extents ...
 //! ```
 //!
 //! Only the last region's image is in use. It has room to describe the extents of them all.
@@ -210,7 +210,8 @@ pub struct Layout {
 #[derive(Clone, Debug)]
 struct Region {
     image: Range<u64>,
-    sides: [u64; 2],
+    /// Where each side of the pages begins, and that of their twins.
+    sides: [[u64; 2]; 2],
     data: u64,
     extents: Range<u32>,
 }
@@ -224,9 +225,9 @@ impl Layout {
                 + shape.max_loose_sums() as u64 * IMAGE_SUM_BYTES;
             let image = start..start + (IMAGE_LAPS * lap).next_multiple_of(BLOCK) + MIB;
             let side = u64::from(count.next_multiple_of(MAX_PAGE_EXTENTS)) * SUMS_BYTES as u64;
-            let data = (image.end + 2 * side).next_multiple_of(MIB);
-            let (sides, extents) = ([image.end, image.end + side], first..first + count);
-            regions.push(Region { image, sides, data, extents });
+            let data = (image.end + 4 * side).next_multiple_of(MIB);
+            let sides = [[0, 2], [1, 3]].map(|twins| twins.map(|at| image.end + at * side));
+            regions.push(Region { image, sides, data, extents: first..first + count });
             start = data + u64::from(count) * SEGMENT_SIZE;
             first += count.next_multiple_of(MAX_PAGE_EXTENTS);
         }
@@ -264,9 +265,11 @@ impl Layout {
         (first.0..first.0 + self.page_extents()).map(Extent)
     }
 
-    pub fn offset_of_page(&self, Page(first): Page, side: usize) -> u64 {
+    /// Where one side of the page is, and where its twin is.
+    pub fn offsets_of_page(&self, Page(first): Page, side: usize) -> [u64; 2] {
         let region = self.region_of(first);
-        region.sides[side] + u64::from(first.0 - region.extents.start) * SUMS_BYTES as u64
+        let within = u64::from(first.0 - region.extents.start) * SUMS_BYTES as u64;
+        region.sides[side].map(|start| start + within)
     }
 
     /// The checksums of `extent` within the bytes of its page, or nothing if those are missing.
@@ -310,7 +313,7 @@ mod tests {
 
     #[test]
     fn every_size_fits_its_disk() {
-        for (size, percent) in [(64 << 20, 45), (1 << 30, 83), (4 << 30, 92), (10 << 40, 99)] {
+        for (size, percent) in [(64 << 20, 45), (1 << 30, 83), (4 << 30, 91), (10 << 40, 99)] {
             let shape = shape(size).unwrap();
             assert!(Layout::new(shape).disk_bytes() <= size);
             let share = u64::from(shape.capacity()) * SEGMENT_SIZE * 100 / size;
@@ -328,6 +331,6 @@ mod tests {
         let last = old.extents().last().unwrap();
         let (place, page) = (last.place(9), old.page_of(last));
         assert_eq!(old.offset_of(place), new.offset_of(place));
-        assert_eq!(old.offset_of_page(page, 1), new.offset_of_page(page, 1));
+        assert_eq!(old.offsets_of_page(page, 1), new.offsets_of_page(page, 1));
     }
 }

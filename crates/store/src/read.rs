@@ -63,13 +63,16 @@ struct Read {
     in_flight: usize,
 }
 
-/// Some of a read's blocks, all in one extent, whose checksums are in the page at `offset`.
+/// Some of a read's blocks, all in one extent, whose checksums are in a page and its twin.
 #[derive(Debug)]
 struct Unknown {
     blocks: Range<usize>,
     first: Place,
     digest: Digest,
-    offset: u64,
+    twins: [u64; 2],
+    /// Whether one of the two has been found sound, and whether one has been found damaged.
+    is_found: bool,
+    is_flawed: bool,
 }
 
 /// Some of a read's blocks that lie together on the disk.
@@ -139,14 +142,25 @@ impl Reads {
     /// `page` is empty after an error.
     pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
         self.advance(number, core, |read, core| {
-            for unknown in read.unknown.iter().filter(|unknown| unknown.offset == offset) {
-                let Unknown { ref blocks, first, digest, .. } = *unknown;
+            let mut next = None;
+            for unknown in read.unknown.iter_mut().filter(|it| it.twins.contains(&offset)) {
+                let Unknown { ref blocks, first, digest, twins, .. } = *unknown;
                 let sums = core.layout.sums_in(page, first.extent());
-                if digest.matches(sums) {
+                let is_sound = digest.matches(sums);
+                if is_sound {
                     fill(&mut read.blocks[blocks.clone()], first, |at| Some(sum_in(sums, at)));
                     core.cache.insert(first.extent(), digest, sums);
                 }
+                unknown.is_found |= is_sound;
+                unknown.is_flawed |= !is_sound;
+                if unknown.is_found && unknown.is_flawed {
+                    core.sums.note_flawed(first.extent());
+                }
+                if offset == twins[0] && (!is_sound || read.request.want == Want::Verified) {
+                    next = Some(twins[1]);
+                }
             }
+            next.into_iter().for_each(|twin| read.ask_for_page(number, twin, core));
         });
     }
 
@@ -235,14 +249,19 @@ impl Read {
         if self.blocks[blocks.clone()].iter().any(Option::is_none) {
             let digest = core.sums.digest(first.extent());
             let page = core.layout.page_of(first.extent());
-            let offset = core.layout.offset_of_page(page, digest.side());
-            if self.unknown.iter().all(|other| other.offset != offset) {
-                let len = core.layout.shape.sector_size;
-                core.ops.read(Purpose::ReadPage(number, offset), class, offset, len);
-                self.in_flight += 1;
+            let twins = core.layout.offsets_of_page(page, digest.side());
+            if self.unknown.iter().all(|other| other.twins != twins) {
+                self.ask_for_page(number, twins[0], core);
             }
-            self.unknown.push(Unknown { blocks, first, digest, offset });
+            let (is_found, is_flawed) = (false, false);
+            self.unknown.push(Unknown { blocks, first, digest, twins, is_found, is_flawed });
         }
+    }
+
+    fn ask_for_page(&mut self, number: u64, offset: u64, core: &mut Core) {
+        let len = core.layout.shape.sector_size;
+        core.ops.read(Purpose::ReadPage(number, offset), self.request.class, offset, len);
+        self.in_flight += 1;
     }
 
     /// Finds the fewest pieces that hold every block whose bytes may be needed from the disk.

@@ -46,7 +46,7 @@ impl Store {
                 && let Some(extent) = self.free_if_empty(segment)
             {
                 let (layout, side) = (&self.core.layout, self.core.sums.digest(extent).side());
-                let offset = layout.offset_of_page(layout.page_of(extent), side);
+                let [offset, _] = layout.offsets_of_page(layout.page_of(extent), side);
                 let (purpose, len) = (Purpose::Reclaim(segment, extent), layout.shape.sector_size);
                 self.core.ops.read(purpose, IoClass::Background, offset, len);
                 self.reclaim.reading += 1;

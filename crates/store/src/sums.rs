@@ -5,6 +5,9 @@
 //! one does, even if its data is stale to match. A page has two sides and is rewritten on the other,
 //! so a torn write never touches the side that the root vouches for.
 //!
+//! Every page is written twice, and its *twin* is read if it fails. Other nodes cannot stand in for
+//! that: one that has missed a write to the chunk has checksums that nothing shows to be current.
+//!
 //! A new checksum does not go to its page at once, which would cost a read and a write for each
 //! random write. It stays *loose*, in memory and in the image, until the page has gathered enough.
 
@@ -25,6 +28,9 @@ use crate::sparse::{POSITIONS, Sparse};
 const RIPE: usize = 32;
 /// What having any loose checksums costs an extent in memory, counted in checksums.
 const EXTENT_WEIGHT: usize = 4;
+
+/// Beyond this, a page with a damaged twin waits until it is read again.
+const MAX_FLAWED: usize = 1 << 16;
 
 /// The lowest bit is the page's side. The rest is the CRC, or else it is the checksum that every
 /// block has, a hole's or a zeroed one's, and the page is not to be read.
@@ -85,6 +91,8 @@ pub struct Sums {
     /// What an extent has that has none.
     none: Loose,
     ripe: BTreeSet<Extent>,
+    /// Those whose checksums were found in only one of the twins.
+    flawed: BTreeSet<Extent>,
     weight: usize,
     /// The new digest and loose checksums of each, as in a [`Change`].
     changed: BTreeMap<Extent, (Option<Digest>, Added)>,
@@ -102,9 +110,9 @@ fn weight_of(loose: &Loose) -> usize {
 
 impl Sums {
     pub fn new(extents: u32) -> Self {
-        let (none, ripe, changed) = Default::default();
+        let (none, ripe, flawed, changed) = Default::default();
         let loose = Vec::with_capacity(row_of(Extent(extents)).0 + 1);
-        Self { digests: vec![0; extents as usize], loose, none, ripe, weight: 0, changed }
+        Self { digests: vec![0; extents as usize], loose, none, ripe, flawed, weight: 0, changed }
     }
 
     pub fn digest(&self, extent: Extent) -> Digest {
@@ -133,6 +141,22 @@ impl Sums {
 
     pub fn pop_ripe(&mut self) -> Option<Extent> {
         self.ripe.pop_first()
+    }
+
+    /// Has the next checkpoint write the extent's page again.
+    pub fn note_flawed(&mut self, extent: Extent) {
+        if self.flawed.len() < MAX_FLAWED && self.flawed.insert(extent) {
+            tracing::warn!(extent = extent.0, "a checksum page is damaged, but its twin is sound");
+        }
+    }
+
+    pub fn has_flawed(&self) -> bool {
+        !self.flawed.is_empty()
+    }
+
+    /// Only as a checkpoint begins, since none may write a page twice.
+    pub fn ripen_flawed(&mut self) {
+        self.ripe.append(&mut self.flawed);
     }
 
     /// The extents with loose checksums from `first` on, going round once.

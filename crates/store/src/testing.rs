@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use crate::Config;
 use crate::device::{Device, Io, IoClass, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
-use crate::layout::{Layout, Place, Shape};
+use crate::layout::{Layout, Page, Place, Shape};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR: u64 = MIN_SECTOR_SIZE as u64;
@@ -45,6 +45,8 @@ pub struct Areas {
     pub image: u64,
     /// The checksum pages.
     pub pages: u64,
+    /// Their twins, in the same order.
+    pub twins: u64,
     /// Tenants' blocks.
     pub data: u64,
 }
@@ -53,11 +55,8 @@ pub struct Areas {
 pub fn areas(disk_bytes: u64, config: &Config) -> Areas {
     let shape = Shape::filling(disk_bytes, BLOCK_SIZE, config.journal_bytes);
     let layout = Layout::new(shape.expect("the disk is large enough"));
-    Areas {
-        image: layout.image().start,
-        pages: layout.image().end,
-        data: layout.offset_of(Place(0)),
-    }
+    let [pages, twins] = layout.offsets_of_page(Page::default(), 0);
+    Areas { image: layout.image().start, pages, twins, data: layout.offset_of(Place(0)) }
 }
 
 /// What becomes of a write that the disk reports as done.

@@ -7,7 +7,7 @@ use ballast_cast::Cast;
 use ballast_history::Stamp;
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, LayerSet, NodeId, Span, Time};
 use ballast_store::device::IoOp;
-use ballast_store::testing::SimDisk;
+use ballast_store::testing::{SimDisk, areas};
 use ballast_store::{OpenError, ReadId, Store, Want};
 use ballast_wire::{Blocks, Checksum, CopyState, Op};
 
@@ -31,7 +31,9 @@ pub(crate) fn tails(node: NodeId, store: &Store) {
 pub(super) struct RecoveredStore {
     pub store: Store,
     disk: SimDisk,
-    /// Whether the last read began at a block of the disk that a fault has touched.
+    /// Where tenants' blocks begin.
+    data: u64,
+    /// Whether the last read began at one of those that a fault has touched.
     met_harm: bool,
 }
 
@@ -44,7 +46,13 @@ impl RecoveredStore {
     pub fn try_of(cluster: &mut Cluster, node: NodeId) -> Result<Self, OpenError> {
         let Image::Node(mut disk) = cluster.image(node) else { unreachable!("it is a node") };
         disk.forget_mishap();
-        Ok(Self { store: Store::open(&mut disk, &cluster.spec.store)?, disk, met_harm: false })
+        let data = areas(cluster.spec.disk_bytes, &cluster.spec.store).data;
+        Ok(Self {
+            store: Store::open(&mut disk, &cluster.spec.store)?,
+            disk,
+            data,
+            met_harm: false,
+        })
     }
 
     /// Whether the block's checksum stands over other bytes, though no fault touched them.
@@ -65,7 +73,7 @@ impl RecoveredStore {
             }
             let io = self.store.poll_io().expect("a read that is not done has work to do");
             if let IoOp::Read { offset, .. } = io.op {
-                self.met_harm |= self.disk.was_harmed(offset);
+                self.met_harm |= offset >= self.data && self.disk.was_harmed(offset);
             }
             let id = io.id;
             self.disk.submit(io);

@@ -2,7 +2,9 @@
 
 use ballast_map::{ChunkKey, NodeId, Span};
 use ballast_store::Want;
+use ballast_wire::Checksum;
 
+use super::copies;
 use super::disks::RecoveredStore;
 use crate::world::Cluster;
 
@@ -13,6 +15,7 @@ impl Cluster {
     }
 
     /// A block that a member has given up, and a node whose disk has the bytes that the member lacks.
+    /// Where no member has the block's checksum, any bytes that verify count.
     pub fn wrongly_lost(&mut self) -> Option<(ChunkKey, u16, NodeId)> {
         let lost: Vec<_> = self.given_up().collect();
         let nodes: Vec<_> = self.map().nodes.keys().copied().filter(|_| !lost.is_empty()).collect();
@@ -20,11 +23,16 @@ impl Cluster {
         let mut disks: Vec<_> = nodes.into_iter().filter_map(recover).collect();
         lost.into_iter().find_map(|(member, key, block)| {
             let span = Span::block(block);
-            let (_, own) = disks.iter_mut().find(|(node, _)| *node == member)?;
             let wanted =
-                Some(own.read(key, span, Want::Sums)).filter(|it| it.sums[0].has_bytes())?;
+                [member].into_iter().chain(copies::members(self, key)).find_map(|member| {
+                    let (_, disk) = disks.iter_mut().find(|(node, _)| *node == member)?;
+                    Some(disk.read(key, span, Want::Sums).sums[0])
+                        .filter(|it| *it != Checksum::DAMAGED)
+                });
             disks.iter_mut().find_map(|(node, disk)| {
-                (disk.read(key, span, Want::Verified) == wanted).then_some((key, block, *node))
+                let found = disk.read(key, span, Want::Verified).sums[0];
+                let is_wanted = found.has_bytes() && wanted.is_none_or(|it| it == found);
+                is_wanted.then_some((key, block, *node))
             })
         })
     }

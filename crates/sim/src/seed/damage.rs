@@ -6,7 +6,7 @@
 
 use ballast_map::{BLOCK_SIZE, Epoch, GroupId, NodeId, Peer};
 use ballast_monitor::admin::{NodeOrder, Order, Request};
-use ballast_store::testing::{WriteFault, areas};
+use ballast_store::testing::{Areas, WriteFault, areas};
 
 use super::nemesis::busy_members;
 use super::outage::Remedy;
@@ -74,15 +74,18 @@ impl Damage {
     ];
 }
 
-/// Rots some data on every node. Guests may then get errors, but still never a wrong answer.
+/// Rots some data on every node, and one twin of every checksum page. Guests may then get errors,
+/// but still never a wrong answer.
 pub(super) fn rot_everywhere(cluster: &mut Cluster, dice: &mut Dice) {
-    let data = areas(cluster.spec.disk_bytes, &cluster.spec.store).data;
+    let Areas { pages, twins, data, .. } = areas(cluster.spec.disk_bytes, &cluster.spec.store);
     cluster.note(format_args!("data rots on every node"));
     cluster.ledger.may_have_lost_blocks = true;
     for node in cluster.nodes().collect::<Vec<_>>() {
         let disk = &mut cluster.disk_mut(node).contents;
-        for offset in disk.written().into_iter().filter(|offset| *offset >= data) {
-            if dice.chance(0.5) {
+        for offset in disk.written() {
+            if (pages..twins).contains(&offset) {
+                disk.spoil_sector(offset);
+            } else if offset >= data && dice.chance(0.5) {
                 disk.flip_bit(offset, dice.below(BLOCK_SIZE * 8) as u64);
             }
         }

@@ -2,14 +2,17 @@
 
 use std::ops::Range;
 
+use ballast_history::Stamp;
 use ballast_map::{CHUNK_SIZE, NodeId, Peer, Span};
 use ballast_monitor::admin::{
     NodeOrder, Order, Query, Reply, Request, SnapshotOrder, Status, VolumeOrder,
 };
-use ballast_sim::check::Intent;
+use ballast_sim::check::{Intent, fill};
 use ballast_sim::world::{
     Cluster, Connection, DiskFault, Route, gateway, millis, name_of, seconds,
 };
+use ballast_store::device::Device;
+use ballast_store::testing::{Areas, areas};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::script::{Script, VOLUME, block};
@@ -498,7 +501,36 @@ fn a_block_is_mended_from_one_members_checksum_and_anothers_bytes() {
     }
 }
 
-/// The holder's bytes are right, but the next story leaves the members with the same records.
+#[test]
+fn a_bad_sector_of_checksums_on_each_member_costs_no_block_while_the_third_misses_writes() {
+    for trimmed in [None, Some(2), Some(0)] {
+        let mut s = Script::exclusive().without_spares();
+        let [a, b, c, ..] = s.cast;
+        // Enough for their checksums to go to a page.
+        let all = block(0, 0).start..block(0, 40).end;
+        s.write(all.clone());
+        s.run_for(seconds(2));
+        s.miss_a_write_and_trim(trimmed);
+        for node in [a, b] {
+            let areas = s.areas();
+            let disk = s.tamper(node);
+            let page =
+                disk.written().into_iter().find(|at| (areas.pages..areas.twins).contains(at));
+            disk.spoil_sector(page.expect("one has been written"));
+            s.restart(node);
+            s.until_active(&[a, b]);
+        }
+        s.start(c);
+        s.until_active(&[a, b, c]);
+        s.order(Order::Scrub);
+        s.run_for(seconds(10));
+        assert_eq!(s.seen().lost_blocks, []);
+        s.read(all);
+        s.assert_mended();
+    }
+}
+
+/// The holder's bytes are right, but a trim of this block leaves the members with the same records.
 #[test]
 #[should_panic = "known issue node2-5"]
 fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
@@ -506,7 +538,7 @@ fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
     assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
 }
 
-/// One record for each chunk, of its last trim, would be enough for this.
+/// So does the last of these stories, which has no trim.
 #[test]
 #[should_panic = "known issue node2-5"]
 fn so_does_one_that_missed_no_trim() {
@@ -522,27 +554,61 @@ fn it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence() {
     assert!(s.perform(guest, Intent::Read, block(0, 0)).done().is_none());
 }
 
-/// The third node misses a write, and perhaps a trim of one block. The others then lose the first block's checksum.
+/// All three disks have the same bytes there, and nothing was trimmed. Yet those bytes are old.
+#[test]
+fn nor_one_whose_later_write_the_members_disks_have_lost() {
+    let mut s = Script::exclusive().with_rot_on(0).without_spares();
+    let [a, b, ..] = s.cast;
+    let (old, data) = (fill(Stamp(1), block(0, 0)), s.areas().data);
+    let places = [a, b].map(|node| s.disk(node).contents.find(&old).pop().filter(|at| *at >= data));
+    s.miss_a_write_and_trim(None);
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    for (node, place) in [a, b].into_iter().zip(places) {
+        s.tamper(node).write(place.expect("it is in its extent"), &old).unwrap();
+    }
+    s.return_to_no_checksum();
+    let guest = s.guest;
+    assert!(s.perform(guest, Intent::Read, block(0, 0)).done().is_none());
+}
+
 fn without_checksum_after_trimming(trimmed: Option<u64>) -> Script {
     let mut s = Script::exclusive().with_rot_on(0).without_spares();
-    let [a, b, c, ..] = s.cast;
-    s.kill(c);
-    s.until_active(&[a, b]);
-    s.write(block(0, 1));
-    if let Some(trimmed) = trimmed {
-        let guest = s.guest;
-        assert!(s.perform(guest, Intent::Zero, block(0, trimmed)).done().is_some());
-    }
-    s.run_for(seconds(2));
-    for node in [a, b] {
-        s.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
-        s.until_active(&[a, b]);
-    }
-    s.start(c);
-    s.until_active(&[a, b, c]);
-    s.order(Order::Scrub);
-    s.run_for(seconds(10));
+    s.miss_a_write_and_trim(trimmed);
+    s.return_to_no_checksum();
     s
+}
+
+impl Script {
+    fn areas(&self) -> Areas {
+        areas(self.disk(self.cast[0]).contents.size(), &ballast_store::Config::tiny())
+    }
+
+    /// The third node goes, and misses a write, and perhaps a trim of one block.
+    fn miss_a_write_and_trim(&mut self, trimmed: Option<u64>) {
+        let [a, b, c, ..] = self.cast;
+        self.kill(c);
+        self.until_active(&[a, b]);
+        self.write(block(0, 1));
+        if let Some(trimmed) = trimmed {
+            let guest = self.guest;
+            assert!(self.perform(guest, Intent::Zero, block(0, trimmed)).done().is_some());
+        }
+        self.run_for(seconds(2));
+    }
+
+    /// The members lose the first block's checksum, from its page and the twin, and the third node returns.
+    fn return_to_no_checksum(&mut self) {
+        let [a, b, c, ..] = self.cast;
+        for node in [a, b] {
+            self.patch_disk(node, |_| Blocks::filled(Span::block(0), Checksum::DAMAGED));
+            self.until_active(&[a, b]);
+        }
+        self.start(c);
+        self.until_active(&[a, b, c]);
+        self.order(Order::Scrub);
+        self.run_for(seconds(10));
+    }
 }
 
 #[test]

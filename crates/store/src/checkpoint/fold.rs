@@ -19,11 +19,19 @@ use crate::sums::Digest;
 pub struct Fold {
     /// Where the round of unripe pages has got to. It carries on from one checkpoint to the next.
     cursor: Extent,
-    /// With the new page, once it is being written.
-    in_flight: BTreeMap<Page, Bytes>,
+    in_flight: BTreeMap<Page, Stage>,
     /// The loose checksums of `in_flight`, which are as good as gone.
     leaving: usize,
     unreadable: BTreeSet<Page>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Reading,
+    /// With what the first read gave.
+    ReadingTwin(Bytes),
+    /// With the new page, and how many of its two writes are still in flight.
+    Writing(Bytes, usize),
 }
 
 impl Fold {
@@ -40,10 +48,7 @@ impl Fold {
         if core.layout.extents_of(page).all(|extent| is_known(extent, core)) {
             self.write(page, &[], core);
         } else {
-            let offset = core.layout.offset_of_page(page, side_of(page, core));
-            let len = core.layout.shape.sector_size;
-            core.ops.read(Purpose::FoldRead(page), IoClass::Apply, offset, len);
-            self.in_flight.insert(page, Bytes::new());
+            self.read(page, Stage::Reading, core);
         }
         true
     }
@@ -54,17 +59,32 @@ impl Fold {
 
     /// `bytes` is empty after an error. That may pass, and so may wrong bytes, which a fold would make
     /// permanent. So the page is left for another time, or until repair has replaced its checksums.
-    pub fn handle_read(&mut self, page: Page, bytes: &[u8], core: &mut Core) {
-        if bytes.is_empty() || !is_sound(page, bytes, core) && has_room_to_wait(core) {
+    pub fn handle_read(&mut self, page: Page, bytes: &Bytes, core: &mut Core) {
+        let (best, has_failed) = match &self.in_flight[&page] {
+            Stage::ReadingTwin(first) => {
+                (best_of(page, [first, bytes], core), first.is_empty() || bytes.is_empty())
+            }
+            _ if is_sound(page, bytes, core) => return self.write(page, bytes, core),
+            _ => return self.read(page, Stage::ReadingTwin(bytes.clone()), core),
+        };
+        if !is_sound(page, &best, core) && (has_failed || has_room_to_wait(core)) {
             self.leave(page, core);
             self.unreadable.insert(page);
         } else {
-            self.write(page, bytes, core);
+            self.write(page, &best, core);
         }
     }
 
     pub fn handle_written(&mut self, page: Page, core: &mut Core) {
-        let (bytes, side) = (self.leave(page, core), side_of(page, core) ^ 1);
+        let Some(Stage::Writing(bytes, left)) = self.in_flight.get_mut(&page) else {
+            unreachable!("it is being written")
+        };
+        *left -= 1;
+        if *left > 0 {
+            return;
+        }
+        let (bytes, side) = (bytes.clone(), side_of(page, core) ^ 1);
+        self.leave(page, core);
         for (extent, sums) in core.layout.extents_of(page).zip(bytes.chunks(SUMS_BYTES)) {
             if core.sums.loose(extent).is_empty() {
                 core.sums.set(extent, core.sums.digest(extent).on_side(side));
@@ -95,6 +115,18 @@ impl Fold {
         !self.in_flight.contains_key(page) && !self.unreadable.contains(page)
     }
 
+    fn read(&mut self, page: Page, stage: Stage, core: &mut Core) {
+        let [first, twin] = core.layout.offsets_of_page(page, side_of(page, core));
+        let offset = if matches!(stage, Stage::Reading) { first } else { twin };
+        core.ops.read(
+            Purpose::FoldRead(page),
+            IoClass::Apply,
+            offset,
+            core.layout.shape.sector_size,
+        );
+        self.in_flight.insert(page, stage);
+    }
+
     /// `old` is the page as it was read, or empty if memory has all that matters of it.
     fn write(&mut self, page: Page, old: &[u8], core: &mut Core) {
         let mut new = [0; BLOCK_SIZE];
@@ -121,14 +153,16 @@ impl Fold {
             }
         }
         let bytes = core.ops.scratch.copy(new);
-        let offset = core.layout.offset_of_page(page, side_of(page, core) ^ 1);
-        core.ops.write(Purpose::FoldWrite(page), offset, vec![bytes.clone()]);
-        self.in_flight.insert(page, bytes);
+        let twins = core.layout.offsets_of_page(page, side_of(page, core) ^ 1);
+        for offset in twins {
+            core.ops.write(Purpose::FoldWrite(page), offset, vec![bytes.clone()]);
+        }
+        self.in_flight.insert(page, Stage::Writing(bytes, twins.len()));
     }
 
-    fn leave(&mut self, page: Page, core: &Core) -> Bytes {
+    fn leave(&mut self, page: Page, core: &Core) {
         self.leaving -= weight_of(page, core);
-        self.in_flight.remove(&page).expect("it is in flight")
+        self.in_flight.remove(&page).expect("it is in flight");
     }
 }
 
@@ -141,6 +175,15 @@ fn is_known(extent: Extent, core: &Core) -> bool {
 fn is_sound(page: Page, bytes: &[u8], core: &Core) -> bool {
     let mut wanted = core.layout.extents_of(page).filter(|extent| !is_known(*extent, core));
     wanted.all(|extent| core.sums.digest(extent).matches(core.layout.sums_in(bytes, extent)))
+}
+
+/// A page that has each extent's checksums from whichever twin has them right, and zeroes if neither does.
+fn best_of(page: Page, twins: [&[u8]; 2], core: &Core) -> Vec<u8> {
+    let best = |extent| {
+        let mut both = twins.iter().map(|bytes| core.layout.sums_in(bytes, extent));
+        both.find(|sums| core.sums.digest(extent).matches(sums)).unwrap_or(&[0; SUMS_BYTES])
+    };
+    core.layout.extents_of(page).flat_map(best).copied().collect()
 }
 
 /// The image must hold the checksums that stay loose.

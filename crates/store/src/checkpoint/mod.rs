@@ -295,6 +295,7 @@ impl Checkpoints {
             ..Progress::default()
         };
         self.drain = Drain::new(generation);
+        core.sums.ripen_flawed();
         Phase::Draining
     }
 

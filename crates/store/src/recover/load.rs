@@ -86,10 +86,11 @@ fn agree_on_sides(device: &mut dyn Device, layout: &Layout, sums: &mut Sums) {
         }
         let mut kept = Vec::new();
         if sums.needs_page(extent) {
-            let offset = layout.offset_of_page(page, digest.side());
-            let bytes = device.read(offset, layout.shape.sector_size).unwrap_or_default();
-            let found = layout.sums_in(&bytes, extent);
-            if digest.matches(found) {
+            let twins = layout.offsets_of_page(page, digest.side());
+            let twins =
+                twins.map(|at| device.read(at, layout.shape.sector_size).unwrap_or_default());
+            let mut found = twins.iter().map(|bytes| layout.sums_in(bytes, extent));
+            if let Some(found) = found.find(|sums| digest.matches(sums)) {
                 kept.extend((0..POSITIONS).map(|at| (at, sum_in(found, at))));
             }
         }

@@ -45,6 +45,9 @@ impl Store {
     /// does, so call this when writes have ceased. It costs nothing if nothing has changed.
     pub fn checkpoint(&mut self) {
         self.checkpoints.ask_through(self.changed, &self.core);
+        if self.core.sums.has_flawed() && !self.checkpoints.is_asked(&self.core) {
+            self.checkpoints.ask(&self.core);
+        }
     }
 
     /// Call until it returns nothing, after a batch of changes: they are journalled together.

@@ -39,8 +39,8 @@ pub fn watch(rig: &mut Rig, class: IoClass, lost: usize) -> Vec<u64> {
     offsets
 }
 
-/// Writes one block, and returns where its checkpoint puts the data, page, image, logs and roots.
-fn write_through(rig: &mut Rig, tag: u64, lost: usize) -> [u64; 6] {
+/// Writes one block, and returns where its checkpoint puts the data, page, twin, image, logs and roots.
+fn write_through(rig: &mut Rig, tag: u64, lost: usize) -> [u64; 7] {
     rig.write(KEY, ONE, tag);
     rig.store.checkpoint();
     watch(rig, IoClass::Apply, lost).try_into().unwrap()
@@ -80,28 +80,83 @@ fn losing_both_a_block_and_its_page_shows() {
     // Twice, so that both sides of the page hold something plausible.
     write_through(&mut rig, 1, 0);
     write_through(&mut rig, 2, 0);
-    write_through(&mut rig, 1, 2);
+    write_through(&mut rig, 1, 3);
     assert_eq!(sum(&mut rig, ONE, Want::Data), Checksum::DAMAGED);
     assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Data), Checksum::DAMAGED);
-    write_through(&mut rig, 3, 2);
+    write_through(&mut rig, 3, 3);
     assert_eq!(sum(&mut rig.after_power_cut(0), ONE, Want::Data), Checksum::DAMAGED);
 }
 
 #[test]
 fn a_damaged_page_is_no_hole_and_heals_block_by_block() {
     let mut rig = rig_with_pages();
-    let [_, page, ..] = write_through(&mut rig, 1, 0);
-    rig.disk.write(page, &[0; 4096]).unwrap();
+    let [_, page, twin, ..] = write_through(&mut rig, 1, 0);
+    let wipe = |rig: &mut Rig| [page, twin].map(|at| rig.disk.write(at, &[0; 4096]).unwrap());
+    wipe(&mut rig);
     assert!(sum(&mut rig, ONE, Want::Data).has_bytes(), "the cache has the page");
     assert_eq!(sum(&mut rig, ONE, Want::Verified), Checksum::DAMAGED);
 
     let mut rig = rig.after_power_cut(1);
-    rig.disk.write(page, &[0; 4096]).unwrap();
+    wipe(&mut rig);
     let written = rig.write(KEY, Span::block(4), 2);
     rig.store.patch(KEY, ballast_wire::Blocks::filled(Span::block(6), Checksum::HOLE)).unwrap();
     rig.checkpoint();
     let found = rig.after_power_cut(0).read(KEY, Span { first: 4, count: 3 }, Want::Verified);
     assert_eq!(found.sums[..], [written.sums[0], Checksum::DAMAGED, Checksum::HOLE]);
+}
+
+#[test]
+fn a_page_that_is_damaged_or_stale_costs_nothing_while_its_twin_is_sound() {
+    let harms: [fn(&mut SimDisk, u64); 2] =
+        [SimDisk::spoil_sector, |disk, at| disk.flip_bit(at, 0)];
+    for harm in harms {
+        let mut rig = rig_with_pages();
+        let [_, page, ..] = write_through(&mut rig, 1, 0);
+        harm(&mut rig.disk, page);
+        assert_eq!(rig.after_power_cut(0).read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
+    }
+    let mut rig = rig_with_pages();
+    write_through(&mut rig, 1, 0);
+    write_through(&mut rig, 2, 0);
+    rig.write(KEY, Span::block(4), 3);
+    rig.store.checkpoint();
+    // The new block and the page, but not the twin.
+    watch(&mut rig, IoClass::Apply, 2);
+    assert_eq!(rig.after_power_cut(0).read(KEY, ONE, Want::Data), blocks(KEY, ONE, 2));
+}
+
+#[test]
+fn a_verified_read_has_either_twin_written_again() {
+    for damaged in 0..2 {
+        let mut rig = rig_with_pages();
+        let [_, twins @ .., _, _, _, _] = write_through(&mut rig, 1, 0);
+        rig.disk.spoil_sector(twins[damaged]);
+        assert!(sum(&mut rig, ONE, Want::Verified).has_bytes());
+        rig.checkpoint();
+        rig.disk.spoil_sector(twins[1 - damaged]);
+        assert_eq!(rig.after_power_cut(0).read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
+        rig.store.checkpoint();
+        assert!(rig.store.poll_io().is_none(), "once is enough");
+    }
+}
+
+#[test]
+fn a_fold_takes_each_extents_checksums_from_the_twin_that_has_them() {
+    let mut rig = rig_with_pages();
+    let other = rig.write(KEY, Span::block(64), 1);
+    rig.write(KEY, ONE, 1);
+    rig.store.checkpoint();
+    let [_, _, page, twin, ..] = watch(&mut rig, IoClass::Apply, 0)[..] else { panic!("too few") };
+    rig.disk.flip_bit(page, 0);
+    rig.disk.flip_bit(twin + 512, 0);
+
+    let mut rig = rig.after_power_cut(0);
+    rig.write(KEY, Span::block(4), 2);
+    rig.checkpoint();
+    [page, twin].into_iter().for_each(|at| rig.disk.spoil_sector(at));
+    let mut rig = rig.after_power_cut(0);
+    assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
+    assert_eq!(rig.read(KEY, other.span(), Want::Data), other);
 }
 
 #[test]
@@ -249,7 +304,7 @@ fn a_copy_is_suspect_from_any_lost_record_until_it_is_completed() {
 #[test]
 fn scrub_counts_and_rewrites_damaged_metadata() {
     let mut rig = rig_with_pages();
-    let [_, _, image, _, root, _] = write_through(&mut rig, 1, 0);
+    let [.., image, _, root, _] = write_through(&mut rig, 1, 0);
     assert_eq!(scrub(&mut rig), Scrubbed { checked: 3, repaired: 0 });
     rig.disk.flip_bit(image + 60, 0);
     rig.disk.flip_bit(root + 2000, 0);
@@ -363,13 +418,14 @@ fn an_unreadable_sector_of_data_costs_one_block() {
 #[test]
 fn an_unreadable_page_of_a_busy_chunk_does_not_stop_the_folding_of_others() {
     let mut rig = rig_with_pages();
-    let [_, page, ..] = write_through(&mut rig, 1, 0);
+    let [_, page, twin, ..] = write_through(&mut rig, 1, 0);
     // The rest of the page's extents, so that the other chunk's checksums go in another.
     (1..8).for_each(|segment| drop(rig.write(KEY, Span::block(segment * 64), 1)));
     rig.checkpoint();
-    let page =
-        rig.disk.written().into_iter().filter(|at| *at > page).min().expect("its other side");
-    rig.disk.spoil_sector(page);
+    for side in [page, twin] {
+        let other_side = rig.disk.written().into_iter().filter(|at| *at > side).min().unwrap();
+        rig.disk.spoil_sector(other_side);
+    }
     let mut rig = rig.after_power_cut(0);
     for tag in 2..6 {
         rig.write(KEY, Span { first: 8, count: 40 }, tag);
@@ -498,7 +554,7 @@ fn a_copy_that_was_verified_after_damage_to_the_image_stays_whole() {
     // This checkpoint turns the page over, and its first frame says so.
     let newest = rig.write(KEY, ONE, 2);
     rig.store.checkpoint();
-    let frame = watch(&mut rig, IoClass::Apply, 0)[2];
+    let frame = watch(&mut rig, IoClass::Apply, 0)[3];
     // This one says which side the page's first extent has, and nothing of the others.
     rig.apply(neighbour, Op::Zero(Span::WHOLE));
     rig.checkpoint();

@@ -176,7 +176,7 @@ impl Device for Disk {
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let Areas { image, pages, data: extents } = self.areas;
+        let Areas { image, pages, data: extents, .. } = self.areas;
         let part = [image, pages, extents].iter().filter(|start| offset >= **start).count();
         self.traffic.bytes_written[part] += data.len() as u64;
         if offset < pages {
