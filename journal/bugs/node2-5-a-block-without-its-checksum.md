@@ -1,26 +1,26 @@
-# node2-5: a block whose checksum every member has lost (open)
+# node2-5: a block whose checksum every member has lost
 
-**How it shows.** In the simulator, a node is away while its chunk is written, and both members then lose the checksum of another block of that chunk. The node returns with the right bytes. They are not used, and the block gives EIO.
+**How it showed.** In the simulator, a node is away while its chunk is written, and both members then lose the checksum of another block of that chunk. The node returns with the right bytes. They are not used, and the block gives EIO.
+One bad sector on each member was enough, and cost up to 512 blocks.
 
-**Two ways there are mended.**
+**Cause.** A block's checksum is the only record of which bytes are current, and each disk kept it once.
 
-- A mend looked only for a copy that had both the bytes and their checksum. If one member had lost the checksum and the others the bytes, the block was given up, though all of it was there.
-  A mend that has failed once now asks the members for the checksums that it lacks, stores them, and holds its own bytes against them. The test is `damage::a_block_is_mended_from_one_members_checksum_and_anothers_bytes`.
-- A checkpoint that misread a page once destroyed its checksums: see [last-1](last-1-a-disk-that-garbled-its-reads.md).
+**Fix.** Every page of checksums is written twice, the second time to a *twin* in another part of the disk. A read or a checkpoint that finds a page damaged takes the twin, extent by extent. The digest in the image vouches for either,
+so nothing is believed that was not believed before. A scrub reads both, and a page with one bad twin is logged and written again by the next checkpoint. It does not matter what the absent node missed, and the blocks that were written in its absence are saved too.
 
-Both tests failed before. The cost is one more question in such a mend, and a field in that question.
+Two earlier fixes stay. A mend joins one member's checksum with another's bytes (`a_block_is_mended_from_one_members_checksum_and_anothers_bytes`), and a checkpoint does not write back a page that it misread ([last-1](last-1-a-disk-that-garbled-its-reads.md)).
 
-**Why the rest cannot be mended from what is kept.** Take two runs. In each the node misses one write and one trim. In the first the trim is of some other block, and in the second it is of this one.
-A trim changes only the block's checksum, and leaves its bytes where they are. So once the members have lost that checksum, all three nodes have the same versions, checksums and bytes in both runs.
-The node's bytes are right in the first, and in the second they are data that the guest has erased. Any rule that serves them in one serves them in the other, which promise 4 forbids. To compare them with the members' unverified bytes
-does not help, since those agree in both runs.
+**Tests.** `damage::a_bad_sector_of_checksums_on_each_member_costs_no_block_while_the_third_misses_writes` plays the story with no trim, with a trim of another block and with a trim of this one. The store has three tests with `twin` in their names.
+All four fail if the twin is not read. Seeds that rot every node now spoil one twin of every page as well, and their check of lost blocks no longer excuses a member that lacks the checksum.
 
-Only a further record of which blocks were written could tell the runs apart, and the checksum is that record, already kept on every member. Another would move the fault to the run in which that is lost as well.
-It has not been built. One bit for each block would take 320 MB of memory on a disk of 10 TB, and would have to travel with every catch-up.
-A node that is away briefly does not need it, since it replays the entries that it missed.
+**Cost.** A checkpoint writes one more sector for each page that it folds, and a scrub reads one more for each. The twins take 0.4% of a disk, whose layout has changed.
 
-**Tests.** `a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` is the first run, and is expected to fail. `it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence` is the second.
+**Two other fixes would serve stale bytes.** Both were to hold the members' unverified bytes against the returning node's checksum, and to rule out a trim, by recording each chunk's last one or by spoiling what a trim leaves. Neither was built, because equal bytes do not show
+that the block was never overwritten. A disk that loses a write keeps the old bytes, and a lost checksum is just how that shows. `nor_one_whose_later_write_the_members_disks_have_lost` is such a run: there is no trim, all three disks have the same bytes,
+and those bytes are old. Either fix would serve them, which promise 4 forbids.
 
-**Attacked.** The argument was checked independently. It holds for what is stored today, and does not show that no fix is possible. The test had gained its trim to fit the argument,
-so its first form is back beside it as `so_does_one_that_missed_no_trim`, also expected to fail. Two fixes are left to try, and neither is small. Both hold the members' unverified bytes against the returning node's checksum, which shows that the block has not been overwritten.
-To rule out a trim as well, each chunk could record the position of its last one, which mends that first form, or a trim could spoil the bytes that it leaves, which mends both and costs writes.
+**What no fix can mend.** If every member loses both twins, the block still gives EIO. Take two runs, in one of which the absent node misses a change to this block, and in the other a change to its neighbour. Its disk is the same in both, so only the members' records
+can tell them apart. Whatever a design records, a fault can destroy it on every member, and a rule that then serves the block in one run serves stale bytes in the other. More records can only raise the number of sectors that this takes, which was two and is now four.
+
+`a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` and `so_does_one_that_missed_no_trim` erase the checksum through the store, and so from both twins. They are unchanged, and still expected to fail.
+`it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence` is the run in which EIO is the right answer.

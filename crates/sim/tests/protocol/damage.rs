@@ -538,7 +538,7 @@ fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
     assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
 }
 
-/// So does the last of these stories, which has no trim.
+/// Here it is a lost write of this block that leaves them with the same.
 #[test]
 #[should_panic = "known issue node2-5"]
 fn so_does_one_that_missed_no_trim() {
