@@ -32,7 +32,7 @@ But a disk that read its label right, and the same block wrong for 30 s, was sti
 A merge that waits keeps its layers, and reads the segment again up to five times a second. A flattening needs the flag even if the clone has overwritten the block. Acknowledgements, group reports, orders and the monitors' state have new fields.
 
 **The second fix, attacked.** No block was lost. On real processes, three plays of rot, garbling and drains held. In a fourth, a drained node kept its copy through a restore of the monitors, and supplied the block once its disk read it right.
-`drain --wait` and `flatten` did as is said here, though `status` and `flatten --wait` still called the block lost in the instant after its mend. The copy also outlasts a split and a return to the group, and gives back a deleted volume's room
+`drain --wait` and `flatten` did as is said here, though `status` and `flatten --wait` still called the block lost in the instant after its mend ([repair3-1](repair3-1-a-mended-block-was-called-lost.md)). The copy also outlasts a split and a return to the group, and gives back a deleted volume's room
 (`and_through_a_split_…` and the three stories after it). A lost block in a snapshot keeps the copy until that is deleted. Three full nodes with 64 lost blocks took new writes once three more had joined.
 
 The changed stories were checked independently, and assert what they did. The one about a disk that fails every read needs the new order to show anything. The one about a clone that has overwritten the block now shows less, since a plain flattening used to end there: that is the cost above.

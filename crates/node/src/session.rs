@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GroupId, Lineage, NodeState, Time, Version};
+use ballast_map::{ChunkKey, Epoch, GroupId, Lineage, NodeState, Time, Version};
 use ballast_store::{OtherKey, Ticket};
 use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
@@ -23,8 +23,9 @@ use crate::news::News;
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
 const FULL_REPORT: Duration = Duration::from_secs(3);
-/// A heartbeat goes early to ask for quotas, but no sooner than this after the last that asked.
-const ASK_FOR_QUOTAS_EVERY: Duration = Duration::from_millis(20);
+/// A heartbeat goes early to ask for quotas, or to say that a block is no longer lost, but no sooner
+/// than this after the last that went early.
+const EARLY_HEARTBEAT: Duration = Duration::from_millis(20);
 const LOST_BLOCKS_REPORTED: usize = 16;
 
 pub(crate) struct Session {
@@ -39,7 +40,9 @@ pub(crate) struct Session {
     next_heartbeat: Time,
     next_report: Time,
     next_stalls: Time,
-    next_quotas: Time,
+    next_early: Time,
+    /// The blocks that the last heartbeat called lost.
+    told_lost: Vec<(ChunkKey, u16)>,
     /// The last [`RoomReport::sizes`] that was not empty.
     told_sizes: Vec<(GroupId, u32)>,
 }
@@ -70,7 +73,8 @@ impl Session {
             next_heartbeat: Time(0),
             next_report: Time(0),
             next_stalls: Time(0),
-            next_quotas: Time(0),
+            next_early: Time(0),
+            told_lost: Vec::new(),
             told_sizes: Vec::new(),
         }
     }
@@ -213,8 +217,12 @@ impl Session {
         if told != self.last_told {
             (self.last_told, self.next_heartbeat, self.next_report) = (told, cx.now, cx.now);
         }
-        if cx.quotas.has_questions() && cx.now >= self.next_quotas {
-            (self.next_heartbeat, self.next_quotas) = (cx.now, cx.now + ASK_FOR_QUOTAS_EVERY);
+        let is_regained = |&(key, block): &(ChunkKey, u16)| !groups.is_lost(cx, key, block);
+        if cx.now >= self.next_early
+            && (cx.quotas.has_questions() || self.told_lost.iter().any(is_regained))
+        {
+            self.told_lost.clear();
+            (self.next_heartbeat, self.next_early) = (cx.now, cx.now + EARLY_HEARTBEAT);
         }
         if cx.now >= self.next_report {
             self.told_sizes.clear();
@@ -298,6 +306,7 @@ impl Session {
 
     fn heartbeat(&mut self, cx: &mut Context, groups: &Groups) -> Heartbeat {
         let room = self.room_report(cx, groups);
+        self.told_lost = groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect();
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,
@@ -313,7 +322,7 @@ impl Session {
                 .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
             vitals: cx.health.poll_vitals(cx.now),
             scrub: cx.repairs.scrub.status(groups.scrub_part(cx)),
-            lost_blocks: groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect(),
+            lost_blocks: self.told_lost.clone(),
             users: cx.scheduler.users(cx.now),
             room: (room != RoomReport::default()).then(|| Box::new(room)),
             roomless_groups: groups

@@ -48,6 +48,11 @@ pub enum Body {
         /// The same.
         proof: Pass,
     },
+    /// From a member to the others: it has mended blocks that it had given up, and so may they.
+    Regained {
+        /// Their chunk.
+        key: ChunkKey,
+    },
 }
 
 /// What a primary tells a backup or a learner.

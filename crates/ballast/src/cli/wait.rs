@@ -11,6 +11,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::status::describe_repair;
 
 const POLL: Duration = Duration::from_millis(200);
+/// A gateway's report of an obstacle may be a second old, so one that has just gone is still named.
+const POLLS_AT_AN_OBSTACLE: u32 = 15;
 
 pub struct Progress {
     pub done: u64,
@@ -33,10 +35,17 @@ pub fn transfer_bar(bytes: Option<u64>) -> anyhow::Result<ProgressBar> {
 
 /// Follows the flattening of a clone to its end, or to an obstacle.
 pub fn until_flat(client: &Client, name: &str) -> anyhow::Result<()> {
-    let bar = bar()?;
-    while let Some(flattening) = client.get::<VolumeDetail>(&["volumes", name])?.flattening {
-        let Flattening { done, total, obstacle } = flattening;
-        if let Some(obstacle) = obstacle {
+    follow_flattening(name, || Ok(client.get::<VolumeDetail>(&["volumes", name])?.flattening))
+}
+
+fn follow_flattening(
+    name: &str,
+    mut ask: impl FnMut() -> anyhow::Result<Option<Flattening>>,
+) -> anyhow::Result<()> {
+    let (bar, mut polls_held_up) = (bar()?, 0);
+    while let Some(Flattening { done, total, obstacle }) = ask()? {
+        polls_held_up = if obstacle.is_some() { polls_held_up + 1 } else { 0 };
+        if let Some(obstacle) = obstacle.filter(|_| polls_held_up >= POLLS_AT_AN_OBSTACLE) {
             bail!("cannot flatten {name}: {obstacle}. It reads as before, and goes on when it can");
         }
         bar.set_length(total);
@@ -79,4 +88,17 @@ pub fn until_clean(client: &Client) -> anyhow::Result<Status> {
             ),
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flattening_fails_only_at_an_obstacle_that_lasts() {
+        let held_up = || Flattening { done: 0, total: 1, obstacle: Some("a block is lost".into()) };
+        let mut reports = std::iter::repeat_with(held_up).take(5);
+        follow_flattening("clone", || Ok(reports.next())).unwrap();
+        follow_flattening("clone", || Ok(Some(held_up()))).unwrap_err();
+    }
 }

@@ -208,10 +208,17 @@ impl Leader {
         awaited.filter(is_down).collect()
     }
 
+    /// By the word of members alone, since the last heartbeat of a node that is down never changes.
     fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
-        let heartbeats =
-            state.nodes.keys().filter_map(|node| self.progress.heartbeat(state, *node));
-        let blocks = heartbeats.flat_map(|it| &it.lost_blocks).filter_map(|(key, block)| {
+        let reported = state.nodes.keys().flat_map(|node| {
+            let is_member = move |key| {
+                state.map.group(state.map.group_of(key)).is_some_and(|it| it.acting.contains(node))
+            };
+            let named =
+                self.progress.heartbeat(state, *node).into_iter().flat_map(|it| &it.lost_blocks);
+            named.filter(move |(key, _)| is_member(*key))
+        });
+        let blocks = reported.filter_map(|(key, block)| {
             let volume = state.catalogue.get(key.volume)?.name.clone();
             Some(LostBlock { volume, offset: key.offset_of(*block) })
         });

@@ -135,9 +135,12 @@ impl Group {
             (Body::Forgotten { acknowledged, proof }, _) => {
                 replica.heed_proof(cx, acknowledged, proof);
             }
+            (Body::Regained { key }, _) if replica.acting.contains(&from) => {
+                replica.work.damage.hurry(cx.now, key)
+            }
             (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
             (Body::Answer(answer), _) => repair::handle_answer(cx, replica, from, answer),
-            (Body::Lead(_) | Body::Follow(_), _) => {}
+            (Body::Lead(_) | Body::Follow(_) | Body::Regained { .. }, _) => {}
         }
     }
 

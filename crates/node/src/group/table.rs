@@ -59,6 +59,12 @@ impl Groups {
         members.flat_map(|replica| replica.work.damage.lost())
     }
 
+    /// Whether this node's copy of the block has been given up.
+    pub fn is_lost(&self, cx: &Context, key: ChunkKey, block: u16) -> bool {
+        self.get(cx.map().group_of(key))
+            .is_some_and(|it| it.replica.work.damage.is_lost(key, block))
+    }
+
     /// The group, which will be advanced at the end of this turn.
     pub fn stir(&mut self, id: GroupId) -> Option<&mut Group> {
         self.all.get_mut(&id).map(|slot| slot.stir(&mut self.stirred))

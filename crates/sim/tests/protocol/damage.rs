@@ -300,6 +300,53 @@ fn and_on_one_that_garbles_only_those_blocks() {
     s.assert_read_without(c);
 }
 
+/// The eight blocks have rotted everywhere, and have been given up so long ago that tries are rare.
+fn with_lost_blocks() -> Script {
+    let mut s = Script::exclusive().with_rot_on(3).without_spares();
+    s.order(Order::Scrub);
+    s.run_for(seconds(200));
+    assert_eq!(s.seen().lost_blocks.len(), 8);
+    s
+}
+
+#[test]
+fn status_ceases_to_call_a_block_lost_as_soon_as_it_is_overwritten() {
+    let mut s = with_lost_blocks();
+    for (sectors, left) in eight().zip((0..8).rev()) {
+        s.write(sectors);
+        s.run_for(millis(30));
+        assert_eq!(s.seen().lost_blocks.len(), left);
+    }
+}
+
+#[test]
+fn even_if_a_node_that_called_it_so_is_down() {
+    let mut s = with_lost_blocks();
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    s.until_active(&[a, b]);
+    eight().for_each(|sectors| s.write(sectors));
+    s.run_for(seconds(1));
+    assert_eq!(s.seen().lost_blocks, []);
+}
+
+#[test]
+fn and_as_soon_as_one_member_has_mended_it() {
+    let mut s = with_lost_blocks();
+    let [a, _, c, ..] = s.cast;
+    // One member's tries fall out of step with the others'.
+    s.hold(Route::between(a, c).only("AskData"));
+    s.run_for(seconds(200));
+    s.mend_all();
+    s.run_for(seconds(1));
+    // The same bits flip back.
+    (1..=8).for_each(|stamp| s.rot(c, stamp));
+    let has_mended = |it: &Cluster| it.node(c).is_some_and(|it| it.lost_blocks().count() == 0);
+    assert!(s.run_until(seconds(70), has_mended));
+    s.run_for(millis(100));
+    assert_eq!(s.seen().lost_blocks, []);
+}
+
 /// The third node has been drained, and the blocks are good nowhere.
 fn drained_with_lost_blocks() -> Script {
     let mut s = Script::exclusive().with_rot_on(3);

@@ -357,6 +357,10 @@ impl Primary {
                 stream.tell_commit(cx, replica);
             }
         }
+        // An entry may have overwritten a block that such a backup calls lost.
+        for backup in self.backups.iter_mut().filter(|backup| backup.has_damage.is_some()) {
+            backup.stream.tell_commit(cx, replica);
+        }
     }
 
     /// Returns whether anything is unfinished.

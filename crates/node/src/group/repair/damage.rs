@@ -25,6 +25,8 @@ pub(crate) struct Damage {
     chunks: BTreeMap<ChunkKey, Damaged>,
     /// No mend is due before this.
     next_due: Time,
+    /// Chunks in which blocks that had been given up have been mended. The other members are to be told.
+    pub(super) regained: Vec<ChunkKey>,
 }
 
 #[derive(Default)]
@@ -104,7 +106,7 @@ impl Damage {
     }
 
     /// Something has changed that may let the chunk be mended.
-    pub(super) fn hurry(&mut self, now: Time, key: ChunkKey) {
+    pub fn hurry(&mut self, now: Time, key: ChunkKey) {
         if let Some(chunk) = self.chunks.get_mut(&key) {
             chunk.hurry(now);
             self.next_due = now;
@@ -153,7 +155,11 @@ impl Damage {
 
     /// A mend has `tried` some blocks. Others may have been noted meanwhile.
     pub(super) fn end_mend(&mut self, now: Time, key: ChunkKey, tried: BlockSet, left: Left) {
-        self.forget(key, tried.without(left.blocks));
+        let mended = tried.without(left.blocks);
+        if self.chunks.get(&key).is_some_and(|chunk| !chunk.lost.and(mended).is_empty()) {
+            self.regained.push(key);
+        }
+        self.forget(key, mended);
         let Some(chunk) = self.chunks.get_mut(&key) else { return };
         let is_all_tried = chunk.blocks == left.blocks;
         let pause = if is_all_tried { chunk.miss(now, key, left) } else { Duration::ZERO };

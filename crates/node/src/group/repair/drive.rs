@@ -131,6 +131,9 @@ impl Replica {
             is_stale |= ending == Some(Ending::Stale);
             ending.is_none()
         });
+        for key in std::mem::take(&mut self.work.damage.regained) {
+            holders.members.iter().for_each(|&it| self.send(cx, it, Body::Regained { key }));
+        }
         self.work.set_aside_roomless(cx);
         if is_stale {
             self.distrust(cx);
