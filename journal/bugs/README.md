@@ -105,6 +105,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; no fix is possible where every record of them is lost
 - [repair3-1](repair3-1-a-mended-block-was-called-lost.md): a block that had been mended was still called lost
+- [repair3-2](repair3-2-a-rebuild-among-stalls.md): a rebuild among stalls could take twice as long
 - [node2-3](node2-3-a-late-acknowledgement.md): an acknowledgement that came after a salvage had its gateway refused for ever
 - [node2-4](node2-4-a-scrub-and-a-lagging-node.md): a scrub waited without end for a node that lagged
 - [monitor2-1, monitor2-2](monitor2-1-lifting-a-stop.md): a stop that had been lifted blocked a cold start, and a failed revocation lifted one

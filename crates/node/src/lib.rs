@@ -100,7 +100,7 @@ impl Node {
 
     /// Takes the result of an operation that [`Self::poll_io`] gave out.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) {
-        self.cx.now = now;
+        self.begin_turn(now);
         let was_probe = self.cx.health.io_finished(now, self.cx.id, id, result.is_ok());
         if !was_probe && let Some(result) = self.cx.scheduler.handle_io(now, id, result) {
             self.cx.store.handle_io(id, result);
@@ -353,6 +353,13 @@ impl Node {
         }
     }
 
+    fn begin_turn(&mut self, now: Time) {
+        self.cx.now = now;
+        if now - self.next_tick > TICK / 2 {
+            self.cx.scheduler.note_standstill(now);
+        }
+    }
+
     fn tick(&mut self) {
         let cx = &mut self.cx;
         cx.peers.excuse(cx.now - self.next_tick);
@@ -364,7 +371,7 @@ impl Node {
 
 impl Machine for Node {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        self.cx.now = now;
+        self.begin_turn(now);
         if let Peer::Node(node) = from {
             self.cx.heard(node);
         }
@@ -372,7 +379,7 @@ impl Machine for Node {
     }
 
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
-        self.cx.now = now;
+        self.begin_turn(now);
         self.cx.feed.handle_disconnect(peer);
         if let Peer::Node(node) = peer {
             self.cx.disconnected(node);
@@ -380,7 +387,7 @@ impl Machine for Node {
     }
 
     fn advance(&mut self, now: Time) {
-        self.cx.now = now;
+        self.begin_turn(now);
         self.cx.feed.advance(now, &mut self.cx.out);
         if self.session.advance(&mut self.cx) {
             self.begin_serving();

@@ -25,6 +25,8 @@ pub(crate) struct Repairs {
     pub due: Time,
     /// The last turn went to winning back space.
     pub is_owed_turn: bool,
+    /// Repair's last turn went to another node's question.
+    pub has_just_served: bool,
     /// Nothing if it has to be drawn up again.
     pub queue: Option<Queue>,
     pub source_reads: SourceReads,

@@ -263,6 +263,11 @@ impl Scheduler {
         self.unsettled_until = now + if has_begun { STALL_IS_FELT } else { LAG_IS_FELT };
     }
 
+    /// This node's own process has stood still until now.
+    pub fn note_standstill(&mut self, now: Time) {
+        self.pacer.note_standstill(now);
+    }
+
     /// A member of some group that this node leads has told it this.
     pub fn hear_pressure(&mut self, node: NodeId, pressure: Pressure) {
         self.intake.hear_arrears(node, pressure.arrears);

@@ -27,6 +27,8 @@ pub(super) struct Pacer {
     next_piece: Time,
     last_piece: Option<Time>,
     last_request: Time,
+    /// When the process last went on after standing still.
+    last_standstill: Time,
     /// The pace that was really used, as of the last piece.
     used: f64,
 }
@@ -34,7 +36,14 @@ pub(super) struct Pacer {
 impl Default for Pacer {
     fn default() -> Self {
         let brake = Brake::new(START, FLOOR..=f64::MAX);
-        Self { brake, next_piece: Time(0), last_piece: None, last_request: Time(0), used: 0.0 }
+        Self {
+            brake,
+            next_piece: Time(0),
+            last_piece: None,
+            last_request: Time(0),
+            last_standstill: Time(0),
+            used: 0.0,
+        }
     }
 }
 
@@ -58,10 +67,15 @@ impl Pacer {
         self.last_request = now;
     }
 
+    pub fn note_standstill(&mut self, now: Time) {
+        self.last_standstill = now;
+    }
+
     /// A piece on the links, or an append at the disk, `took` so long. While there are too few requests
-    /// to go by, it counts as the one that might have been behind it.
+    /// to go by, it counts as the one that might have been behind it. If the process stood still
+    /// meanwhile, it says nothing of links or disks.
     pub fn stand_in(&mut self, now: Time, took: Duration, limit: Duration) {
-        if now - self.last_request > UNFELT_AFTER {
+        if now - self.last_request > UNFELT_AFTER && now - took >= self.last_standstill {
             self.observe(now, took, limit);
         }
     }
@@ -141,6 +155,17 @@ mod tests {
             pacer.brake().pace()
         };
         assert!(pace_after(PIECE) > 10.0 * START && pace_after(3 * PIECE) <= START);
+    }
+
+    #[test]
+    fn a_piece_that_waited_for_a_stopped_process_does_not_slow_it() {
+        let (mut pacer, stop) = (Pacer::default(), 100 * PIECE);
+        let now = Time(0) + 2 * stop;
+        pacer.note_standstill(now);
+        pacer.stand_in(now, stop, PIECE);
+        assert!(pacer.brake().pace() >= START);
+        pacer.stand_in(now + stop, stop, PIECE);
+        assert!(pacer.brake().pace() < START);
     }
 
     #[test]

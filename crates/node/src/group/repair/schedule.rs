@@ -99,11 +99,22 @@ fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupI
     }
 
     cx.repairs.due = loop {
-        match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut loads)) {
-            (Err(to_serve), Err(to_start)) => break to_serve.min(to_start),
-            _ => cx.repairs.is_owed_turn = false,
-        }
+        let first = before_answers(cx, queue);
+        let has_started = start_piece(groups, cx, first, &mut loads).is_ok();
+        cx.repairs.has_just_served = !has_started
+            && match (source::serve_one(groups, cx), start_piece(groups, cx, queue, &mut loads)) {
+                (Err(to_serve), Err(to_start)) => break to_serve.min(to_start),
+                (_, started) => started.is_err(),
+            };
+        cx.repairs.is_owed_turn = false;
     };
+}
+
+/// The work that goes before the next answer to another node. The two take turns if they are equally
+/// urgent, or a node that is asked much would do none of its own, and its askers would never go elsewhere.
+fn before_answers<'a>(cx: &Context, queue: &'a [(Urgency, GroupId)]) -> &'a [(Urgency, GroupId)] {
+    let next = cx.repairs.source_reads.queued.keys().next().filter(|_| cx.repairs.has_just_served);
+    &queue[..next.map_or(0, |(asked, _)| queue.partition_point(|(own, _)| own <= asked))]
 }
 
 /// Starts a piece of this node's own work if it is time to. If not, says when it may be.
