@@ -34,6 +34,13 @@ New plays reach rows that had never been checked, or only in part:
 
 Four reproducers that had needed other programs or another step were run too: operator-11 with `switch.secret` installed, operator-16 with release 0.1, operator-22 with the next release, and operator-23 with Cinder. None showed its bug.
 
+Some plays were then repeated on the fixes that followed, with new seeds. This is not a whole check of any later commit.
+
+| commit | plays that passed | what failed |
+| --- | --- | --- |
+| `24d20e87` | 9 of 9, among them the double restarts and the overload | |
+| `2d4b9268` | 36 of 38, among them own-2 where the gateway restarts, and those that showed checker3-4. None of 1.1 million answers under load was wrong | promises-11a. own-2, in a new play where the gateway's host loses power too: the read is stale |
+
 ### The procedures, word for word and interrupted
 
 Six machines were namespaces with their own `/etc`, `/usr`, `/var`, `/run` and `/dev/shm`, and the real package was installed on each. A stand-in for `systemctl` read the package's units, and kept their users, directories and restarts, but not their sandbox.
