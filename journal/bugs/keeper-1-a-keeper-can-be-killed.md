@@ -16,5 +16,10 @@ tell that pages may be stale, but only when the source has already reported succ
 **Tests.** `they_reach_it_if_the_keeper_is_killed_too`, which was the reproducer and was expected to fail, and `and_so_do_those_that_the_guest_had_been_given_by_then`, both under QEMU. Six in `crates/vhost/tests/migration.rs` play the front end exactly.
 The older tests that read during a pass required the answer within that pass. They now require it by the end, and that the reader has seen the right bytes.
 
+**Afterwards** the reproducer of vms-2 could no longer set itself up, since it waits for a read during a pass that it has slowed to 8 KiB/s. Changed to wait on the target, and with [a size of memory](../../crates/ballast/tests/guests/machine.rs) at which the emulator loses no pages itself,
+it found no page that differed in four runs of four.
+
+**Not tested.** QEMU handles a close in two steps, one turn of its loop apart. By our reading, a migration that ends just between them marks no used ring and keeps an old index, which should make the target refuse the device.
+
 **Cost.** It is large. **During a migration, each read of a vhost guest waits for the end of the current pass over its memory.** The first pass takes the guest's memory divided by the migration's bandwidth: about 15 s for 16 GiB at 10 Gbit/s.
 Writes wait too if the guest's driver resets their status, and one that is owed when the guest moves is done again on the target. NBD is not affected.

@@ -280,6 +280,8 @@ fn restart_with_spare_processes(cluster: &Cluster, spare: usize) {
     let pid = cluster.process("gateway-0").unwrap().pid;
     let limit = fs::read_dir(format!("/proc/{pid}/task")).unwrap().count() + spare;
     sh(cluster, &format!("{as_user} prlimit --pid {pid} --nproc={limit}"));
+    // Nobody else would clear away what it keeps there.
+    let _ = fs::remove_dir_all(format!("/dev/shm/ballast-{user}"));
 }
 
 fn connect_and_write(path: &str) {
