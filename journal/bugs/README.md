@@ -99,7 +99,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [store-6](store-6-writes-that-outlive-their-guest.md): writes that waited for room kept their volume from being deleted
 - [own-6](own-6-room-for-an-absent-node.md): a node could not catch up with what was written in its absence, and a full member held up a group of two
 - [own-6](own-6-room-without-the-monitors.md): the same with the monitors down or far away, or after a power cut. Open: both members restart just as one is overfilled
-- [promises-11a](promises-11a-room-for-a-second-copy.md): tenants took the room of a second copy. Open: disks that were full beforehand have none
+- [promises-11a](promises-11a-room-for-a-second-copy.md): tenants took the room of a second copy
+- [promises-11a](promises-11a-a-reserve-for-two-deaths.md): disks that were full before two nodes died had no room for second copies. Open: three deaths, or disks that were too full when nodes came or went
 - [store-5](store-5-trims-filled-the-index.md): trims filled the index, while the disks showed as empty
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy

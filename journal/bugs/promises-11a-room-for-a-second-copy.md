@@ -12,15 +12,15 @@ The first reproducer passed in one run of three before, and now in three of thre
 
 **Cost.** There is one new message. While a second copy is being made, first writes to its node's other groups can get ENOSPC before the disk is full.
 
-**What is left, and why.** If the disks were full before the deaths, the room does not exist. `disks_that_were_full_before_two_nodes_died…` shows that, and is expected to fail. Its writes land
+**What was left.** If the disks were full before the deaths, the room did not exist. `disks_that_were_full_before_two_nodes_died…` showed that. Its writes land
 within 16 ms of the deaths, before the monitors know of them. The five live disks then have 208 segments free in all, and the 40 stalled groups need 339. There are only two ways to have that room:
 
 - **Take it from healthy groups,** by deleting their third copies. That buys service with a copy, just when nodes are dying.
 - **Never give it to tenants.** Two deaths among N equal nodes need 2 / ((N − 1)(N − 2)) of every disk: a third with four nodes, a tenth with six, and from ten up about the 32nd that is kept already.
   Small clusters would refuse writes with that much free, and a third death would need more again.
 
-We do neither. `status` warns of disks that are nearly full, and says which groups wait for room. Deleting a volume or adding a node ends the wait.
+At first we did neither. [The second is now done](promises-11a-a-reserve-for-two-deaths.md).
 
 **Attacked.** The size that a primary gives was believed without bound, which is [mended](room2-1-flaws-in-keeping-room.md). The argument above was checked. Its formula is right, and no order of copying makes room that does not exist.
-But it shows that a fix is dear, and not that there is none: a cluster of four could keep a quarter of each disk from tenants. So the bug stays open, as a choice. The README's old advice of 85% was too high for small clusters:
+But it shows that a fix is dear, and not that there is none: a cluster of four could keep a quarter of each disk from tenants. The README's old advice of 85% was too high for small clusters:
 with four nodes, no group stayed stalled at 73% full, and ten did at 80%.

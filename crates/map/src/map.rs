@@ -157,6 +157,8 @@ pub struct Settings {
     /// The cluster is too large to tell everyone of every lag. A process is sent summaries, and its
     /// map may be out of date about the [`Roles`] in any group that does not [inform](Group::informs) it.
     pub summaries: bool,
+    /// How much of each disk is kept from tenants for second copies, if that is more than it always holds back.
+    pub reserve_percent: u8,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
     /// When an operator last gave an order that may have given up acknowledged writes.
@@ -174,6 +176,7 @@ impl Default for Settings {
         Self {
             isolation: true,
             summaries: false,
+            reserve_percent: 0,
             scrub_round: 0,
             given_up: Epoch(0),
             revoked: BTreeSet::new(),

@@ -7,14 +7,15 @@
 //!
 //! A group that takes no writes for want of a second copy comes before tenants and other repair. All
 //! that the copy will take is set aside as it begins. It is not begun unless it fits, since copies that
-//! were each half made could take all the room and help no group.
+//! were each half made could take all the room and help no group. In a small cluster the map
+//! names a *reserve* as well, so that the room is there when two nodes die.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, GroupId, NodeId, Time};
+use ballast_map::{ChunkKey, GroupId, Map, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::Entry;
 use ballast_wire::control::{HELD_BACK, largest_group_beside};
@@ -32,6 +33,8 @@ pub(crate) const ASK_TO_KEEP_ROOM: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Space {
     pub groups: usize,
+    /// What the map says to keep for second copies, less what those that are here have taken.
+    reserve: u32,
     /// By chunk and segment.
     reserved: BTreeMap<(ChunkKey, u8), Time>,
     /// What each peer last said.
@@ -114,6 +117,18 @@ impl Space {
         room > held_back / 2 - held_back / 8
     }
 
+    /// Copies that are away from their homes are what the reserve is for, and will leave again.
+    pub fn review_reserve(&mut self, id: NodeId, map: &Map, store: &Store) {
+        let percent = u64::from(map.settings.reserve_percent);
+        self.reserve = (u64::from(store.capacity_segments()) * percent / 100).clamped();
+        if self.reserve > 0 {
+            let is_away =
+                |group: &GroupId| map.group(*group).is_some_and(|it| !it.home.contains(&id));
+            let sizes = store.groups().filter(is_away).map(|group| store.size_of(group));
+            self.reserve = sizes.fold(self.reserve, u32::saturating_sub);
+        }
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.reserved.retain(|_, until| now < *until);
         self.second_copies.retain(|_, copy| now < copy.until);
@@ -126,6 +141,6 @@ impl Space {
     fn for_tenants(&self, store: &Store) -> u32 {
         let owed = self.second_copies.iter().map(|(id, copy)| copy.lacking(store, *id));
         let kept = owed.fold(store.capacity_segments() / HELD_BACK, u32::saturating_add);
-        self.unreserved(store).saturating_sub(kept)
+        self.unreserved(store).saturating_sub(kept.max(self.reserve))
     }
 }

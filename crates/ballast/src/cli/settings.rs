@@ -38,6 +38,12 @@ pub enum Set {
         #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
         on: bool,
     },
+    /// Whether tenants are kept from the room that groups would need if two nodes died. In a small
+    /// cluster that is up to 27% of each disk
+    KeepRoom {
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
+        on: bool,
+    },
     /// What no two copies of a group may share; changing it moves data
     FailureDomain { domain: FailureDomain },
 }
@@ -50,6 +56,7 @@ impl Config {
                 Set::RebuildAfter { time } => Setting::RebuildAfter(time),
                 Set::Isolation { on } => Setting::Isolation(on),
                 Set::TrustDisks { on } => Setting::TrustDisks(on),
+                Set::KeepRoom { on } => Setting::KeepRoom(on),
                 Set::FailureDomain { domain } => Setting::FailureDomain(domain.into()),
             };
             client.order(&["settings"], &setting)?;
@@ -59,10 +66,16 @@ impl Config {
 }
 
 fn describe(settings: &Settings) -> String {
+    let keep_room = match (settings.keep_room, settings.reserve_percent) {
+        (false, _) => "off".into(),
+        (true, 0) => "on".into(),
+        (true, percent) => format!("on ({percent}% of each disk)"),
+    };
     fields(&[
         ("rebuild-after", humantime::format_duration(settings.rebuild_after).to_string()),
         ("isolation", if settings.isolation { "on" } else { "off" }.into()),
         ("trust-disks", if settings.trust_disks { "on" } else { "off" }.into()),
+        ("keep-room", keep_room),
         ("failure-domain", word(settings.failure_domain)),
     ])
 }

@@ -427,6 +427,8 @@ pub enum Setting {
     FailureDomain(FailureDomain),
     /// Whether members that cannot prove their disks current go on without one that is down.
     TrustDisks(bool),
+    /// Whether tenants are kept from the room that groups would need if two nodes died.
+    KeepRoom(bool),
 }
 
 /// The kinds of daemon that a cluster has.

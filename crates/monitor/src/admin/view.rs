@@ -488,6 +488,10 @@ pub struct Settings {
     pub rebuild_after: Duration,
     /// Whether members that cannot prove their disks current go on without one that is down.
     pub trust_disks: bool,
+    /// Whether tenants are kept from the room that groups would need if two nodes died.
+    pub keep_room: bool,
+    /// How much of each disk that is, or zero if it fits in the 32nd that is always held back.
+    pub reserve_percent: u8,
     /// Whether slow nodes are taken out of their acting sets.
     pub isolation: bool,
     /// What no two copies of a group may share.

@@ -42,6 +42,8 @@ impl Leader {
             Query::Settings => Reply::Settings(Settings {
                 rebuild_after: state.policy.rebuild_after,
                 trust_disks: state.policy.trust_disks,
+                keep_room: state.policy.keep_room,
+                reserve_percent: state.map.settings.reserve_percent,
                 isolation: state.map.settings.isolation,
                 failure_domain: state.policy.failure_domain,
             }),

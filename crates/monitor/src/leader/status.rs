@@ -73,6 +73,7 @@ impl Leader {
             lost_blocks: self.lost_blocks(state),
             warnings: (self.waits.warnings(world, &self.stalls))
                 .chain(warnings(state))
+                .chain(reserve_warning(state))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
                 .chain(self.rebuild.warning.clone())
@@ -285,6 +286,29 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
         holdings.entry(*node).or_default().last_hopes += 1;
     }
     holdings
+}
+
+/// A disk with a large reserve is full for tenants well before it looks so.
+fn reserve_warning(state: &State) -> Option<String> {
+    const NEAR: u64 = 10;
+    let (kept, wanted) = (state.map.settings.reserve_percent, state.reserve_wanted());
+    if kept < wanted {
+        return Some(format!(
+            "the disks are too full to keep {wanted}% free, so some groups might take no writes if \
+             two nodes died. Free space, or add nodes"
+        ));
+    }
+    let limit = 100 - u64::from(kept);
+    let is_near = state.nodes.values().filter(|node| node.takes_data()).any(|node| {
+        u64::from(node.progress.used_segments) * 100
+            >= u64::from(node.capacity_segments) * (limit - NEAR)
+    });
+    (kept > 0 && is_near).then(|| {
+        format!(
+            "first writes get ENOSPC once a disk is {limit}% full. The rest is kept in case two nodes \
+             die; add nodes, or give it up with `ballast config set keep-room off`"
+        )
+    })
 }
 
 fn warnings(state: &State) -> impl Iterator<Item = String> {

@@ -23,6 +23,7 @@ mod orders;
 mod passes;
 mod plan;
 mod replay;
+mod reserve;
 mod restore;
 mod settle;
 mod snapshots;
@@ -90,6 +91,8 @@ pub struct State {
     /// When each such stop began, including those that have been lifted.
     pub stops: BTreeSet<u64>,
     stamps: stamps::Stamps,
+    /// The percentage of each disk that the homes need for second copies.
+    reserve_needed: u8,
     /// How many entries have been applied.
     entries: u64,
     pub answers: answers::Answers,
@@ -108,6 +111,8 @@ pub struct Policy {
     pub rebuild_after: Duration,
     /// The operator's word that no two disks ever go back together.
     pub trust_disks: bool,
+    /// Whether tenants are kept from the room that second copies would need.
+    pub keep_room: bool,
     pub failure_domain: FailureDomain,
     pub expected_nodes: u32,
     pub max_copies_per_node: u32,
@@ -127,6 +132,7 @@ impl Default for Policy {
         Self {
             rebuild_after,
             trust_disks: false,
+            keep_room: true,
             failure_domain,
             expected_nodes,
             max_copies_per_node,
@@ -198,6 +204,7 @@ impl State {
             self.change(Change::Layers(self.catalogue.last_id()));
         }
         self.plan_groups();
+        self.review_reserve();
         let changes = std::mem::take(&mut self.step.changes);
         let delta = (!changes.is_empty()).then_some(Delta { epoch, changes })?;
         self.stamps.push(&delta, unix_ms);

@@ -325,6 +325,10 @@ impl State {
                 self.step.nodes.extend(self.awaited());
                 format!("trust-disks {}", if on { "on" } else { "off" })
             }
+            Setting::KeepRoom(on) => {
+                self.policy.keep_room = on;
+                format!("keep-room {}", if on { "on" } else { "off" })
+            }
             Setting::Isolation(on) => {
                 self.change_settings(|settings| settings.isolation = on);
                 let judged = self.nodes.iter().filter(|(_, node)| {

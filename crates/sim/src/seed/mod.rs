@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::Time;
+use ballast_monitor::admin::{Order, Setting};
 
 use crate::world::{Cluster, Dice, Forger, Notice, Trace};
 use floods::Flood;
@@ -78,6 +79,10 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     cluster.settle();
     if mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY {
         cluster.expect_cheap_returns();
+    }
+    if mix.room != Room::Ample {
+        // Or few of these clusters would ever have a disk that is really full.
+        cluster.order(Order::Set(Setting::KeepRoom(false)));
     }
     if mix.room == Room::Full {
         padding::fill(&mut cluster, &mix, &mut dice);

@@ -2,7 +2,7 @@
 
 use ballast_map::{CHUNK_SIZE, Peer, Time, VolumeId};
 use ballast_monitor::admin::{
-    Key, NodeOrder, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+    Key, NodeOrder, Order, Query, Reply, Request, Setting, SnapshotOrder, VolumeOrder,
 };
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Connection, Route, Spec, gateway, millis, seconds};
@@ -265,6 +265,7 @@ fn trims_that_make_more_chunks_than_a_member_has_room_for_are_refused_and_hold_n
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(64);
     let mut cluster = Cluster::serving(Spec { nodes: 4, store, disk_bytes, ..Spec::default() });
+    cluster.order(Order::Set(Setting::KeepRoom(false)));
     cluster.create_volume(VOLUME, 20 * CHUNK_SIZE, false);
     let parent = cluster.open(gateway(0), VOLUME);
     (0..20).for_each(|at| _ = cluster.perform(parent, Intent::Write, block(at, 0)));

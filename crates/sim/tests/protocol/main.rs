@@ -21,6 +21,7 @@ mod monitors;
 mod peering;
 mod reads;
 mod repair;
+mod reserve;
 mod returns;
 mod rot;
 mod script;

@@ -180,11 +180,12 @@ fn a_copy_that_takes_long_is_not_given_up() {
 
 /// Nodes 0 and 1 die once only one other has used under `segments` of its 1,024. Returns the first chunk
 /// that is unwritten, too.
-fn filled_and_two_dead(nodes: u32, segments: u32) -> (Cluster, Connection, u64) {
+fn filled_and_two_dead(nodes: u32, segments: u32, reserve: Setting) -> (Cluster, Connection, u64) {
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(1024);
     let spec = Spec { nodes, max_copies_per_node: 128, disk_bytes, store, ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
+    cluster.order(Order::Set(reserve));
     cluster.create_volume("disk", 4096 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
     let used = |cluster: &Cluster, node| cluster.node(node).unwrap().store().used_segments();
@@ -201,15 +202,15 @@ fn filled_and_two_dead(nodes: u32, segments: u32) -> (Cluster, Connection, u64) 
 /// One node is under 90% full. The groups that are left with one copy fit on the cluster, but not on it.
 #[test]
 fn a_substitute_that_has_no_room_makes_way_for_another() {
-    let (mut cluster, ..) = filled_and_two_dead(9, 922);
+    let (mut cluster, ..) = filled_and_two_dead(9, 922, Setting::KeepRoom(false));
     cluster.run_for(seconds(40));
     let status = cluster.status().expect("there is a quorum");
     assert_eq!(status.groups.stalled, 0, "{:?}", status.warnings);
 }
 
 /// How many groups take no writes in the end, if the others are sent `new_chunks` so long `after` two nodes die.
-fn stalled_beside(new_chunks: u64, after: Duration) -> u32 {
-    let (mut cluster, guest, written) = filled_and_two_dead(7, 820);
+fn stalled_beside(new_chunks: u64, after: Duration, reserve: Setting) -> u32 {
+    let (mut cluster, guest, written) = filled_and_two_dead(7, 820, reserve);
     // Copying takes seconds, as it does with groups of a real size.
     for node in cluster.nodes().skip(2).collect::<Vec<_>>() {
         cluster.afflict(node, Some(DiskFault::SlowReads(millis(100))));
@@ -227,16 +228,15 @@ fn stalled_beside(new_chunks: u64, after: Duration) -> u32 {
 
 #[test]
 fn new_writes_to_other_groups_do_not_take_the_room_that_a_second_copy_needs() {
-    assert_eq!(stalled_beside(1800, millis(100)), 0);
+    assert_eq!(stalled_beside(1800, millis(100), Setting::KeepRoom(false)), 0);
 }
 
 /// The writes fill the disks before the monitors know of any death.
 #[test]
-#[should_panic = "known issue promises-11a"]
 fn disks_that_were_full_before_two_nodes_died_have_room_for_second_copies() {
-    assert_eq!(stalled_beside(0, Duration::ZERO), 0, "there is room for every second copy");
-    let stalled = stalled_beside(1800, Duration::ZERO);
-    assert!(stalled == 0, "known issue promises-11a: {stalled} groups take no writes");
+    let stalled = |new_chunks| stalled_beside(new_chunks, Duration::ZERO, Setting::KeepRoom(true));
+    assert_eq!(stalled(0), 0, "there is room for every second copy");
+    assert_eq!(stalled(1800), 0);
 }
 
 /// For so many seconds, a gateway says that no primary answers it, except the one that it `spares`.
