@@ -95,10 +95,10 @@ own-2 where the gateway restarts too (P3 and P18), guests-8b (P28) and promises-
 
 | test | what it demands now | what that showed |
 | --- | --- | --- |
-| `advice.rs` | It excuses no group. | 4 seeds of 3,000 failed, all for [checker2-1](bugs/checker2-1-advice-counted-on-a-stuck-node.md). With that mended, 6,000 pass. `hasty-restarts` keeps its excuse, since real nodes do begin to lag, and its twin without lags has none |
+| `advice.rs` | It excuses no group. | 4 seeds of 3,000 failed, all for [checker2-1](bugs/checker2-1-advice-counted-on-a-stuck-node.md). With that mended, 6,000 pass. `hasty-restarts` excuses only a lag that is known to have begun after the advice, which is a new fault, and its twin without lags excuses nothing |
 | the simulated operator's salvage | The excuse is one group's, and ends when that group has other members. Every other group must first go on by itself. | 10,000 new seeds pass, and so do those that ever failed |
 | the simulator's time to heal | A group may be late only for a held-up link among its own nodes and the monitors. It used to be any link at all. | the same |
-| scenarios that take two copies | The victims are frozen, and lagging is allowed for 0.1 s before they are killed. | With the roll call of a lag removed, `sound-survivor` fails in 3 runs of 4, and did in neither of 2 before. Five variants of `long-absence` still bar lagging, since their monitors die before the fault |
+| scenarios that take two copies | The victims are frozen, and lagging is allowed for 0.1 s before they are killed. | With the roll call of a lag removed, `sound-survivor` fails in 3 runs of 4, and did in neither of 2 before. In the five variants of `long-absence` whose monitors die before the fault, every node is frozen before that, so the monitors die and return with lagging allowed |
 | `collapse` | No request waits for 10 s. | It passed, with a longest wait of 1.0 s, in one run. Like all long scenarios it is not in CI |
 | Linux guests | Two readers compare a file beside the faults, on NVMe too, and the kernel may log no error. | They pass. They read past the page cache. A third has since been added that reads through it. On NVMe that is a second test, which lets Linux [log its own cancelled read-ahead](nvme.md#what-is-left) and nothing else |
 | tests that need root, FUSE or loop devices | With `CI` set, one that cannot run fails. | Run as a normal user, they fail with it and are skipped without |

@@ -61,9 +61,12 @@ fn play(
 
     trial.hold_three_copies()?;
     // Monitors that are to die go first, so that no heartbeat tells them of the writes to be lost.
+    // They die with lagging allowed, and return so. The freeze lets no node lag rightly before that.
     let monitors_die = roles.contains(&"monitor");
     if monitors_die {
+        trial.freeze(&cluster.names("node"))?;
         trial.each(&cluster.names("monitor"), Cluster::kill)?;
+        trial.each(&cluster.names("node"), Cluster::resume)?;
     }
     let backups = back_up_just_now(trial, &nodes[..2])?;
     if !monitors_die {
@@ -78,7 +81,7 @@ fn play(
     let since = load.now();
     for _ in 0..starts {
         trial.each(&returning, Cluster::restart)?;
-        trial.allow_lagging()?;
+        trial.leader()?;
         thread::sleep(LONG_ABSENCE / starts.min(2));
     }
     let (_, acknowledged) = load.writes_since(PROBE, since);

@@ -14,7 +14,7 @@ use super::client::Tenant;
 use super::faults::{Fault, plain_storm, start_operator};
 use super::second;
 use super::trial::{CHUNK, Trial, USUAL_LIMIT, after, is_raised, sleep, without};
-use crate::cluster::output_of;
+use crate::cluster::{Status, output_of};
 use crate::scenario::{Result, Scenario, require};
 
 pub const ALL: &[Scenario] = &[
@@ -32,7 +32,8 @@ pub const ALL: &[Scenario] = &[
 
 /// Nobody waits for repair, and yet no group may be left with one copy. But the advice cannot foresee
 /// a node that begins to lag afterwards. Only the groups that it shares with a stopped node are
-/// excused, and they must regain a second copy unaided.
+/// excused, and they must regain a second copy unaided. A lag that may have begun before the advice
+/// excuses nothing, so the question is then put again.
 fn hasty_restarts(trial: &Trial) -> Result {
     trial.admit_usual()?;
     let homes = homes(trial)?;
@@ -41,6 +42,10 @@ fn hasty_restarts(trial: &Trial) -> Result {
         let names = trial.sample(&without(&trial.nodes(), &stopped), trial.pick(&[1, 2]));
         let before = trial.wait_until("a status", USUAL_LIMIT, |_| true)?;
         if trial.attempt(format!("node ok-to-stop {}", names.join(" "))) {
+            let advised = trial.wait_until("a status", USUAL_LIMIT, |_| true)?;
+            if !began_to_lag(&before, &advised).is_empty() {
+                continue;
+            }
             trial.end(&names, trial.pick(&[Signal::TERM, Signal::KILL]))?;
             stopped.extend(names.clone());
             approvals += 1;
@@ -48,10 +53,7 @@ fn hasty_restarts(trial: &Trial) -> Result {
                 stopped.iter().all(|name| status.is(name, "down"))
             })?;
             if status.groups.one_copy > 0 {
-                let fresh = before.nodes.iter().zip(&status.nodes).filter(|(then, now)| {
-                    now.times_lagging > then.times_lagging && !stopped.contains(&now.name)
-                });
-                let fresh = Vec::from_iter(fresh.map(|(_, now)| now.name.clone()));
+                let fresh = without(&began_to_lag(&advised, &status), &stopped);
                 let has = |home: &[String], any: &[String]| home.iter().any(|it| any.contains(it));
                 let excused = homes.values().filter(|it| has(it, &stopped) && has(it, &fresh));
                 require(
@@ -66,7 +68,14 @@ fn hasty_restarts(trial: &Trial) -> Result {
         }
     }
     trial.restart(&stopped)?;
+    trial.note(format!("it said yes {approvals} times"));
     require(approvals > 3, "it hardly ever said yes")
+}
+
+fn began_to_lag(then: &Status, now: &Status) -> Vec<String> {
+    let nodes = then.nodes.iter().zip(&now.nodes);
+    let fresh = nodes.filter(|(then, now)| now.times_lagging > then.times_lagging);
+    fresh.map(|(_, now)| now.name.clone()).collect()
 }
 
 /// The home of every group.
