@@ -3,14 +3,20 @@
 //! A stream may prove to be damaged only at its end. So before anything is written there is a way
 //! back: a new volume is deleted again, and one that exists is known to read as a snapshot, to which
 //! it is rolled back.
+//!
+//! An import keeps its volume open from first to last, which keeps other imports out. One that has
+//! lost its connection undoes nothing, since what the volume holds may by now be somebody else's.
 
 use std::io::Read;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
+use ballast_daemon::api::ClientError;
 use ballast_monitor::admin::{
     NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name,
 };
-use ballast_verify::nbd::Command;
+use ballast_verify::nbd::{Command, Connection};
 
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
 use super::{Change, Section, Source, WINDOW, pump, stream, take_array};
@@ -20,6 +26,11 @@ use crate::route::Route;
 const SECTOR: u64 = 512;
 /// The most that one request zeroes.
 const MAX_ZEROES: u32 = 1 << 30;
+/// The snapshot that exists while an import takes hold of a volume, or lets go of it to undo.
+const LOCK: &str = "import-lock";
+/// How long a gateway may take to hear of a resize, or to answer before an undoing.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
 
 /// How to read what is imported.
 #[derive(Clone, Copy)]
@@ -33,6 +44,8 @@ pub enum Format {
 struct Import<'a> {
     route: Route<'a>,
     volume: &'a str,
+    /// Nothing until the volume has been opened.
+    connection: Option<Connection<()>>,
     /// The snapshots that it has taken.
     taken: Vec<String>,
 }
@@ -45,7 +58,7 @@ pub fn import(
     format: Format,
 ) -> anyhow::Result<Vec<String>> {
     let client = route.client;
-    let mut import = Import { route, volume, taken: Vec::new() };
+    let mut import = Import { route, volume, connection: None, taken: Vec::new() };
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
@@ -56,23 +69,24 @@ pub fn import(
             client
                 .order(&["volumes"], &[NewVolume { name: volume.into(), size, shared: false }])?;
         }
-        Some(from) => import.check_builds_on(from, name.or(first.to.as_deref()))?,
+        Some(from) => {
+            // The lock is a snapshot, which a volume that is in use should be spared.
+            import.wait_until_closed()?;
+            import.locked(|import| {
+                import.check_builds_on(from, name.or(first.to.as_deref()))?;
+                import.connection = Some(route.open(volume)?);
+                Ok(())
+            })?;
+        }
     }
     let Err(error) = import.apply_all(&mut *source, first, name) else { return Ok(import.taken) };
-    let (undone, remedy) = match &from {
-        None => (
-            patiently(|| client.order(&["volumes", volume], &VolumeOrder::Delete)),
-            format!("volume delete {volume}"),
-        ),
-        Some(from) => (
-            patiently(|| from.order(client, &SnapshotOrder::Rollback)),
-            format!("snapshot rollback {from}"),
-        ),
-    };
-    Err(match undone {
-        Ok(()) => anyhow!("{error:#}. Nothing was changed"),
-        Err(why) => anyhow!("{error:#}. It could not be undone ({why}): run `ballast {remedy}`"),
-    })
+    let Err(why) = import.undo(from.as_ref()) else { bail!("{error:#}. Nothing was changed") };
+    let remedy =
+        from.map_or(format!("volume delete {volume}"), |it| format!("snapshot rollback {it}"));
+    bail!(
+        "{error:#}. It could not be undone ({why:#}). Unless {volume} has been used since, run \
+         `ballast {remedy}`"
+    )
 }
 
 fn recognise<'a>(
@@ -94,6 +108,38 @@ fn recognise<'a>(
 impl Import<'_> {
     fn snapshot(&self, name: &str) -> SnapshotName {
         SnapshotName { volume: self.volume.into(), name: name.into() }
+    }
+
+    /// No other import does the same meanwhile. Two could otherwise both find the volume closed, and
+    /// a gateway would let both open it.
+    fn locked(&mut self, act: impl FnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let (client, lock) = (self.route.client, self.snapshot(LOCK));
+        let remedy = format!("`ballast snapshot delete {lock}`");
+        match patiently(|| lock.order(client, &SnapshotOrder::Create)) {
+            Err(ClientError::Conflict(why)) if why.contains(LOCK) => {
+                bail!("another import has {}. If none is running: {remedy}", self.volume)
+            }
+            taken => taken?,
+        }
+        let outcome = act(self);
+        let released = lock.order(client, &SnapshotOrder::Delete);
+        outcome.and(released.with_context(|| format!("the next import needs {remedy}")))
+    }
+
+    /// Deletes a new volume, or rolls back to the snapshot that the stream builds on.
+    fn undo(&mut self, from: Option<&SnapshotName>) -> anyhow::Result<()> {
+        let (client, path) = (self.route.client, ["volumes", self.volume]);
+        if let Some(connection) = &mut self.connection {
+            check_held(connection).context("it has lost hold of the volume")?;
+        }
+        let Some(from) = from else {
+            self.connection = None;
+            return Ok(patiently(|| client.order(&path, &VolumeOrder::Delete))?);
+        };
+        self.locked(|import| {
+            import.connection = None;
+            Ok(patiently(|| from.order(client, &SnapshotOrder::Rollback))?)
+        })
     }
 
     /// The volume must be closed, and read as `from` does.
@@ -124,11 +170,7 @@ impl Import<'_> {
         Ok(patiently(|| {
             let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
             let open = format!("{} is open on {}", self.volume, detail.open_on.join(" and "));
-            if detail.open_on.is_empty() {
-                Ok(detail)
-            } else {
-                Err(ballast_daemon::api::ClientError::Conflict(open))
-            }
+            if detail.open_on.is_empty() { Ok(detail) } else { Err(ClientError::Conflict(open)) }
         })?)
     }
 
@@ -142,6 +184,8 @@ impl Import<'_> {
         while let Some(section) = next {
             self.apply(source, &section)?;
             next = source.next_section()?;
+            // The stream may have kept it waiting for any length of time.
+            self.connection.iter_mut().try_for_each(check_held)?;
             ensure!(
                 next.as_ref().is_none_or(|next| next.from == section.to),
                 "the stream's diffs are out of order"
@@ -154,12 +198,30 @@ impl Import<'_> {
         Ok(())
     }
 
-    fn apply(&self, source: &mut dyn Source, section: &Section) -> anyhow::Result<()> {
+    /// Gives the volume its size. A connection keeps the size that it began with, so another takes over.
+    fn grow_to(&mut self, size: u64) -> anyhow::Result<&mut Connection<()>> {
+        let deadline = Instant::now() + PATIENCE;
+        let has_size =
+            |import: &Self| import.connection.as_ref().map(Connection::size) == Some(size);
+        if !has_size(self) {
+            self.route.client.order(&["volumes", self.volume], &VolumeOrder::Resize(size))?;
+        }
+        while !has_size(self) {
+            ensure!(Instant::now() < deadline, "the gateway has another size for {}", self.volume);
+            let next = self.route.open(self.volume)?;
+            if let Some(former) = &mut self.connection {
+                check_held(former)?;
+                thread::sleep(POLL);
+            }
+            self.connection = Some(next);
+        }
+        Ok(self.connection.as_mut().expect("it has a size"))
+    }
+
+    fn apply(&mut self, source: &mut dyn Source, section: &Section) -> anyhow::Result<()> {
         let size =
             section.size.checked_next_multiple_of(SECTOR).context("the size is too large")?;
-        self.route.client.order(&["volumes", self.volume], &VolumeOrder::Resize(size))?;
-        let mut connection = self.route.open::<()>(self.volume)?;
-        ensure!(connection.size() == size, "{} is open elsewhere", self.volume);
+        let connection = self.grow_to(size)?;
         // Requests that are under way together have no order, so one that goes back waits for them.
         let mut reached = 0;
         while let Some(change) = source.next_change()? {
@@ -170,7 +232,7 @@ impl Import<'_> {
             let end = offset.checked_add(length).filter(|end| *end <= section.size);
             let end = end.context("the stream has data beyond the end of its volume")?;
             while connection.in_flight() >= if offset < reached { 1 } else { WINDOW } {
-                pump(&mut connection, |(), _| {})?;
+                pump(connection, |(), _| {})?;
             }
             reached = reached.max(end);
             match change {
@@ -188,8 +250,22 @@ impl Import<'_> {
             }
         }
         while connection.in_flight() > 0 {
-            pump(&mut connection, |(), _| {})?;
+            pump(connection, |(), _| {})?;
         }
         Ok(())
     }
+}
+
+/// Succeeds once the gateway has answered everything, errors included, and one request more. So the
+/// volume has been open here all along.
+fn check_held(connection: &mut Connection<()>) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    connection.submit(Command::Read, 0, 1, ());
+    while connection.in_flight() > 0 {
+        ensure!(Instant::now() < deadline, "the gateway does not answer");
+        connection.send()?;
+        connection.wait(POLL)?;
+        connection.receive(|(), _| {})?;
+    }
+    Ok(())
 }

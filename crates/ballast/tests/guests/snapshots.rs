@@ -1,6 +1,8 @@
 //! Snapshots, clones and backups, from the command line and through QEMU's tools.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use ballast_cast::Cast;
 use ballast_verify::cluster::{Cluster, Options};
@@ -179,6 +181,71 @@ fn a_backup_is_restored_in_another_cluster_and_a_bad_stream_changes_nothing() {
     assert_reads_as(&target, "copy@1", "1");
     assert_reads_as(&target, "copy@2", "2");
     assert_eq!(target.json::<Vec<Value>>("snapshot list copy").unwrap().len(), 2);
+}
+
+#[test]
+fn of_two_imports_that_begin_together_only_one_has_the_volume() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    sh(&cluster, "cp 2 3");
+    change(&cluster, "disk", "3", &["write -P 7 0 8k", "write -P 7 30M 4k"]);
+    run(&cluster, "snapshot create disk@3");
+    run(&cluster, "snapshot export disk@1 whole");
+    run(&cluster, "snapshot export disk@2 to-2 --from disk@1");
+    run(&cluster, "snapshot export disk@3 to-3 --from disk@1");
+    run(&cluster, "snapshot import whole copy");
+
+    for pair in [["2", "3"], ["2", "2"]].repeat(2) {
+        let begin = |name| here(&cluster, &format!("snapshot import to-{name} copy")).spawn();
+        let succeeded = pair.map(begin).map(|import| import.unwrap().wait().unwrap().success());
+        assert_ne!(succeeded[0], succeeded[1]);
+        let winner = pair[usize::from(succeeded[1])];
+        assert_reads_as(&cluster, "copy", winner);
+        assert_reads_as(&cluster, &format!("copy@{winner}"), winner);
+        run(&cluster, "snapshot rollback copy@1 --yes");
+        run(&cluster, &format!("snapshot delete copy@{winner} --yes"));
+    }
+
+    // What an import leaves that is killed as it takes hold.
+    run(&cluster, "snapshot create copy@import-lock");
+    refused(&mut here(&cluster, "snapshot import to-2 copy"), "snapshot delete copy@import-lock");
+    run(&cluster, "snapshot delete copy@import-lock --yes");
+    run(&cluster, "snapshot import to-2 copy");
+}
+
+#[test]
+fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "snapshot export disk@1 1.stream");
+    run(&cluster, "snapshot export disk@2 2.stream --from disk@1");
+    for (name, tidy) in [("1", "volume delete copy --yes"), ("2", "snapshot rollback copy@1 --yes")]
+    {
+        // Its pipe falls silent, and then its gateway restarts.
+        let mut hung = here(&cluster, "snapshot import - copy");
+        let mut hung = hung.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let stream = fs::read(cluster.scratch(&format!("{name}.stream"))).unwrap();
+        // More than a pipe holds, if it has that, so this waits for a new volume to be opened.
+        let part = &stream[..(stream.len() / 2).min(512 << 10)];
+        hung.stdin.as_ref().unwrap().write_all(part).unwrap();
+        eventually("the import", || {
+            let detail = cluster.json::<Value>("volume info copy").ok()?;
+            let all = cluster.run("snapshot list copy").ok()?;
+            (detail["open_on"] != json!([]) && !all.contains("import-")).then_some(())
+        });
+        cluster.kill("gateway-0").unwrap();
+        cluster.restart("gateway-0").unwrap();
+        eventually("the gateway", || cluster.run(tidy).ok());
+        run(&cluster, &format!("snapshot import {name}.stream copy"));
+
+        drop(hung.stdin.take());
+        let said = String::from_utf8(hung.wait_with_output().unwrap().stderr).unwrap();
+        assert_reads_as(&cluster, "copy", name);
+        assert!(said.contains("could not be undone"), "{said}");
+        eventually("the volume to close", || {
+            (cluster.json::<Value>("volume info copy").ok()?["open_on"] == json!([])).then_some(())
+        });
+    }
 }
 
 #[test]

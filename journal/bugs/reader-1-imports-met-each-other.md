@@ -1,0 +1,22 @@
+# Imports met each other
+
+This covers reader-1 and reader-2, which broke P71.
+
+**How it showed.** In reader-1, two increments from the same base were imported at once. Both commands exited 0, and a snapshot held a mixture of the two streams, in four runs of four.
+With the same stream twice, as from two schedulers, the loser rolled the volume back after the winner had succeeded, and said "Nothing was changed".
+
+In reader-2, an import's pipe fell silent and its gateway restarted. The operator tidied up, imported again and used the volume. When the pipe broke at last, the first import deleted
+the new volume, or rolled it back, and said the same. Acknowledged writes were lost.
+
+**Cause.** An import checked that the volume was closed and opened it later, and one gateway lets any number of clients open a volume. Its undoing went by name, whatever had happened since.
+
+**Fix.** An increment checks and opens the volume while it has the snapshot `import-lock`, which only one can create. Every import then keeps the volume open until its last snapshot is taken, which keeps others out.
+Before a snapshot or an undoing it has the gateway answer on that connection. If that fails, it leaves the volume alone and says what to run. The code is in `ballast/src/backup/import.rs`.
+
+**Tests.** `of_two_imports_that_begin_together_only_one_has_the_volume` and `an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors` were both seen to fail without the fix.
+The script that first showed them now has one winner in eight runs of eight, and the later writes survive.
+
+**Cost.** An import whose gateway dies is no longer undone by itself. One that is killed while it has the lock leaves that snapshot, and the next says to delete it.
+An increment needs room for two snapshots, not one, so it is refused by a volume that has 1,023.
+
+**What is as before.** A guest that opens the volume on the import's own gateway is not kept out, and snapshots are matched only by name. The pages for operators say both.
