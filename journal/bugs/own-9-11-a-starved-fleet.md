@@ -28,3 +28,22 @@ No node was sidelined in any. In the two slow ones as many as eight nodes were m
 A sick disk is not sidelined until up to 10 s after that ends. A process that crashes is found as soon as before.
 
 **Attacked.** Six nodes that kept stopping passed for a starved fleet without end, which is [health2-1](health2-starvation-and-arrears.md). One node cannot do that with its heartbeats, since it takes six in three domains.
+
+## Work that grew when the leader was late
+
+A node that had waited 50 ms for its tickets asked each of its peers instead, over a TLS link of its own. At the founding every node wants hundreds, and the leader has over two million to make for 1,500 nodes.
+So most would be late, and up to 200,000 pairs of nodes could begin a handshake. A node also asked whichever monitor had last spoken, and one that only named the leader knew few of the secrets.
+
+**Fix.** A node waits 50 ms for each ticket that it has asked for, up to 10 s, and asks the monitor that leads. If another begins to lead, it asks that one at once. A gateway's wait is as it was.
+The test is `a_node_that_wants_many_keys_waits_for_a_busy_monitor`.
+
+| 300 nodes and 100 gateways, on a busy machine | connections made after the founding | served after |
+| --- | --- | --- |
+| two cores, before | 2,020 | 41 s |
+| two cores, after, at the same time | 310 | 35 s |
+| one core, before | 3,700 | not in 110 s, though every group had been active |
+| one core, after, at another time | 1,140 in the first 58 s | not in 75 s, and the lead changed three times |
+
+Other work took an unknown part of those cores, so the times say little. **The whole shape has not been run since,** and own-11 stays open until it has.
+
+**Cost.** If every monitor hangs just as a node starts, that node reaches its peers after up to 10 s, where it took under one.

@@ -3,6 +3,9 @@
 //! A missing ticket is asked of a monitor, whose one answer brings every node's. Only if that fails
 //! is it asked of the node itself, so the monitors stay off the data path. That takes a TLS
 //! handshake, so it is done for a few nodes at a time.
+//!
+//! In a cold start every node wants hundreds at once, and the leader takes seconds to answer them all.
+//! Their handshakes would be far more work than the rest of the start, so a node then waits for longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +21,8 @@ use crate::packet::{Header, KeyId, Kind, Name};
 
 /// How long a monitor has to answer. It is also the length of one step of handshakes.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// A node gives it that for each ticket that it has asked for, up to this.
+const MAX_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_HANDSHAKES_IN_A_STEP: usize = 16;
 /// How often a node that does not answer is asked again.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -35,7 +40,7 @@ pub(crate) struct Keys {
     confidants: BTreeSet<u64>,
     /// The certificates of all the monitors that have spoken, any of which may know any ticket.
     monitors: BTreeSet<u64>,
-    /// The last that spoke, which is nearly always the leader.
+    /// The last that spoke as the leader, or failing that, any that has spoken.
     monitor: Option<MonitorId>,
     tickets: FxHashMap<NodeId, PairKey>,
     revoked: BTreeSet<u64>,
@@ -140,9 +145,13 @@ impl Keys {
         }
     }
 
-    /// A message has come from the monitor, which showed the certificate `serial`.
-    pub fn handle_monitor(&mut self, now: Time, monitor: MonitorId, serial: u64) {
-        self.monitor = Some(monitor);
+    /// A message has come from the monitor, which showed the certificate `serial`. One that `follows`
+    /// another knows only the nodes that have happened to ask it who leads.
+    pub fn handle_monitor(&mut self, now: Time, monitor: MonitorId, serial: u64, follows: bool) {
+        if self.monitor.is_none() || !follows && self.monitor != Some(monitor) {
+            self.monitor = Some(monitor);
+            self.stop_waiting_for_monitor(Stage::New);
+        }
         self.monitors.insert(serial);
         if let Some(secret) = self.secret
             && self.deposited.insert(monitor)
@@ -159,7 +168,7 @@ impl Keys {
             Peer::Monitor(monitor) => {
                 self.deposited.remove(&monitor);
                 if self.monitor.take_if(|asked| *asked == monitor).is_some() {
-                    self.stop_waiting_for_monitor();
+                    self.stop_waiting_for_monitor(Stage::AwaitingStep);
                 }
                 false
             }
@@ -180,7 +189,7 @@ impl Keys {
                 let accept = |ticket| self.accept(from, serial, holder_serial, ticket);
                 let arrived = tickets.into_iter().filter_map(accept).collect();
                 if is_answer && matches!(from, Peer::Monitor(_)) {
-                    self.stop_waiting_for_monitor();
+                    self.stop_waiting_for_monitor(Stage::AwaitingStep);
                 }
                 return arrived;
             }
@@ -227,10 +236,10 @@ impl Keys {
         Some(ticket.node)
     }
 
-    fn stop_waiting_for_monitor(&mut self) {
+    fn stop_waiting_for_monitor(&mut self, next: Stage) {
         for want in self.wanted.values_mut() {
             if let Stage::AskedMonitor(_) = want.stage {
-                (want.stage, self.due) = (Stage::AwaitingStep, Time(0));
+                (want.stage, self.due) = (next, Time(0));
             }
         }
     }
@@ -264,7 +273,7 @@ impl Keys {
         let is_in_step =
             |want: &&Want| matches!(want.stage, Stage::AskedNode(at) if now < at + PATIENCE);
         let mut in_step = self.wanted.values().filter(is_in_step).count();
-        let mut of_monitor = Vec::new();
+        let (patience, mut of_monitor) = (self.patience(), Vec::new());
         self.due = Time::NEVER;
         for (&node, want) in &mut self.wanted {
             let is_nodes_turn = match want.stage {
@@ -274,7 +283,7 @@ impl Keys {
                     false
                 }
                 Stage::New | Stage::AwaitingStep => true,
-                Stage::AskedMonitor(at) => now >= at + PATIENCE,
+                Stage::AskedMonitor(at) => now >= at + patience,
                 Stage::AskedNode(at) => now >= at + ASK_AGAIN,
             };
             if is_nodes_turn && in_step < MAX_HANDSHAKES_IN_A_STEP {
@@ -287,6 +296,15 @@ impl Keys {
         if let Some(monitor) = self.monitor.filter(|_| !of_monitor.is_empty()) {
             of_monitor.truncate(MAX_WANTED);
             self.send(monitor.into(), KeyMessage::Want(of_monitor));
+        }
+    }
+
+    /// How long the monitor has to answer. Guests are waiting for a lane's tickets.
+    fn patience(&self) -> Duration {
+        let asked = self.wanted.values().filter(|it| matches!(it.stage, Stage::AskedMonitor(_)));
+        match self.me {
+            Peer::Node(_) => asked.map(|_| PATIENCE).sum::<Duration>().min(MAX_PATIENCE),
+            _ => PATIENCE,
         }
     }
 

@@ -9,7 +9,7 @@ mod receive;
 use std::collections::BTreeSet;
 
 use ballast_map::{Peer, Time};
-use ballast_wire::{Machine, Message, frame};
+use ballast_wire::{Machine, MapMessage, Message, frame};
 
 use crate::cipher::Random;
 use crate::directory::Directory;
@@ -89,7 +89,12 @@ impl Endpoint {
     ) {
         match (from, self.me) {
             (_, Peer::Monitor(_)) => self.directory.hear(from, serial),
-            (Peer::Monitor(monitor), _) => self.keys.handle_monitor(now, monitor, serial),
+            (Peer::Monitor(monitor), _) => {
+                // A monitor that does not lead sends nothing else.
+                let follows =
+                    matches!(message, Message::Map(MapMessage::Redirect { .. }) | Message::Keys(_));
+                self.keys.handle_monitor(now, monitor, serial, follows);
+            }
             _ => {}
         }
         match message {

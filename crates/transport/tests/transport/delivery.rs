@@ -241,6 +241,24 @@ fn a_path_that_silently_drops_long_packets_is_used_with_short_ones() {
     assert_eq!(rig.received(A).len(), 1);
 }
 
+/// As in a cold start, where every other node is asking it too.
+#[test]
+fn a_node_that_wants_many_keys_waits_for_a_busy_monitor() {
+    let nodes: Vec<_> = (1..=100).map(node).collect();
+    let (last, others) = nodes.split_last().unwrap();
+    for (busy_for, handshakes) in [(3000, 0), (6000, 99)] {
+        let mut rig = Rig::new(1, others);
+        rig.start(*last);
+        rig.run_for(millis(1));
+        rig.host(MONITOR).is_paused = true;
+        others.iter().for_each(|peer| rig.send(*last, *peer, Message::Ping { token: 1 }));
+        rig.run_for(millis(busy_for));
+        rig.host(MONITOR).is_paused = false;
+        rig.run_for(millis(5));
+        assert_eq!((rig.received(*last).len(), rig.counters(*last).handshakes), (99, handshakes));
+    }
+}
+
 #[test]
 fn without_monitors_keys_are_asked_of_the_nodes_in_steps() {
     let nodes: Vec<_> = (1..=100).map(node).collect();
