@@ -118,7 +118,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [health-3](health-3-a-slightly-lossy-link.md): a link that lost 1% was felt for up to 10 s and more
 - [health-4](health-4-how-long-load-excuses.md): load excused a sick disk for too long, and a hot node not long enough
 - [health-5](health-5-a-return-fills-a-narrow-link.md): a node that returned was sent all that it had missed at once
-- [own-8](own-8-the-onset-of-an-overload.md): narrowed: nothing bounded the onset of an overload
+- [own-8](own-8-the-onset-of-an-overload.md): nothing bounded the onset of an overload
 - [own-8, and the slow disk on noisy hardware](ci-two-tests-that-tossed-a-coin.md): two tests turned with any change of the dice
 - [stalls2-5](stalls2-5-a-proof-came-too-soon.md): a gateway's proof kept a write from being taken back
 - [last-1](last-1-a-disk-that-garbled-its-reads.md): a disk that garbled its reads for a while lost the last good copy
@@ -128,10 +128,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
 - [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards; own-11 is open
-- [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others; health2-3 is open
+- [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
-- [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's
+- [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
+- [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors
 - [final-1, consensus3-2](final-1-a-quota-from-an-earlier-absence.md): a flood spent a quota that was left from an earlier absence

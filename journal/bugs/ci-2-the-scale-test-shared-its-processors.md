@@ -12,4 +12,13 @@ With five copies and 20 threads, the present build missed it in 3 of 5.
 
 **Cost.** A minute and a half of the suite's time.
 
-**Still open.** A starved fleet gives no verdict on a slow disk, since a node cannot tell its wait for the disk from its wait for a processor. `a_slow_disk_is_sidelined_though_the_fleet_is_starved` is expected to fail.
+## A starved fleet gave no verdict on a slow disk
+
+**Cause.** A node cannot tell its wait for the disk from its wait for a processor, so every lag was excused.
+
+**Fix.** It can bound the first all the same. A wait for a processor only lengthens the time until an operation is seen to be done, and only shortens the time for which it is seen not to be.
+Nodes report both for operations that had nothing ahead of them. A disk that is never seen to be quick, and is seen to be slow in eight reports, is sidelined whatever is excused, and does not pass its probation (`health/trials.rs`).
+
+**Test.** `a_slow_disk_is_sidelined_though_the_fleet_is_starved` failed before. Over twelve seeds on six kinds of hardware the verdict came after 9 to 21 s, no other node was sidelined, and none was readmitted in the minute after.
+
+**Cost.** A few more bytes in a heartbeat, once a second. A disk that is only sometimes slow, or that never runs empty, is still not judged until the shortage is over.

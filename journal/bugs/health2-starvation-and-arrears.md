@@ -21,19 +21,32 @@ In a shorter run with a wait of 10 s, half of the volumes got about 400 answers 
 **Cause.** A flood may send twice what it did before it was found, and those *usual* writes passed the throttle on checkpoints. So volumes that were found late kept a node in arrears, and the others' excess paid for all of it.
 The leader then took the waiting groups for stalled, and moved their primaries to no purpose. None of that code is new.
 
-**Fix.** Once excess has waited for 2 s at a node, usual writes to a throttled member wait their turn too. In `floods_that_were_busy_before_do_not_crowd_out…`, the others' part of the answers had fallen to 3%, with waits of 26 s that were still growing.
+**Fix.** Once excess has waited for 2 s at a node (now 250 ms), usual writes to a throttled member wait their turn too. In `floods_that_were_busy_before_do_not_crowd_out…`, the others' part of the answers had fallen to 3%, with waits of 26 s that were still growing.
 It is now about 30%, with waits of up to 8 s.
 On real processes, the overload alone waited over 4 s in 2 runs of 18 before, and never over 2.9 s in 14 afterwards, on a somewhat quieter machine. The whole play then waited 3.6 s, twice. So few runs prove little.
 
 **Cost.** Beside floods that deep, a tenant that is working off a stall may wait as they do. Quiet tenants are still never held.
 
-## health2-3: writes still collect at the node that is furthest behind (open)
+## health2-3: writes collected at the node that was furthest behind
 
-Each primary spaces out its writes to a member in arrears, and knows nothing of what the others send it. So the primary with the most to send gets too little, and deep floods end up with most of their requests there.
-With sixteen floods of 32 KiB on disks of 400 operations a second, the mean wait is 3 s and the longest about 30 s, as it was in `b3ee08c`. `status` calls those groups stalled. And 30% is not the half that is due in health2-2.
+**How it showed.** With sixteen floods of 32 KiB on disks of 400 operations a second, the mean wait was 2.7 s and the longest 22 to 30 s. `status` called those groups stalled, and one flood got 1.8 times what another did.
 
-We tried leaving those groups' primaries where they were, which still gave waits of 25 to 31 s. A member could instead tell each primary its part of the rate, which has not been tried.
-The test is `no_write_waits_many_times_as_long_as_the_rest`.
+**Cause.** A wait at the intake was no queue to the windows, and a gateway let nodes take turns. So a volume's other writes kept overtaking those for its busiest primary, until nearly all its queue was there.
+And a volume that reached the busiest node only as a backup never heard that node's window.
+
+**Fix.** A wait of over 250 ms at the intake counts towards a standing queue, and a gateway sends the oldest command that has credit. A backup tells its primaries its windows, and [a window goes by what its volume has used](own-8-the-onset-of-an-overload.md#the-rest).
+
+| four seeds each | longest wait | seconds of 35 with a warning | most served, against least |
+| --- | --- | --- | --- |
+| before (one seed) | 21.7 s | 29 | 1.8 |
+| with windows, and the oldest first | 7.7 to 8.9 s | 0 to 5 | 1.9 to 3.4 |
+| and by use, and from backups too | 6.6 to 7.4 s | 0 | 1.2 to 1.4 |
+
+In the story of health2-2 the late floods now get half of the answers, and wait up to 1 s. A throttle that eased for a primary whose writes had waited long was tried first, and served 5% less.
+
+**Tests.** `no_write_waits_many_times_as_long_as_the_rest` failed before. It now checks the shares and the warnings too, and the test of health2-2 has tighter limits.
+
+**Cost.** One more byte in each request and each acknowledgement, and up to ten more under overload. A flood that waits long at one node is slowed at all of them, and quiet volumes then have windows too, of four times the width.
 
 ## Attacked
 

@@ -1,6 +1,6 @@
 # own-8: nothing bounded the onset of an overload
 
-**This bug is narrowed, and still open.** All figures are simulated: six nodes that can serve about 2,200 requests a second are suddenly offered 6,000, and one volume asks for 111.
+**This bug is mended, in two steps.** All figures are simulated: six nodes that can serve about 2,200 requests a second are suddenly offered 6,000, and one volume asks for 111.
 
 **How it showed.** Three seconds later that volume's median wait was over 200 ms in 19 seeds of 24, and up to 2.2 s. In six of them the cluster served under 1,600 a second, and groups took no writes for seconds.
 
@@ -16,12 +16,33 @@ And a piece stopped counting after one round trip, so the busiest node passed fo
 | with both | 100 to 195 | 6 | 281 ms |
 
 **Tests.** `an_overload_waits_at_the_gateways_from_its_start` and `a_volume_sends_only_a_little_more…` fail without the fix.
-The first test of this bug keeps its limit for every seed, and so is still expected to fail. It now takes up to 256 seeds to show that surely.
 
-**What is left.** In five of those six seeds, healthy nodes were dropped in the first 100 ms, before there was any grace. The volume asks for over 80% of its share, so it works off such a stall slowly.
+**What was left.** In five of those six seeds, healthy nodes were dropped in the first 100 ms, before there was any grace. The volume asks for over 80% of its share, so it works off such a stall slowly.
 These were tried, and were no better: an opening of 16 requests (5 of 96, and a distant gateway was held back), a longer least queue in the nodes, and letting the nodes' samples fade at all times.
 
 **Cost.** An idle volume's burst of more than 32 requests takes a few more round trips. If a burst goes to a stalled group, what follows it waits 20 to 40 ms for every 32 requests.
 Under overload a stalled group holds its part of the window for four times as long, and at most 2 s.
 
 **Attacked.** Queues of up to 1,000 writes, small and large, were sent to stalled groups. Other groups' requests waited for up to 28 s, which is [gateway4-1](gateway4-fixes-that-cost-too-much.md) and is mended.
+
+## The rest
+
+The drops were only one of four causes. Each was found in the traces of seeds that failed.
+
+| cause | fix |
+| --- | --- |
+| The overload's first requests found few others at their node, but waited 100 ms or more at a backup. They became its standard of no queue, which then allowed a queue of 300 ms that kept them from being corrected | such a request does not count if a crowd joined it in a surge, or while volumes have windows (`congestion.rs`) |
+| A node that lagged at the onset went without its primaries for 5 s. One node then led all 32 of its groups, and the cluster served a sixth less | under a deep overload a node leads again at once (`calm.rs`) |
+| The grace came too late to prevent those lags, since the time of a probe that meets no queue was allowed to rise with the queue. Behind narrow links a drop then cost 2 s | that time now rises gradually, and a probe whose controls have met a long queue has its grace at once (`reflex.rs`) |
+| With equal windows, a volume near its share could hardly make up for a bad moment | a window is wider for a volume that has lately used less (`Claim::part`) |
+
+The first test of this bug now passes on its 256 seeds, with the same limit. Over those seeds the median of the medians was 65 ms and the worst 130 ms. Before, on 64 seeds, they were 105 and 506 ms.
+`an_overload_does_not_leave_the_primaries_on_a_few_nodes` and `the_first_requests_of_an_overload_do_not_set_the_standard` are new.
+With narrow links as the limit, 4 seeds of 32 were over 200 ms before, and 1 of 48 still is. That is [health3-5](health3-tests-on-other-seeds.md), which is open.
+
+Leaving out every request that a crowd had joined was simpler, but when all disks turned slow it held the busiest volume for up to 1.8 s.
+
+**Cost.** The shorter queues serve about 2% fewer requests where processors are the limit. For half a second after the whole network slows, or while both controls are very slow, a stalled node may be kept for up to a second.
+
+**What sharing does not promise.** Where disks are the limit, the whole cluster serves under half its usual rate for a second or so, as the journals' first checkpoints fall due. The modest volume then asks for more than its share, and falls behind with the rest.
+Three seconds after such an onset its median wait was 435 ms in the median seed, and is now about 130 ms, with 525 ms in the worst of 48.

@@ -95,7 +95,16 @@ impl Backlog {
         let (used, long_used) = (self.used.clamped(), self.long_used.clamped());
         let (transit_us, queued_us) = (transit.as_micros().clamped(), queued.as_micros().clamped());
         let outstanding = self.window.outstanding();
-        Demand { weight: self.weight, class, used, long_used, transit_us, queued_us, outstanding }
+        Demand {
+            weight: self.weight,
+            class,
+            used,
+            long_used,
+            transit_us,
+            queued_us,
+            outstanding,
+            has_window: self.window.has_limit(),
+        }
     }
 
     /// Work has been sent. A write costs the disks as much again at its checkpoint.

@@ -48,8 +48,8 @@ pub struct Debit {
 pub struct Credits {
     /// Only for nodes at which something is outstanding or waiting.
     accounts: FxHashMap<NodeId, Account>,
-    /// The nodes that commands are waiting for, in the order of their turns.
-    turns: VecDeque<NodeId>,
+    /// The nodes that commands are waiting for.
+    awaited: Vec<NodeId>,
     latest: Option<(Credit, Time)>,
     /// The cost of the overdue pieces, and the commands that wait behind them.
     stalls: FxHashMap<Flow, (u32, Vec<JobSlot>)>,
@@ -61,7 +61,8 @@ struct Account {
     outstanding: u32,
     /// Oldest first. None of these has been found overdue.
     debits: VecDeque<Debit>,
-    waiting: VecDeque<JobSlot>,
+    /// Each with its place in the order of all that wait.
+    waiting: VecDeque<(u64, JobSlot)>,
 }
 
 impl Credits {
@@ -78,40 +79,47 @@ impl Credits {
 
     /// Lets a command wait for credit, behind the others or ahead of them.
     pub fn wait(&mut self, now: Time, route: Route, job: JobSlot, goes_first: bool) {
+        self.serial += 1;
+        let place = self.serial;
         let waiting = &mut self.account(now, route.node).waiting;
         let is_first = waiting.is_empty();
         if goes_first {
-            waiting.push_front(job);
+            waiting.push_front((0, job));
         } else {
-            waiting.push_back(job);
+            waiting.push_back((place, job));
         }
         if is_first {
-            self.turns.push_back(route.node);
+            self.awaited.push(route.node);
         }
     }
 
-    /// The next command that has credit. Failing that, when one may have if nothing is answered.
+    /// The oldest command that has credit. Failing that, when one may have if nothing is answered.
+    ///
+    /// If nodes took turns instead, then under a window all would gather at the one that has most to do.
     pub fn next(&mut self, now: Time) -> Result<JobSlot, Time> {
-        let mut due = Time::NEVER;
-        for _ in 0..self.turns.len() {
-            let node = self.turns.pop_front().expect("it was counted");
-            let account = self.accounts.get_mut(&node).expect("commands wait there");
+        let (mut oldest, mut due) = (None, Time::NEVER);
+        for (at, node) in self.awaited.iter().enumerate() {
+            let account = self.accounts.get_mut(node).expect("commands wait there");
             while !account.has_room()
                 && let Some(late) = account.debits.pop_front_if(|it| now - it.sent >= OVERDUE)
             {
                 account.outstanding -= late.cost;
                 self.stalls.entry(late.route.flow).or_default().0 += late.cost;
             }
-            let job = if account.has_room() { account.waiting.pop_front() } else { None };
-            if !account.waiting.is_empty() {
-                self.turns.push_back(node);
-            }
-            match (job, account.debits.front()) {
-                (Some(job), _) => return Ok(job),
-                (None, oldest) => due = oldest.map_or(due, |it| due.min(it.sent + OVERDUE)),
+            if account.has_room() {
+                oldest = oldest.into_iter().chain([(account.waiting[0].0, at)]).min();
+            } else if let Some(debit) = account.debits.front() {
+                due = due.min(debit.sent + OVERDUE);
             }
         }
-        Err(due)
+        let (_, at) = oldest.ok_or(due)?;
+        let node = self.awaited.remove(at);
+        let waiting = &mut self.accounts.get_mut(&node).expect("it was just seen").waiting;
+        let (_, job) = waiting.pop_front().expect("it was just seen");
+        if !waiting.is_empty() {
+            self.awaited.push(node);
+        }
+        Ok(job)
     }
 
     /// Sets the command aside if its group has a whole credit overdue, and says whether it did.
@@ -122,7 +130,7 @@ impl Credits {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.turns.is_empty()
+        !self.awaited.is_empty()
     }
 
     /// A piece is being sent.

@@ -141,7 +141,8 @@ impl Context {
         let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
         self.tempo.handle_reply(gateway, number);
         let was_served = !matches!(outcome, Outcome::Refused(_));
-        let (credit, spent) = self.scheduler.finish(self.now, turn, was_served);
+        let (credit, spent) =
+            self.scheduler.finish(self.now, self.feed.map(), (receipt.key, turn), was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
         let proof = match outcome {
             Outcome::Written(at) => self.proof_of_commit(self.map().group_of(receipt.key), at),

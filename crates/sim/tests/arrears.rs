@@ -39,11 +39,10 @@ fn floods_that_were_busy_before_do_not_crowd_out_those_that_were_idle() {
     let all = load.run(&mut cluster, seconds(10));
     let late = all.filter(|it| it.volume >= 8);
     let (part, longest) = (late.0.len() as f64 / all.0.len() as f64, late.quantile(1.0));
-    assert!(part > 0.2 && longest < seconds(15), "they got {part:.2}, and waited {longest:?}");
+    assert!(part > 0.4 && longest < seconds(3), "they got {part:.2}, and waited {longest:?}");
 }
 
 #[test]
-#[should_panic = "known issue health2-3"]
 fn no_write_waits_many_times_as_long_as_the_rest() {
     let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
     let (mut cluster, mut load) = rig(400, idle, 16, 8);
@@ -52,6 +51,12 @@ fn no_write_waits_many_times_as_long_as_the_rest() {
     // By Little's law.
     let mean = seconds(35).mul_f64((16 * DEPTH) as f64 / samples.0.len() as f64);
     let longest = samples.quantile(1.0);
-    println!("the mean wait was {mean:?}, and the longest {longest:?}");
-    assert!(longest < mean * 4, "known issue health2-3: {longest:?}, against a mean of {mean:?}");
+    assert!(longest < mean * 4, "{longest:?}, against a mean of {mean:?}");
+
+    let mut shares =
+        Vec::from_iter((1..=16).map(|flood| samples.filter(|it| it.volume == flood).0.len()));
+    shares.sort_unstable();
+    assert!(shares[15] * 2 < shares[0] * 3, "equal floods got {shares:?}");
+    let warnings = cluster.status().unwrap().warnings;
+    assert!(!warnings.iter().any(|it| it.contains("has waited")), "{warnings:?}");
 }

@@ -9,6 +9,7 @@ use ballast_map::NodeId;
 use ballast_monitor::admin::{EventKind, Order, Query, Reply, Request, Setting};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, Spec, millis, seconds};
+use rayon::prelude::*;
 
 const MACHINES: u32 = 6;
 
@@ -19,7 +20,12 @@ struct Fleet {
 
 impl Fleet {
     fn under_load() -> Self {
-        let mut cluster = Cluster::serving(Spec { nodes: 36, racks: MACHINES, ..Spec::default() });
+        Self::from_seed(Spec::default().seed)
+    }
+
+    fn from_seed(seed: u64) -> Self {
+        let mut cluster =
+            Cluster::serving(Spec { seed, nodes: 36, racks: MACHINES, ..Spec::default() });
         let profile = Profile { requests_per_second: 1000.0, ..Profile::default() };
         let mut load = Load::attach(&mut cluster, profile);
         load.run(&mut cluster, seconds(12));
@@ -108,10 +114,15 @@ fn a_machine_that_loses_power_is_out_as_soon_as_one_node_would_be() {
 
 #[test]
 fn a_link_that_turns_bad_under_the_same_load_is_sick() {
-    let mut fleet = Fleet::under_load();
-    fleet.drop_packets_of(0);
-    fleet.run(seconds(5));
-    assert!(fleet.verdicts().iter().any(|(kind, _)| *kind == EventKind::Sidelined));
+    (0..16).into_par_iter().for_each(|seed| {
+        let mut fleet = Fleet::from_seed(seed);
+        fleet.drop_packets_of(0);
+        fleet.run(seconds(5));
+        assert!(
+            fleet.verdicts().iter().any(|(kind, _)| *kind == EventKind::Sidelined),
+            "seed {seed}"
+        );
+    });
 }
 
 #[test]

@@ -23,11 +23,11 @@ fn repeats(cluster: &Cluster) -> [u64; 3] {
     ]
 }
 
-/// `limit` must leave the cluster able to serve somewhat less than `rate` requests a second.
-fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
+/// Twelve nodes with this `limit`, and a load of so many requests a second.
+fn rig(rate: f64, limit: impl Fn(&mut Cluster, Peer)) -> (Cluster, Load) {
     let spec = Spec { nodes: 12, gateways: GATEWAYS, datagrams: Some(8972), ..Spec::default() };
     let mut cluster = Cluster::serving(spec);
-    let profile = Profile { requests_per_second: rate / 20.0, skewed: false, ..Profile::default() };
+    let profile = Profile { requests_per_second: rate, skewed: false, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, profile);
     load.prefill(&mut cluster);
     cluster
@@ -35,6 +35,13 @@ fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
         .collect::<Vec<_>>()
         .into_iter()
         .for_each(|node| limit(&mut cluster, node.into()));
+    (cluster, load)
+}
+
+/// `limit` must leave the cluster able to serve somewhat less than `rate` requests a second.
+/// `due` says how many it must still serve, given its peak.
+fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer), due: impl Fn(f64) -> f64) {
+    let (mut cluster, mut load) = rig(rate / 20.0, limit);
     let calm = load.run(&mut cluster, seconds(3)).quantile(0.99);
     load.profile.requests_per_second = rate;
     let peak = load.run(&mut cluster, seconds(2)).0.len() as f64 / 2.0;
@@ -54,7 +61,7 @@ fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
         "peak {peak}, served {served}, retried {retried:.3}, probes and repeats {:.3}, longest {longest:?}",
         spare / datagrams
     );
-    assert!(served >= 0.8 * peak && retried <= 0.1 && spare <= 0.1 * datagrams);
+    assert!(served >= due(peak) && retried <= 0.1 && spare <= 0.1 * datagrams);
     assert!(longest <= 3 * OVERLOAD);
 
     load.profile.requests_per_second = rate / 20.0;
@@ -67,23 +74,38 @@ fn overload(rate: f64, limit: impl Fn(&mut Cluster, Peer)) {
     cluster.history.check();
 }
 
+/// Their peak is a burst, in which journals take writes whose checkpoints are yet to be paid for. So they
+/// are held to what they keep up for as long when they are offered only a little more than that.
 #[test]
 fn when_disks_are_the_limit() {
-    overload(6000.0, |cluster, peer| {
+    let limit = |cluster: &mut Cluster, peer| {
         let Peer::Node(node) = peer else { unreachable!("only nodes are limited") };
         let model = &mut cluster.disk_mut(node).model;
         (model.operations_per_second, model.bytes_per_second) = (Some(500), Some(4 << 20));
-    });
+    };
+    let (mut cluster, mut load) = rig(3000.0, limit);
+    load.run(&mut cluster, seconds(4));
+    let sustained = load.run(&mut cluster, OVERLOAD).0.len() as f64 / OVERLOAD.as_secs_f64();
+    assert!((2400.0..2900.0).contains(&sustained), "{sustained} a second is not what they can do");
+    overload(6000.0, limit, |_| 0.95 * sustained);
 }
 
 #[test]
 fn when_processors_are_the_limit() {
-    overload(12_000.0, |cluster, node| cluster.cpu(node).each_input = micros(1500));
+    overload(
+        12_000.0,
+        |cluster, node| cluster.cpu(node).each_input = micros(1500),
+        |peak| 0.8 * peak,
+    );
 }
 
 #[test]
 fn when_the_network_is_the_limit() {
-    overload(6000.0, |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20));
+    overload(
+        6000.0,
+        |cluster, node| cluster.network.port(node).bytes_per_second = Some(2 << 20),
+        |peak| 0.8 * peak,
+    );
 }
 
 /// Each of its groups has kept what it missed, which is far more than its link can take at once.

@@ -120,7 +120,6 @@ fn nodes_that_keep_stopping_do_not_pass_for_a_starved_fleet() {
 }
 
 #[test]
-#[should_panic = "known issue ci-2"]
 fn a_slow_disk_is_sidelined_though_the_fleet_is_starved() {
     let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
     let mut rig = Rig::new(Hardware::Fast, 0, 24, profile);
@@ -132,5 +131,6 @@ fn a_slow_disk_is_sidelined_though_the_fleet_is_starved() {
         processors.deal(&mut rig.cluster);
         rig.run(SLICE, |_, _| {});
     }
-    assert!(rig.is_sidelined(rig.patient), "known issue ci-2: no verdict in 55 s");
+    assert!(rig.is_sidelined(rig.patient), "no verdict in 55 s");
+    assert_eq!(verdicts(&mut rig.cluster), 1);
 }

@@ -10,32 +10,63 @@ use ballast_sim::flood::{Kind, Trial};
 use ballast_sim::load::{Load, Profile, Samples};
 use ballast_sim::repair::Hardware;
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, micros, millis, seconds};
+use rayon::prelude::*;
 
 /// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
 fn overloaded(seed: u64, skewed: bool) -> (Cluster, Load) {
-    let mut cluster = Cluster::serving(Spec { seed, gateways: 2, ..Spec::default() });
+    let spec = Spec { seed, gateways: 2, ..Spec::default() };
+    overloaded_by(spec, skewed, |cluster, node| cluster.cpu(node).each_input = micros(500))
+}
+
+fn overloaded_by(spec: Spec, skewed: bool, limit: fn(&mut Cluster, NodeId)) -> (Cluster, Load) {
+    let mut cluster = Cluster::serving(spec);
     let profile = Profile { requests_per_second: 100.0, skewed, ..Profile::default() };
     let mut load = Load::attach(&mut cluster, profile);
     load.prefill(&mut cluster);
     for node in cluster.nodes().collect::<Vec<_>>() {
-        cluster.cpu(node).each_input = micros(500);
+        limit(&mut cluster, node);
     }
     load.run(&mut cluster, seconds(2));
     load.profile.requests_per_second = 6000.0;
     (cluster, load)
 }
 
-/// Any one seed is spared about fifteen times in sixteen, so it takes many to show the bug surely.
+/// Most seeds are spared whatever goes wrong at the onset, so it takes many.
 #[test]
-#[should_panic = "known issue own-8"]
 fn a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog() {
-    for seed in 0..256 {
+    (0..256).into_par_iter().for_each(|seed| {
         let (mut cluster, mut load) = overloaded(seed, true);
         load.run(&mut cluster, seconds(3));
         let samples = load.run(&mut cluster, seconds(2));
         let median = |volume| samples.filter(|it| it.volume == volume).quantile(0.5);
         assert!(median(0) > seconds(2), "there is no backlog: {:?}", median(0));
-        assert!(median(15) < millis(200), "known issue own-8: it waits {:?}", median(15));
+        assert!(median(15) < millis(200), "in seed {seed} it waits {:?}", median(15));
+    });
+}
+
+/// About one seed in fifty shows it, so it takes many to do so surely.
+#[test]
+#[should_panic = "known issue health3-5"]
+fn an_overload_of_narrow_links_does_not_begin_with_a_collapse() {
+    let has_collapsed = |seed: &u64| {
+        let spec = Spec { seed: *seed, gateways: 2, datagrams: Some(8972), ..Spec::default() };
+        let (mut cluster, mut load) = overloaded_by(spec, true, |cluster, node| {
+            cluster.network.port(node).bytes_per_second = Some(4 << 20);
+        });
+        load.run(&mut cluster, seconds(3));
+        load.run(&mut cluster, seconds(2)).filter(|it| it.volume == 15).quantile(0.5) >= millis(200)
+    };
+    let seed = (0..512).into_par_iter().find_any(has_collapsed);
+    assert!(seed.is_none(), "known issue health3-5: seed {seed:?}");
+}
+
+/// Several nodes lag in its first moments, and the others take over their groups.
+#[test]
+fn an_overload_does_not_leave_the_primaries_on_a_few_nodes() {
+    for seed in 0..8 {
+        let (mut cluster, mut load) = overloaded(seed, true);
+        load.run(&mut cluster, seconds(3));
+        assert!(cluster.map().groups.iter().all(|it| it.primary() == it.home[0]), "seed {seed}");
     }
 }
 

@@ -57,6 +57,11 @@ impl Weight {
     pub fn get(self) -> u16 {
         if self.0 == 0 { DEFAULT_WEIGHT } else { self.0.min(MAX_WEIGHT) }
     }
+
+    /// Against the default.
+    fn part(self) -> f64 {
+        f64::from(self.get()) / f64::from(DEFAULT_WEIGHT)
+    }
 }
 
 /// Where a request stands in the sharing of a node. Its gateway decides.
@@ -88,6 +93,62 @@ pub struct Demand {
     pub queued_us: u32,
     /// The cost of what it has outstanding at all nodes.
     pub outstanding: u32,
+    /// Whether some node has named it a window.
+    pub has_window: bool,
+}
+
+impl Demand {
+    /// Its volume's claim on an overloaded node.
+    pub fn claim(self) -> Claim {
+        let rank = f64::from(self.long_used) / self.weight.part();
+        Claim { weight: self.weight, rank: rank.clamped() }
+    }
+}
+
+/// What decides a volume's window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Claim {
+    /// As the volume's grant has it.
+    pub weight: Weight,
+    /// What it has used within the [`LONG_MEMORY`], scaled to the default weight.
+    pub rank: u32,
+}
+
+impl Claim {
+    /// How many times as wide, or as narrow, its use can make a volume's window.
+    const MAX_CORRECTION: f64 = 4.0;
+
+    /// Its window, against that of a volume of the default weight and the `usual_rank`.
+    ///
+    /// Equal windows would not be equal shares: a volume gets less for its window the more of its chunks
+    /// are on the busiest node, and could never make up for a moment in which it got little.
+    pub fn part(self, usual_rank: u32) -> f64 {
+        let shortfall = (f64::from(usual_rank) + 1.0) / (f64::from(self.rank) + 1.0);
+        let correction = shortfall * shortfall;
+        self.weight.part() * correction.clamp(Self::MAX_CORRECTION.recip(), Self::MAX_CORRECTION)
+    }
+}
+
+/// The windows that a node with a standing queue gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allotment {
+    /// In 256ths, since among heavy weights it is small.
+    window: u32,
+    usual_rank: u32,
+}
+
+impl Allotment {
+    const STEPS: f64 = 256.0;
+
+    /// A volume of the default weight and the `usual_rank` is to have this `window`, in the units of [`cost`].
+    pub fn new(window: f64, usual_rank: f64) -> Self {
+        Self { window: (window * Self::STEPS).clamped(), usual_rank: usual_rank.clamped() }
+    }
+
+    /// The most that a volume may have outstanding in the whole cluster.
+    pub fn window_for(self, claim: Claim) -> u32 {
+        (f64::from(self.window) / Self::STEPS * claim.part(self.usual_rank)).clamped()
+    }
 }
 
 /// A sum of work that is under way, from which work that has stalled drops out.
@@ -148,7 +209,7 @@ impl Outstanding {
 pub struct Credit {
     cost: u16,
     piece_blocks: u16,
-    /// The most that the volume may have outstanding at all nodes. Nothing unless this one has a standing queue.
+    /// The most that the volume may have outstanding at all nodes. Nothing unless the request met a standing queue.
     pub window: Option<u32>,
 }
 
@@ -185,6 +246,8 @@ pub struct Pressure {
     pub arrears: Arrears,
     /// The setting of whichever of its brakes is holding something back.
     pub pace: Option<Pace>,
+    /// Nothing unless it has a standing queue.
+    pub allotment: Option<Allotment>,
 }
 
 /// The setting of a brake, in 256ths.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
 
-/// The disk's timings since the last report. They explain a verdict to an operator.
+/// The disk's timings since the last report. Most only explain a verdict to an operator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     /// The time that the report covers.
@@ -28,6 +28,17 @@ pub struct Timing {
     pub waits: Histogram,
     /// The age of the oldest that has not.
     pub pending: Duration,
+    /// The small ones that had nothing ahead of them, if any did.
+    pub alone: Option<Bounds>,
+}
+
+/// What is certain of some operations' times, however long the node waited for a processor.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// One was seen to be done after this long.
+    pub quickest: Duration,
+    /// One was seen not to be after this long.
+    pub slowest: Duration,
 }
 
 /// A probe by the node's own clock, which no queue on the way to the monitor can lengthen.

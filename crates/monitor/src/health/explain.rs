@@ -53,7 +53,12 @@ fn micros(time: Duration) -> u64 {
 
 impl Record {
     /// Why it is sidelined, where the median node has lagged for `usual`.
-    pub(super) fn describe(&self, usual: Duration) -> String {
+    pub(super) fn describe(&self, now: Time, usual: Duration) -> String {
+        if let Some(quickest) = self.trials.slowness(now) {
+            return format!(
+                "its disk takes {quickest:.1?} with nothing else to do, far longer than the others'"
+            );
+        }
         let ((took, past), disk) = (self.reflex.timing(), self.timings.figures());
         let slowest = Duration::from_micros(disk.read_p99_us.max(disk.write_p99_us));
         let cause = match self.reflex.cause {

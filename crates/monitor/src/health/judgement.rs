@@ -162,22 +162,25 @@ impl Conduct {
     }
 
     /// The median node has lagged for `usual`. Half the evidence for a verdict starts a probation over.
+    /// A node that [`has_slow_disk`](super::trials) need not have lagged.
     pub fn judge(
         &mut self,
         now: Time,
         node: &Node,
         usual: Duration,
         proof: &mut Proof,
+        has_slow_disk: bool,
     ) -> Option<Verdict> {
         let limit = LIMIT + usual * 3;
         if node.sideline.is_none() {
             if self.probation_since.take().is_some() {
                 self.forget();
             }
-            return self.is_guilty(limit, proof).then_some(Verdict::Sideline);
+            return (self.is_guilty(limit, proof) || has_slow_disk).then_some(Verdict::Sideline);
         }
         proof.forget();
-        if self.probation_since.is_none() || self.total() > limit / 2 || !node.state().is_alive() {
+        let has_offended = has_slow_disk || self.total() > limit / 2;
+        if self.probation_since.is_none() || has_offended || !node.state().is_alive() {
             self.forget();
             self.probation_since = Some(now);
         }

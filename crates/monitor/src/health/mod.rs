@@ -5,6 +5,7 @@
 //! show add up in the `ledger`, which blames a node, or one path for which `detours` moves primaries.
 //! Lagging costs milliseconds and moves no data, so it may be wrong. The `judgement` sidelines a node
 //! that has lagged much, if there is `proof` that it was slow itself, and as far as the `ration` allows.
+//! Where lags say nothing, because all are short of processors, `trials` of the disk alone still do.
 //!
 //! Only the outcomes go through Raft. A new leader starts with no evidence.
 
@@ -17,6 +18,7 @@ mod probes;
 mod proof;
 mod ration;
 mod reflex;
+mod trials;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +36,7 @@ use self::probes::{Control, Probes};
 use self::proof::{Proof, Standard};
 use self::ration::Ration;
 use self::reflex::{Norms, Reflex};
+use self::trials::{Limits, Trials};
 use crate::consensus::TICK;
 use crate::leader::Place;
 use crate::state::{Command, NodeCommand, State};
@@ -71,6 +74,7 @@ pub struct Health {
     detours: Detours,
     norms: Norms,
     standard: Standard,
+    limits: Limits,
     excused_until: Time,
     /// The median node's account in the ledger.
     usual_delay: Duration,
@@ -92,6 +96,7 @@ struct Record {
     conduct: Conduct,
     proof: Proof,
     timings: Timings,
+    trials: Trials,
 }
 
 impl Record {
@@ -115,6 +120,7 @@ impl Health {
             let Some(vitals) = vitals else { return };
             let slowness = record.reflex.slowness(&self.norms);
             record.proof.handle_unfinished(vitals.probe, slowness, &self.standard);
+            record.trials.add(now, &vitals, self.limits);
             record.timings.add(*vitals);
         }
     }
@@ -188,7 +194,9 @@ impl Health {
         let Some(probe) = self.probes.finish(node, answer.number) else { return };
         let took = now - probe.sent;
         let excess = record.reflex.excess(took, &self.norms);
-        let compared = self.probes.compare(state, node, Control { excess, hiccup: answer.hiccup });
+        let borne_out = record.reflex.bear_out(took, &answer);
+        let control = Control { excess, borne_out, hiccup: answer.hiccup };
+        let compared = self.probes.compare(state, node, control);
         let bars = record.reflex.bars(probe.control.unwrap_or_default(), &self.norms);
         record.proof.handle_answer(now, (took, &answer), bars, &self.standard);
         record.reflex.handle_answer(now, took, probe.control, answer, &self.norms);
@@ -274,6 +282,11 @@ impl Health {
     /// A trouble that all share accounts for whatever lagging there is, and for as long again after.
     pub fn excuse_all(&mut self, now: Time) {
         self.excused_until = (self.excused_until.max(now) + TICK * 2).min(now + MAX_EXCUSE);
+    }
+
+    /// Whether tenants take all that the fleet can give, and have a long queue.
+    pub fn is_overloaded(&self) -> bool {
+        self.norms.grace >= overload::DEEP
     }
 
     pub fn has_news(&self) -> bool {
@@ -367,6 +380,7 @@ impl Health {
         self.norms =
             self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
         self.standard = Standard::of(peers().map(|(_, record)| &record.proof));
+        self.limits = Limits::of(now, self.norms.past, peers().map(|(_, record)| &record.trials));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
@@ -392,19 +406,21 @@ impl Health {
                 Circumstance::Plain
             };
             record.conduct.count(elapsed, circumstance);
-            let verdict = match record.conduct.judge(now, node, usual_lag, &mut record.proof) {
-                Some(Verdict::Sideline)
-                    if state.map.settings.isolation
-                        && node.may_be_sidelined()
-                        && self.ration.take(now, &node.host, state.nodes.len()) =>
-                {
-                    NodeCommand::Sideline { reason: record.describe(usual_lag) }
-                }
-                Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {
-                    NodeCommand::Readmit
-                }
-                _ => continue,
-            };
+            let is_slow = record.trials.slowness(now).is_some();
+            let verdict =
+                match record.conduct.judge(now, node, usual_lag, &mut record.proof, is_slow) {
+                    Some(Verdict::Sideline)
+                        if state.map.settings.isolation
+                            && node.may_be_sidelined()
+                            && self.ration.take(now, &node.host, state.nodes.len()) =>
+                    {
+                        NodeCommand::Sideline { reason: record.describe(now, usual_lag) }
+                    }
+                    Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {
+                        NodeCommand::Readmit
+                    }
+                    _ => continue,
+                };
             let verdict = Command::Node(id, record.incarnation, verdict);
             if !self
                 .verdicts
@@ -425,6 +441,7 @@ impl Health {
             if record.incarnation != info.incarnation {
                 record.incarnation = info.incarnation;
                 record.reflex = Reflex::new(state.map.is_lagging(id));
+                record.trials = Trials::default();
                 record.conduct.excuse();
                 self.probes.cancel(id);
             }

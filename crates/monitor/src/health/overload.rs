@@ -33,12 +33,17 @@ pub struct Queue {
     pub is_pressed: bool,
 }
 
+/// The grace that a queue explains. Nothing if it shows no overload.
+pub fn owed(queue: Queue) -> Option<Duration> {
+    let length = queue.wait.div_duration_f64(queue.unloaded.max(Duration::from_micros(1)));
+    let owed = queue.wait.mul_f64(UNEVENNESS * length.min(FLAT_OUT)).min(MAX_GRACE);
+    (queue.is_pressed || length >= FLAT_OUT).then_some(owed)
+}
+
 /// What has become of `grace` after `elapsed`.
 pub fn grace(grace: Duration, elapsed: Duration, queue: Queue) -> Duration {
-    let length = queue.wait.div_duration_f64(queue.unloaded.max(Duration::from_micros(1)));
-    if !queue.is_pressed && length < FLAT_OUT {
-        return fade(grace, elapsed, MEMORY_AFTERWARDS);
+    match owed(queue) {
+        Some(owed) => fade(grace, elapsed, MEMORY).max(owed),
+        None => fade(grace, elapsed, MEMORY_AFTERWARDS),
     }
-    let owed = queue.wait.mul_f64(UNEVENNESS * length.min(FLAT_OUT));
-    fade(grace, elapsed, MEMORY).max(owed).min(MAX_GRACE)
 }

@@ -36,6 +36,8 @@ pub struct Probe {
     pub sent: Time,
     /// The best of the controls that have answered.
     pub control: Option<Control>,
+    /// How many have.
+    controls: usize,
     /// Somebody has named the node, and may be waiting for it now.
     pub is_awaited: bool,
     /// When it had used up most of its time, so that the node's drop was prepared.
@@ -48,6 +50,8 @@ pub struct Probe {
 pub struct Control {
     /// How much longer than usual its probe took.
     pub excess: Duration,
+    /// How much of its probe's time was no pause of the leader's.
+    pub borne_out: Duration,
     /// The longest wait that it keeps having.
     pub hiccup: Duration,
 }
@@ -117,10 +121,19 @@ impl Probes {
     /// The node `other` has answered. Returns the nodes for which it is now the control.
     pub fn compare(&mut self, state: &State, other: NodeId, control: Control) -> Vec<NodeId> {
         // Every node may have a probe pending, so the cheap test goes first.
-        let is_news = |probe: &Probe| probe.control.is_none_or(|best| control.hiccup < best.hiccup);
+        let is_news = |probe: &Probe| {
+            probe.controls < CONTROLS
+                || probe.control.is_some_and(|best| control.hiccup < best.hiccup)
+        };
         let pending = self.pending.iter_mut().filter(|(_, probe)| is_news(probe));
         let compare = |(node, probe): (&NodeId, &mut Probe)| {
             let best = probe.control.get_or_insert(control);
+            // The first may be a node that has just come out of a stall of its own.
+            if probe.controls < CONTROLS {
+                best.excess = best.excess.min(control.excess);
+                best.borne_out = best.borne_out.min(control.borne_out);
+                probe.controls += 1;
+            }
             best.hiccup = best.hiccup.min(control.hiccup);
             *node
         };
@@ -145,7 +158,14 @@ impl Probes {
     fn send(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
         self.pending.insert(
             node,
-            Probe { sent: now, control: None, is_awaited: false, warned: None, repeated: now },
+            Probe {
+                sent: now,
+                control: None,
+                controls: 0,
+                is_awaited: false,
+                warned: None,
+                repeated: now,
+            },
         );
         out.push_back(ask(node, now));
     }

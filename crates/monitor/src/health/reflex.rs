@@ -31,11 +31,13 @@ const NEEDLESS_MEMORY: Duration = Duration::from_secs(10);
 const DROP: Duration = Duration::from_millis(3);
 /// No healthy model of disk is more than so many times slower than the median. A past that is
 /// worse than that is of a disk that was sick from its first day.
-const SLOWEST_KIND: u32 = 6;
+pub const SLOWEST_KIND: u32 = 6;
 /// A probe waits for a turn, for the append before its own, and for its own.
 const HICCUPS_IN_A_PROBE: u32 = 3;
 /// A busy node's own hiccups count in place of the others', up to this.
 const MAX_OWN_HICCUP: Duration = Duration::from_millis(10);
+/// What a probe takes that meets no queue may double in about this long.
+const UNLOADED_DOUBLES: Duration = Duration::from_millis(100);
 const TRAIL: Duration = Duration::from_millis(240);
 /// For how long a node lags each time that its account in the ledger runs over.
 pub const SUSPENSION: Duration = Duration::from_millis(500);
@@ -50,7 +52,8 @@ const ROUTINE_SHARE: u32 = 100;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Norms {
     floor: Duration,
-    past: Duration,
+    /// What a probe takes when all is well.
+    pub past: Duration,
     /// How much longer than its past the latest probe took.
     excess: Duration,
     hiccup: Duration,
@@ -87,9 +90,13 @@ impl Norms {
         // A slower network delays every probe, and a queue spares some, unless tenants keep every queue full.
         let excesses = timed.clone().map(|(node, past)| node.took.saturating_sub(past));
         let unloaded = self.past + quantile(excesses, 8);
-        let unloaded =
-            if is_pressed { unloaded.min(self.unloaded.max(self.past)) } else { unloaded };
-        let wait = self.ack.max(took).saturating_sub(unloaded);
+        // Nor does it spare any as an overload begins, so a slower network must last before it is believed.
+        let rise = if is_pressed { 0.0 } else { elapsed.div_duration_f64(UNLOADED_DOUBLES) };
+        let unloaded = unloaded.min(self.unloaded.max(self.past).mul_f64(1.0 + rise.min(1.0)));
+        // One pause of the leader's own delays every probe that is out, and is no sign of a queue.
+        let queued =
+            if is_pressed { took } else { median(timed.clone().map(|(node, _)| node.borne_out)) };
+        let wait = self.ack.max(queued).saturating_sub(unloaded);
         let queue = overload::Queue { wait, unloaded, is_pressed };
         Self {
             unloaded,
@@ -147,6 +154,8 @@ pub struct Reflex {
     is_pressed: bool,
     usual_ack: Duration,
     hiccup: Duration,
+    /// See [`Reflex::bear_out`].
+    borne_out: Duration,
     /// Its load when it was last not saturated.
     calm_load: u32,
     /// Since when it has been stuck.
@@ -220,6 +229,11 @@ impl Reflex {
     /// What the latest probe took, and what one used to.
     pub fn timing(&self) -> (Duration, Duration) {
         (self.took, self.past.unwrap_or_default())
+    }
+
+    /// As much of what a probe `took` as the one before took too, or as the node itself timed.
+    pub fn bear_out(&self, took: Duration, answer: &ProbeAnswer) -> Duration {
+        took.min(self.took.max(answer.timing.took))
     }
 
     /// How much longer than usual a probe `took`.
@@ -302,6 +316,7 @@ impl Reflex {
         // One slow probe may have met a stall, so it counts for no longer than the one before.
         let watched = CLOSE_WATCH + took.min(self.took);
         let step = (now - std::mem::replace(&mut self.answered, now)).min(watched);
+        self.borne_out = self.bear_out(took, &answer);
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
         self.is_pressed = answer.is_pressed;
         self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
@@ -358,10 +373,51 @@ impl Reflex {
         // Where every write queues, a stall must stand out from that too.
         let queueing = norms.queueing() * 4;
         let plain = norms.floor + self.expected(control, norms) * 3;
-        plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing.max(norms.grace)
+        // The norms take a while to show an overload, and the control may have met it already.
+        let wait = control.borne_out.saturating_sub(norms.unloaded);
+        let queue = overload::Queue { wait, unloaded: norms.unloaded, is_pressed: false };
+        let grace = norms.grace.max(overload::owed(queue).unwrap_or_default());
+        plain.max(self.hiccup(control, norms) * HICCUPS_IN_A_PROBE) + queueing.max(grace)
     }
 
     fn late_after(&self, control: Control, norms: &Norms) -> Duration {
         (FLOOR / 3 + self.expected(control, norms) * 2).max(self.hiccup(control, norms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_wire::vitals::ProbeTiming;
+
+    use super::*;
+
+    /// After probes that took so many microseconds by the leader's clock, and by the node's own.
+    fn grace_after(probes: &[(u64, u64)]) -> Duration {
+        let (mut node, mut norms, mut now) = (Reflex::default(), Norms::default(), Time(0));
+        let (mut idle, zero) = (Reflex::default(), Duration::ZERO);
+        for &(took, own) in [(250, 100); 100].iter().chain(probes) {
+            let answer = |own| ProbeAnswer {
+                number: 0,
+                timing: ProbeTiming { took: Duration::from_micros(own), ..ProbeTiming::default() },
+                round_trip: zero,
+                load: 0,
+                is_saturated: false,
+                is_pressed: false,
+                usual_ack: zero,
+                hiccup: zero,
+            };
+            now = now + CLOSE_WATCH;
+            node.handle_answer(now, Duration::from_micros(took), None, answer(own), &norms);
+            idle.handle_answer(now, Duration::from_micros(250), None, answer(100), &norms);
+            norms = norms.next(CLOSE_WATCH, zero, [&idle, &node, &node].into_iter());
+        }
+        norms.grace
+    }
+
+    #[test]
+    fn one_pause_of_the_leader_is_not_taken_for_an_overload() {
+        assert!(grace_after(&[(4000, 100)]) < FLOOR);
+        assert!(grace_after(&[(4000, 3900)]) >= overload::DEEP);
+        assert!(grace_after(&[(4000, 100), (4000, 100)]) >= overload::DEEP);
     }
 }

@@ -33,8 +33,10 @@ impl Calm {
         }
     }
 
-    pub fn decide(&mut self, now: Time) -> Option<Command> {
-        let calm = self.0.extract_if(.., |_, since| now - *since >= CALM);
+    /// A fleet that `is_overloaded` cannot afford to leave its primaries on a few nodes, and its lags say
+    /// little of who will lag next.
+    pub fn decide(&mut self, now: Time, is_overloaded: bool) -> Option<Command> {
+        let calm = self.0.extract_if(.., |_, since| is_overloaded || now - *since >= CALM);
         let nodes: Vec<_> = calm.map(|(node, _)| node).collect();
         (!nodes.is_empty()).then_some(Command::Calm(nodes))
     }

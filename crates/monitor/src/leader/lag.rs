@@ -35,8 +35,12 @@ pub struct Lag {
 }
 
 impl Lag {
-    pub fn hear_from(&mut self, node: NodeId) {
-        self.last_heard = Some(node);
+    /// Nodes that lag are heard the most, being closely watched. If their links are bad, and they were
+    /// pinged one after another, that would pass for the leader's own lag and excuse theirs.
+    pub fn hear_from(&mut self, node: NodeId, is_lagging: bool) {
+        if !is_lagging || self.last_heard.is_none() {
+            self.last_heard = Some(node);
+        }
     }
 
     pub fn hear_pong(&mut self, now: Time, token: u64) {

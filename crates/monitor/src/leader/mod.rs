@@ -244,7 +244,7 @@ impl Leader {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
             FromNode::Heartbeat(mut heartbeat) if incarnation == Some(heartbeat.incarnation) => {
-                self.lag.hear_from(node);
+                self.lag.hear_from(node, world.state.map.is_lagging(node));
                 let vitals = heartbeat.vitals.take();
                 // Until it has a map, it is the node that waits for the leader.
                 if heartbeat.epoch > Epoch(0) {
@@ -488,7 +488,7 @@ impl Leader {
         if has_ticked {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
             self.rebuild.decide(world, commands);
-            commands.extend(self.calm.decide(world.now));
+            commands.extend(self.calm.decide(world.now, self.health.is_overloaded()));
             commands.extend(self.long_lags.decide(world.now, world.state));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
             self.groups.decide(commands);

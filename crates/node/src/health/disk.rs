@@ -7,7 +7,7 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_wire::Histogram;
-use ballast_wire::vitals::{ProbeTiming, Timing, Vitals};
+use ballast_wire::vitals::{Bounds, ProbeTiming, Timing, Vitals};
 use rustc_hash::FxHashMap;
 
 /// More operations than this in flight for tenants are a queue.
@@ -28,6 +28,8 @@ pub(super) struct DiskTimes {
     done: (u64, u64),
     /// For each [`trial_kind`]: when one that had nothing ahead of it last ended, and what it took.
     alone: [(Time, Duration); 2],
+    /// When the node had last been given all that the disk had finished.
+    pub last_look: Time,
 }
 
 struct Flight {
@@ -53,6 +55,7 @@ struct Stopwatch {
     in_flight: VecDeque<Operation>,
     waits: Histogram,
     reported: Histogram,
+    alone: Option<Bounds>,
 }
 
 struct Operation {
@@ -70,6 +73,12 @@ impl Stopwatch {
         (!is_probe).then_some(started)
     }
 
+    fn note_alone(&mut self, bounds: Bounds) {
+        let all = self.alone.get_or_insert(bounds);
+        all.quickest = all.quickest.min(bounds.quickest);
+        all.slowest = all.slowest.max(bounds.slowest);
+    }
+
     fn oldest_awaited(&self) -> Option<Time> {
         self.in_flight.iter().find(|it| !it.is_probe).map(|it| it.started)
     }
@@ -77,7 +86,7 @@ impl Stopwatch {
     fn report(&mut self, now: Time) -> Timing {
         self.reported.add(&self.waits);
         let pending = self.in_flight.front().map_or(Duration::ZERO, |it| now - it.started);
-        Timing { waits: take(&mut self.waits), pending }
+        Timing { waits: take(&mut self.waits), pending, alone: self.alone.take() }
     }
 }
 
@@ -105,7 +114,11 @@ impl DiskTimes {
         self.operations += 1;
         if let Some(Flight { bytes, alone }) = self.in_flight.remove(&id) {
             self.done = (self.done.0 + 1, self.done.1 + bytes);
-            alone.into_iter().for_each(|(kind, started)| self.alone[kind] = (now, now - started));
+            if let Some((kind, started)) = alone {
+                self.alone[kind] = (now, now - started);
+                let bounds = Bounds { quickest: now - started, slowest: self.last_look - started };
+                [&mut self.reads, &mut self.writes][kind].note_alone(bounds);
+            }
         }
         self.writes.finish(now, id).or_else(|| self.reads.finish(now, id))
     }

@@ -146,6 +146,7 @@ impl Health {
         feed: &mut MapFeed,
         out: &mut Outbox,
     ) {
+        self.disk.last_look = now;
         let map = feed.map();
         let reports = [self.acks.poll_report(now, map), self.own.poll_report(now, map)];
         if let Some((number, began)) = self.probe.poll_done(store) {

@@ -1,20 +1,28 @@
 //! Keeps an overload at its source.
 //!
 //! While requests stand in a queue here, or on the way here, each answer gives its volume a *window*: the
-//! most that it may have outstanding in the whole cluster. All volumes are given the same for their weight,
-//! so one that asks for less than its share never waits. This is RCP (Dukkipati and McKeown, 2006) with a
-//! window in place of a rate. As in CoDel (Nichols and Jacobson, 2012), a queue that soon passes does not count.
+//! most that it may have outstanding in the whole cluster. It goes by the volume's weight and by what it has
+//! lately used, so one that asks for less than its share never waits. This is RCP (Dukkipati and McKeown, 2006)
+//! with a window in place of a rate. As in CoDel (Nichols and Jacobson, 2012), a queue that soon passes does not count.
+//!
+//! Most of a node's writes come through other primaries. So it tells those its windows, and they name them too.
 //!
 //! A disk or a network that is merely slow has no queue, and a window would only leave it idle. So latency
 //! is compared with that of the quicker requests among those that lately found few others here.
+//!
+//! The first requests of an overload find few here too, but meet its queue at a backup or in a socket. If
+//! they set the standard, it would allow so long a queue that no later request could correct it. So one
+//! that a crowd has joined by its end counts only if there is no sign that the load brought that crowd.
 
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::Time;
-use ballast_wire::share::{self, DEFAULT_WEIGHT, Demand, Outstanding, Stamp};
+use ballast_map::{NodeId, Time};
+use ballast_wire::share::{self, Allotment, Claim, Demand, Outstanding, Stamp};
+use rustc_hash::FxHashMap;
 
 use super::intake::Direction;
+use super::surge::{Arrivals, Reading};
 
 /// So many requests at once are no queue, however long they take.
 const FEW: f64 = 16.0;
@@ -32,6 +40,8 @@ const SAMPLES: usize = 8;
 const QUICKER: usize = 2;
 /// How soon they fade while a queue stands.
 const MEMORY: Duration = Duration::from_secs(1);
+/// The usual rank is averaged over about so many requests.
+const RANKS: f64 = 32.0;
 /// A request that has been here for this long is stalled, and is in nobody's way.
 const STALLED: Duration = Duration::from_secs(1);
 
@@ -41,12 +51,19 @@ pub(super) struct Congestion {
     present: Outstanding,
     /// For reads and for writes, the latest first.
     among_few: [[Duration; SAMPLES]; 2],
+    arrivals: Arrivals,
+    /// Until when some node is taken to be naming windows.
+    overloaded_until: Time,
     period: Period,
     /// The answers in a second.
     rate: f64,
     queue_since: Option<Time>,
-    /// For the default weight, in the units of [`share::cost`].
+    /// As in an [`Allotment`].
     window: Option<f64>,
+    /// The mean [rank](Claim::rank) behind the latest requests.
+    usual_rank: f64,
+    /// Those of the backups that have a queue, and when each was heard.
+    backups: FxHashMap<NodeId, (Allotment, Time)>,
 }
 
 #[derive(Default)]
@@ -64,21 +81,31 @@ struct Period {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Visit {
     stamp: Stamp,
+    arrivals: Reading,
     is_among_few: bool,
     /// On its way here, as far as its gateway can tell.
     queued_us: u32,
-    /// What its volume had outstanding, scaled to the default weight.
+    /// See [`Turn::overstay`](super::Turn::overstay).
+    overstay: Duration,
+    /// What its volume had outstanding, scaled to the default weight and the usual rank.
     width: u32,
 }
 
 impl Congestion {
     /// A request is starting.
-    pub fn start(&mut self, now: Time, demand: Demand) -> Visit {
+    pub fn start(&mut self, now: Time, demand: Demand, overstay: Duration) -> Visit {
         self.present.age(now, STALLED);
         let on_the_way = self.rate * f64::from(demand.queued_us) / 1e6;
         let is_among_few = f64::from(self.present.total()) + on_the_way < FEW;
-        let width = (f64::from(demand.outstanding) / part(demand.weight.get())).clamped();
-        Visit { stamp: self.present.add(1), is_among_few, queued_us: demand.queued_us, width }
+        let claim = demand.claim();
+        self.usual_rank += (f64::from(claim.rank) - self.usual_rank) / RANKS;
+        let width =
+            (f64::from(demand.outstanding) / claim.part(self.usual_rank.clamped())).clamped();
+        if demand.has_window {
+            self.overloaded_until = now + MEMORY;
+        }
+        let (stamp, arrivals) = (self.present.add(1), self.arrivals.add(now));
+        Visit { stamp, arrivals, is_among_few, queued_us: demand.queued_us, overstay, width }
     }
 
     /// It is being answered. It `took` some time here unless it was refused, or had been done before.
@@ -86,14 +113,14 @@ impl Congestion {
         self.present.remove(visit.stamp, 1);
         let Some(took) = took else { return };
         let latency = took + Duration::from_micros(visit.queued_us.into());
-        if visit.is_among_few {
+        if visit.is_among_few && !self.has_met_overload(now, visit, took) {
             let samples = &mut self.among_few[way as usize];
             samples.copy_within(..SAMPLES - 1, 1);
             samples[0] = latency;
         }
         let period = &mut self.period;
         period.answers += 1;
-        period.latencies += latency;
+        period.latencies += latency + visit.overstay;
         let quickest = period.quickest[way as usize].get_or_insert(latency);
         *quickest = latency.min(*quickest);
         period.widest = period.widest.max(visit.width);
@@ -102,9 +129,41 @@ impl Congestion {
         }
     }
 
-    /// For a volume of this weight. Nothing while there is no standing queue.
-    pub fn window(&self, weight: u16) -> Option<u32> {
-        self.window.map(|window| (window * part(weight)).clamped())
+    /// A disk that turns slow gathers a crowd too, but with no more requests coming than before.
+    fn has_met_overload(&self, now: Time, visit: Visit, took: Duration) -> bool {
+        f64::from(self.present.total()) >= FEW
+            && (now < self.overloaded_until || self.arrivals.have_surged(visit.arrivals, took))
+    }
+
+    /// The least that this node or any of a request's `members` allows. Nothing if none has a standing queue.
+    pub fn window<'a>(
+        &self,
+        now: Time,
+        claim: Claim,
+        members: impl FnOnce() -> &'a [NodeId],
+    ) -> Option<u32> {
+        let members = if self.backups.is_empty() { &[] } else { members() };
+        let heard = members.iter().filter_map(|node| self.backups.get(node));
+        let fresh =
+            heard.filter(|(_, then)| now - *then < STALLED).map(|(allotment, _)| *allotment);
+        fresh.chain(self.allotment()).map(|it| it.window_for(claim)).min()
+    }
+
+    /// This node's own. Nothing while it has no standing queue.
+    pub fn allotment(&self) -> Option<Allotment> {
+        Some(Allotment::new(self.window?, self.usual_rank))
+    }
+
+    /// What this node tells its primaries. If it is sent no requests, it cannot find that its queue is over.
+    pub fn tell(&self, now: Time) -> Option<Allotment> {
+        self.allotment().filter(|_| self.has_queue(now))
+    }
+
+    pub fn hear(&mut self, now: Time, backup: NodeId, allotment: Option<Allotment>) {
+        match allotment {
+            Some(allotment) => self.backups.insert(backup, (allotment, now)),
+            None => self.backups.remove(&backup),
+        };
     }
 
     /// Whether requests were lately found in a queue, however new.
@@ -148,10 +207,6 @@ impl Congestion {
     }
 }
 
-fn part(weight: u16) -> f64 {
-    f64::from(weight) / f64::from(DEFAULT_WEIGHT)
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
@@ -172,11 +227,14 @@ mod tests {
                 count -= 1;
             }
             while count / VOLUMES
-                < congestion.window(DEFAULT_WEIGHT).unwrap_or(depth).clamp(1, depth)
+                < congestion
+                    .allotment()
+                    .map_or(depth, |it| it.window_for(Claim::default()))
+                    .clamp(1, depth)
             {
                 count += 1;
                 let demand = Demand { outstanding: count.div_ceil(VOLUMES), ..Demand::default() };
-                queue.push_back((done(now), now, congestion.start(now, demand)));
+                queue.push_back((done(now), now, congestion.start(now, demand, Duration::ZERO)));
             }
         }
         count
@@ -185,6 +243,17 @@ mod tests {
     #[test]
     fn a_queue_is_cut_to_what_is_soon_worked_off() {
         let mut free = Time(0);
+        let count = outstanding(500, |now| {
+            free = free.max(now) + MS / 10;
+            free
+        });
+        assert!((50..500).contains(&count), "{count}");
+    }
+
+    /// As when its first requests wait at a backup that the same overload has reached.
+    #[test]
+    fn the_first_requests_of_an_overload_do_not_set_the_standard() {
+        let mut free = Time(0) + 100 * MS;
         let count = outstanding(500, |now| {
             free = free.max(now) + MS / 10;
             free

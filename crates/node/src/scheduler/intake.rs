@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Map, NodeId, Time};
+use ballast_map::{ChunkKey, GatewayId, Map, NodeId, Time};
 use ballast_wire::client::{Action, Request};
-use ballast_wire::share::{self, Arrears, Class, Credit, Demand, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Claim, Class, Credit, Demand, SMALL_COST};
 
 use super::LATE;
 use super::baseline::Baseline;
@@ -38,8 +38,8 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 /// The arrears, in generations, at which floods are slowed: early if that spares others.
 const ARREARS_CONTESTED: f64 = 0.125;
 const ARREARS_ALONE: f64 = 0.75;
-/// Excess that has waited this long is being crowded out.
-const CROWDED_OUT: Duration = Duration::from_secs(2);
+/// Excess that waits longer than this is being crowded out, and the rest of its wait belongs at its gateway.
+const LONG_WAIT: Duration = Duration::from_millis(250);
 
 /// A request that the scheduler has let start. It is handed back with the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +50,7 @@ pub(crate) struct Turn {
     pub(super) direction: Direction,
     pub(super) cost: u32,
     pub(super) class: Class,
-    pub(super) weight: u16,
+    pub(super) claim: Claim,
     slot: Option<Slot>,
     pub(super) visit: Option<Visit>,
 }
@@ -108,7 +108,7 @@ impl Turn {
             direction: if is_read { Direction::Read } else { Direction::Write },
             cost: request.action.cost(),
             class: request.demand.class,
-            weight: request.demand.weight.get(),
+            claim: request.demand.claim(),
             slot: None,
             visit: None,
         }
@@ -117,6 +117,11 @@ impl Turn {
     /// As the gateway will see it, but for any wait here.
     pub(super) fn latency(&self, now: Time) -> Duration {
         now - self.started + self.transit
+    }
+
+    /// How much longer than a [`LONG_WAIT`] it was held.
+    pub(super) fn overstay(&self) -> Duration {
+        (self.started - self.arrived).saturating_sub(LONG_WAIT)
     }
 
     /// A write that is answered on the spot is a retry of one that is done.
@@ -133,8 +138,9 @@ impl Turn {
         AMPLE_WINDOW * if self.cost <= SMALL_COST { AMPLE_WHEN_SMALL } else { 1.0 }
     }
 
-    fn members<'a>(&self, map: &'a Map, request: &Request) -> &'a [NodeId] {
-        let group = map.group(map.group_of(request.key));
+    /// The nodes that it must be sent on to, and this one. A read has none.
+    pub(super) fn members<'a>(&self, map: &'a Map, key: ChunkKey) -> &'a [NodeId] {
+        let group = map.group(map.group_of(key));
         group.filter(|_| self.direction == Direction::Write).map_or(&[], |group| &group.acting)
     }
 }
@@ -171,7 +177,7 @@ impl Intake {
     ) -> Admission {
         let turn = Turn::new(now, &request);
         let lane = &mut self.lanes[turn.direction as usize];
-        let is_throttled = || self.throttle.next_write(turn.members(map, &request)) > now;
+        let is_throttled = || self.throttle.next_write(turn.members(map, request.key)) > now;
         let may_wait = match turn.class {
             Class::Quiet => false,
             // Usual writes alone can keep a member in arrears, and the excess would pay for all of that.
@@ -274,14 +280,14 @@ impl Intake {
             Some(allowance) => (ARREARS_CONTESTED, (unloaded + allowance) * LATE),
             None => (ARREARS_ALONE, unloaded * LATE * LATE),
         };
-        self.throttle.charge(now, turn.members(map, request), turn.cost, tolerated);
+        self.throttle.charge(now, turn.members(map, request.key), turn.cost, tolerated);
         Turn { started: now, slot: Some(lane.window.start(now, turn.cost, patience)), ..turn }
     }
 }
 
 impl Lane {
     fn is_crowded_out(&self, now: Time) -> bool {
-        self.waiting.values().next().is_some_and(|it| now - it.turn.arrived >= CROWDED_OUT)
+        self.waiting.values().next().is_some_and(|it| now - it.turn.arrived >= LONG_WAIT)
     }
 
     fn has_room(&mut self, now: Time, allowance: Option<Duration>, next: &Turn) -> bool {
@@ -305,7 +311,7 @@ impl Lane {
         }
         let mut due = Time::NEVER;
         let next = self.waiting.iter().take(MAX_PASSED).find(|(_, it)| {
-            due = due.min(throttle.next_write(it.turn.members(map, &it.request)));
+            due = due.min(throttle.next_write(it.turn.members(map, it.request.key)));
             due <= now
         });
         let place = *next.ok_or(due)?.0;

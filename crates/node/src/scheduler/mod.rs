@@ -18,6 +18,7 @@ mod device;
 mod intake;
 mod pacer;
 mod shares;
+mod surge;
 mod tail;
 mod throttle;
 mod users;
@@ -27,7 +28,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{BLOCK_SIZE, GatewayId, Map, NodeId, Time, VolumeId};
+use ballast_map::{BLOCK_SIZE, ChunkKey, GatewayId, Map, NodeId, Time, VolumeId};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::Entry;
@@ -179,15 +180,21 @@ impl Scheduler {
 
     fn start(&mut self, now: Time, turn: &mut Turn, request: &Request) {
         self.shares.charge(turn.class, turn.charge());
-        turn.visit = Some(self.congestion.start(now, request.demand));
+        turn.visit = Some(self.congestion.start(now, request.demand, turn.overstay()));
     }
 
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
-    pub fn finish(&mut self, now: Time, turn: Turn, was_served: bool) -> (Credit, Duration) {
+    pub fn finish(
+        &mut self,
+        now: Time,
+        map: &Map,
+        (key, turn): (ChunkKey, Turn),
+        was_served: bool,
+    ) -> (Credit, Duration) {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
             self.observe(now, turn.latency(now));
-        } else if turn.class == Class::Usual && self.congestion.window(turn.weight).is_some() {
+        } else if turn.class == Class::Usual && self.congestion.allotment().is_some() {
             // It has waited at its gateway, for a time that no node sees.
             self.pacer.note_overload(now, turn.latency(now));
         }
@@ -195,8 +202,9 @@ impl Scheduler {
             let took = (was_served && turn.took_work(now)).then(|| now - turn.started);
             self.congestion.finish(now, visit, turn.direction, took);
         }
-        let mut credit = self.intake.credit(turn, self.shares.part_for(turn.weight.into()));
-        credit.window = self.congestion.window(turn.weight);
+        let mut credit =
+            self.intake.credit(turn, self.shares.part_for(turn.claim.weight.get().into()));
+        credit.window = self.congestion.window(now, turn.claim, || turn.members(map, key));
         (credit, now - turn.arrived)
     }
 
@@ -269,7 +277,8 @@ impl Scheduler {
     }
 
     /// A member of some group that this node leads has told it this.
-    pub fn hear_pressure(&mut self, node: NodeId, pressure: Pressure) {
+    pub fn hear_pressure(&mut self, now: Time, node: NodeId, pressure: Pressure) {
+        self.congestion.hear(now, node, pressure.allotment);
         self.intake.hear_arrears(node, pressure.arrears);
         match pressure.pace {
             Some(Pace::Floods(pace)) => self.flood_brake.hear(pace),
@@ -480,7 +489,7 @@ impl Scheduler {
         } else {
             self.pacer.is_binding(now).then(|| Pace::Repair(self.pacer.brake().tell()))
         };
-        Pressure { arrears: self.arrears, pace }
+        Pressure { arrears: self.arrears, pace, allotment: self.congestion.tell(now) }
     }
 
     fn terms(&self, now: Time) -> Terms {

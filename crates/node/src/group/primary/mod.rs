@@ -88,7 +88,7 @@ impl Primary {
             Follow::Pulled(entry) => self.handle_pulled(cx, replica, from, entry),
             Follow::Ack(ack) => {
                 cx.space.heard(from, ack.allowance);
-                cx.scheduler.hear_pressure(from, ack.pressure);
+                cx.scheduler.hear_pressure(cx.now, from, ack.pressure);
                 if ack.feed == FeedId(0) {
                     self.handle_backup_ack(cx, replica, from, ack);
                 } else {

@@ -1,0 +1,101 @@
+//! A verdict on a disk that no shortage of processors can excuse, or bring about.
+//!
+//! Where every node waits for a processor, probes say nothing and lags are excused. But a node can bound
+//! the time of an operation that had nothing ahead of it. Waiting for a processor only lengthens the
+//! time until it is seen to be done, and only shortens the time for which it is seen not to be. So a
+//! disk is slow if it is never seen to be quick, and is again and again seen to be slow.
+
+use std::time::Duration;
+
+use ballast_map::Time;
+use ballast_wire::vitals::{Bounds, Vitals};
+
+use super::median;
+use super::reflex::SLOWEST_KIND;
+
+/// What a disk may take beyond the slowest healthy kind.
+const SLACK: Duration = Duration::from_millis(5);
+/// A verdict needs so many reports, which come about once a second.
+const REPORTS: u32 = 8;
+/// An older report says nothing of how the fleet is now.
+const FRESH: Duration = Duration::from_secs(5);
+/// With fewer fresh reports than this, there is nothing to compare with.
+const QUORUM: usize = 3;
+
+/// The longest that a healthy disk's quickest read takes, and its quickest append.
+#[derive(Clone, Copy, Default)]
+pub struct Limits([Option<Duration>; 2]);
+
+impl Limits {
+    /// A probe takes the median node `usual` when all is well.
+    pub fn of<'a>(
+        now: Time,
+        usual: Duration,
+        nodes: impl Iterator<Item = &'a Trials> + Clone,
+    ) -> Self {
+        Self([0, 1].map(|kind| {
+            let latest = nodes.clone().filter_map(|node| node.0[kind].latest);
+            let fresh = latest.filter(|(at, _)| now - *at < FRESH).map(|(_, quickest)| quickest);
+            let has_quorum = fresh.clone().count() >= QUORUM;
+            let typical = median(fresh).max(usual);
+            has_quorum.then(|| typical.saturating_mul(SLOWEST_KIND).saturating_add(SLACK))
+        }))
+    }
+}
+
+/// One node's reads, and its appends.
+#[derive(Default)]
+pub struct Trials([Series; 2]);
+
+#[derive(Default)]
+struct Series {
+    /// When the last report came, and its quickest operation.
+    latest: Option<(Time, Duration)>,
+    /// How many reports have shown a slow one since any showed a quick one.
+    slow: u32,
+}
+
+impl Trials {
+    pub fn add(&mut self, now: Time, vitals: &Vitals, limits: Limits) {
+        let reports = [vitals.reads.alone, vitals.writes.alone];
+        for ((series, report), limit) in self.0.iter_mut().zip(reports).zip(limits.0) {
+            let Some(Bounds { quickest, slowest }) = report else { continue };
+            series.latest = Some((now, quickest));
+            series.slow = match limit.filter(|limit| quickest > *limit) {
+                // A node that is short of processors seldom watches an operation to its end.
+                Some(limit) => series.slow.saturating_add((slowest > limit / 2).into()),
+                None => 0,
+            };
+        }
+    }
+
+    /// What the disk lately took at its quickest, if it has been shown to be slow.
+    pub fn slowness(&self, now: Time) -> Option<Duration> {
+        let proven = self.0.iter().filter(|series| series.slow >= REPORTS);
+        let fresh = proven.filter_map(|series| series.latest).filter(|(at, _)| now - *at < FRESH);
+        fresh.map(|(_, quickest)| quickest).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether reports with these bounds, in milliseconds, condemn a disk where the limit is 10 ms.
+    fn is_slow(reports: &[(u64, u64)]) -> bool {
+        let (mut trials, mut vitals) = (Trials::default(), Vitals::default());
+        for &(quickest, slowest) in reports.iter().cycle().take(100) {
+            let [quickest, slowest] = [quickest, slowest].map(Duration::from_millis);
+            vitals.writes.alone = Some(Bounds { quickest, slowest });
+            trials.add(Time(0), &vitals, Limits([Some(Duration::from_millis(10)); 2]));
+        }
+        trials.slowness(Time(0)).is_some()
+    }
+
+    #[test]
+    fn a_disk_must_be_seen_to_be_slow_and_never_to_be_quick() {
+        assert!(is_slow(&[(50, 20), (900, 0)]));
+        assert!(!is_slow(&[(900, 0)]));
+        assert!(!is_slow(&[(50, 20), (50, 20), (1, 20)]));
+    }
+}
