@@ -59,5 +59,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         copies,
         rewrites,
         deleted: store.deletions().map(|all| all.runs().collect()),
+        last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
     })
 }

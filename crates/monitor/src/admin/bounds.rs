@@ -52,7 +52,7 @@ fn check_nqn(nqn: &str) -> Result<(), Error> {
 
 /// A short name that is not valid is left to the state, which says that it has no such thing.
 fn check_length(name: &str) -> Result<(), Error> {
-    // A number takes up to eleven bytes more.
+    // A number takes up to sixteen bytes more.
     let is_long = split_number(name).0.len() > MAX_NAME || name.len() > MAX_NAME + 16;
     if is_long { check_name(name) } else { Ok(()) }
 }

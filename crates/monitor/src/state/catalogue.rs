@@ -14,7 +14,7 @@ const SECTOR: u64 = 512;
 const MAX_VOLUME_BYTES: u64 = 1 << 50;
 /// Every grant of a volume carries its NVMe hosts.
 const MAX_HOSTS: usize = 64;
-/// More volumes than can have been made between a backup and its use.
+/// More numbers than can have been given out with no node's disk hearing of it.
 const LOST_IDS: u64 = 1 << 24;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -196,6 +196,11 @@ impl Catalogue {
         let why = "the cluster has run out of volume numbers. What it has goes on working, but it \
                    can make nothing more; copy the volumes to a new cluster";
         Err(Error::Refused(why.into()))
+    }
+
+    /// Every number up to `id` has been given out, though perhaps after this catalogue was backed up.
+    pub(super) fn note_taken(&mut self, id: VolumeId) {
+        self.last_id = id.clamp(self.last_id, VolumeId::LAST);
     }
 
     /// A new volume must never inherit the chunks of one that a backup knows nothing of.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use ballast_map::{
     Change, ClusterId, Epoch, Format, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
-    Rewrites, Runs, VolumeSet,
+    Rewrites, Runs, VolumeId, VolumeSet,
 };
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
@@ -44,6 +44,8 @@ pub struct Inventory {
     pub rewrites: Rewrites,
     /// Every volume and snapshot that it has heard is gone, unless its disk had no room for them all.
     pub deleted: Option<Runs>,
+    /// The last number that it has heard was given to a volume or a snapshot.
+    pub last_volume: VolumeId,
 }
 
 /// What an operator allows a restore to do.
@@ -159,6 +161,7 @@ impl State {
         let intervals = inventories.iter().flat_map(|it| &it.copies).map(|(_, last)| last.interval);
         let earlier = Epoch(self.map.epoch.0 + (leaps - 1) * LEAP);
         let epoch = Epoch(intervals.fold(earlier, Ord::max).0 + LEAP);
+        inventories.iter().for_each(|it| self.catalogue.note_taken(it.last_volume));
         for _ in 0..leaps.min(u8::MAX.into()) {
             self.catalogue.skip_lost_ids();
             self.members.skip_lost_numbers();
@@ -249,7 +252,7 @@ fn choose_members<Domain: PartialEq>(
 
 #[cfg(test)]
 mod tests {
-    use ballast_map::{MonitorId, VolumeId};
+    use ballast_map::MonitorId;
 
     use super::*;
     use crate::admin::{Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
@@ -304,6 +307,7 @@ mod tests {
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             rewrites: last.map.rewrites.clone(),
             deleted: Some(last.map.deleted.runs().collect()),
+            last_volume: last.reach().volume,
         };
         last.nodes.keys().map(inventory).collect()
     }
@@ -432,6 +436,21 @@ mod tests {
         assert_eq!(restored.catalogue.export_count(), 15_000);
         let kept = ["v0", "v1"].map(|name| restored.find_snapshot(name, "monday").is_ok());
         assert_eq!(kept, [false, true]);
+    }
+
+    /// Hourly snapshots of 60,000 volumes spend more numbers in twelve days than a restore skips.
+    #[test]
+    fn no_number_is_given_twice_however_many_have_been_since_the_backup() {
+        let (backup, mut state) = (cluster(), cluster());
+        state.catalogue.skip_lost_ids();
+        let orders = [SnapshotOrder::Create, SnapshotOrder::Delete];
+        orders.into_iter().for_each(|order| give(&mut state, [snapshot("a", "old", order)]));
+        let (mut restored, _) = restore(backup, &state).unwrap();
+        assert!(!restored.has_forgotten(state.reach()), "the first node would stop the monitors");
+
+        give(&mut restored, [snapshot("a", "new", SnapshotOrder::Create)]);
+        let (again, _) = restore(restored, &state).unwrap();
+        assert!(again.find_snapshot("a", "new").is_ok(), "it passed for the one that was deleted");
     }
 
     /// Restores are the quickest way to spend numbers, and years of snapshots are another.
