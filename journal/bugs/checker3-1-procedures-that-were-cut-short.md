@@ -13,3 +13,7 @@ These showed when the pages of `docs/operating` were followed with the real pack
 **Tests.** The four in `operators/interrupted.rs`, and `whoever_tries_its_name_is_told_that_it_is_declared_lost_by_its_number`. Each fails without its fix. The plays that showed the bugs pass.
 
 **Cost.** None.
+
+**Attacked (ledger-2).** `init` looked only for the signing key. In a cluster's directory that lacked it, `init` made a new key, overwrote `client.toml` and the monitors' folders, and kept credentials that the new key had not signed.
+So did deleting only the key, which the refusal's "delete it" could be taken to mean. It now refuses a directory with `client.toml` or the first admin's credential too.
+`init_overwrites_nothing_in_a_cluster_s_directory_that_lacks_the_signing_key` failed before, and the fix costs nothing. The restore and the change of key were only read: neither removes or replaces anything of which there is no other copy.

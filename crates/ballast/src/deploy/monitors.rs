@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use ballast_daemon::api::{self, Client};
 use ballast_daemon::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
 use ballast_daemon::files;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{MonitorInfo, MonitorState};
+use ballast_monitor::admin::{FIRST_ADMIN, MonitorInfo, MonitorState};
 use ballast_runtime::trust::{Credential, Role};
 
 use super::obtain;
@@ -54,14 +54,13 @@ fn address(text: &str) -> anyhow::Result<SocketAddr> {
 /// Returns what to tell the operator.
 pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(&args.dir);
-    if cluster.authority_path().exists() {
-        let dir = args.dir.display();
-        ensure!(!cluster.client_path().exists(), "{dir} already holds a cluster");
-        bail!(
-            "{dir} holds a signing key, but no client.toml. If an `init` that was cut short left \
-             it so, delete it and begin again"
-        );
-    }
+    let dir = args.dir.display();
+    ensure!(!cluster.client_path().exists(), "{dir} already holds a cluster");
+    ensure!(
+        !cluster.authority_path().exists() && !cluster.credential_path(FIRST_ADMIN).exists(),
+        "{dir} holds a cluster's keys, but no client.toml. If an `init` that was cut short left \
+         the directory so, delete it and begin again"
+    );
     let ports = args.monitors.iter().map(|address| Ports(*address));
     let all: Vec<_> = ports.flat_map(|it| [it.cluster(), it.admin(), it.metrics()]).collect();
     let distinct = BTreeSet::from_iter(&all).len() == all.len();
@@ -84,7 +83,7 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     }
     // It goes last, and so marks the directory as whole.
     cluster.set_founders(monitors)?;
-    Ok(advice + &format!("\nThen: ballast --cluster {} token node", args.dir.display()))
+    Ok(advice + &format!("\nThen: ballast --cluster {dir} token node"))
 }
 
 /// Returns what to tell the operator.

@@ -72,3 +72,19 @@ fn an_init_that_did_not_end_founds_nothing_and_says_what_to_do() {
     assert!(!dir.path().join("client.toml").exists());
     refused(&mut init, "delete it and begin again");
 }
+
+/// An operator's machine needs only `client.toml` and a credential.
+#[test]
+fn init_overwrites_nothing_in_a_cluster_s_directory_that_lacks_the_signing_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut init = Command::new(PROGRAM);
+    init.args(["init", "--monitor", "192.0.2.1", "--dir"]).arg(dir.path());
+    output_of(&mut init).unwrap();
+    let key = dir.path().join("credentials/authority.pem");
+    fs::remove_file(&key).unwrap();
+    refused(&mut init, "already holds a cluster");
+    // Its credentials would be kept, though the new key had not signed them.
+    fs::remove_file(dir.path().join("client.toml")).unwrap();
+    refused(&mut init, "delete it and begin again");
+    assert!(!key.exists());
+}
