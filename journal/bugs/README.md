@@ -42,7 +42,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [monitor-3, monitor3-1, monitor4-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [consensus3-1](consensus3-1-a-large-backup-timed-out.md): a backup that took over 7 s failed
-- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map
+- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map; narrowed to a step that every archivist has missed
 - [monitor2-4, monitor3-3, monitor4-2](monitor2-4-a-copy-founded-a-cluster.md): an unused copy of a cluster's directory founded a second cluster, and an old cluster's refusal made no sense
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
@@ -77,7 +77,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
 - [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory
 - [quorum-4, quorum-6, quorum-R](quorum-4-replacing-monitors.md): replacing monitors, and the wall clock
-- [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit
+- [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit; monitor-R4 is narrowed to small disks
+- [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md): a cluster that was restored from an old backup served nothing
 - [quorum-2](quorum-2-retired-gateways.md): gateways that had gone were never forgotten
 - [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage
 - [node-10](node-10-a-joiner-on-slow-disks.md): where all disks were slow, a busy group never got its third member back
@@ -139,7 +140,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [again-1](again-1-a-flood-outran-the-leaders-answer.md): a flood outran the quotas unless the leader answered at once
 - [node-6, own-7](again-what-the-stricter-brake-costs.md): what the stricter brake costs
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck
-- [checker3-1, checker3-2, checker3-4](checker3-1-procedures-that-were-cut-short.md): a restore, an `init` or a change of key could not be taken up again
+- [checker3-1, checker3-2, checker3-4, ledger-2](checker3-1-procedures-that-were-cut-short.md): a restore, an `init` or a change of key could not be taken up again
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-10](own-10-bystanders.md): narrowed: a boot storm still raises the p99 of others on its lane

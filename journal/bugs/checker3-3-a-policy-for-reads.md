@@ -10,3 +10,5 @@ So a restart of the gateway would give the guest's reads I/O errors, against P10
 **Test.** `an_nbd_disk_that_does_not_reconnect_must_pause_its_guest_for_reads_too`, which fails without the fix. The play that showed it passes.
 
 **Cost.** Such a domain no longer starts until its XML is corrected. The refusal says how.
+
+**Attacked.** The fix was read, and its test run again. Nothing was found.

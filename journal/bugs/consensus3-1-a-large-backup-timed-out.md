@@ -11,3 +11,6 @@ could never be backed up, and the error blamed the quorum.
 A state of twice that size has not itself been run.
 
 **Cost.** One small request a second during a backup.
+
+**Attacked.** By reading, a monitor that is still encoding keeps the request alive, so the wait is not cut short on that side. With real monitors that a node had stopped as outdated,
+whose answers to the small question are refusals, `monitor backup --outdated` still worked, and a plain backup was refused at once.

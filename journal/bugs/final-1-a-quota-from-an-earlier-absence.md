@@ -14,3 +14,5 @@ If the monitors had been down during its first absence, up to 3,301 were. It cou
 **Attacked (consensus3-2).** A refusal was left over in the same way. A node was too full in one absence, came back, was emptied, and went away again. With the monitors down, first writes then waited for good,
 since a primary that has been refused does not fall back on its share. It now forgets the refusal when that node rejoins one of its groups.
 `full::a_refusal_from_an_earlier_absence_…` failed before, and is the first reproducer. The fix costs nothing.
+
+That fix was read independently, and its test run again. Nothing was found.

@@ -18,3 +18,7 @@ Some hundreds of the simulator's seeds, and 38 tests of guests on real processes
 **Cost.** A chunk's key takes 16 bytes of memory instead of 12, outside the packed index. Passes are computed from eight bytes of the number, which is part of format 7.
 
 **Attacked,** before the widening, by reading only: the checks of numbers, and the snapshot that loses the last one. Nothing was found.
+
+**Attacked again.** The code was searched for casts of a volume's number, and none loses bits where that matters. A real cluster was taken to numbers just above 2^47, one of which had the low 32 bits of an existing volume's.
+Volumes were written, snapshotted, cloned, flattened, deleted, exported and imported there, and the monitors were restored. Every byte was right, and a scrub found nothing.
+The 2^24 numbers that a restore skips proved too few, which is [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md).

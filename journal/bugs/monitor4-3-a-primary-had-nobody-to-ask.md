@@ -24,3 +24,9 @@ It does not show whose history it is, and with summaries it does not prove the r
 
 **Their cost.** In a large fleet the leader sends three more messages for each epoch, with the changes of role that summaries leave out. While a live node is behind, others keep up to about 20 MB of steps.
 That bound is 131,072 changes, or some 26,000 small epochs. A step that has reached no node that is still up cannot be passed on, and what needs it waits for a monitor.
+
+**Attacked.** With summaries, a primary missed a split and a sidelining, and was taken across both by an archivist (`and_across_a_split_and_changes_of_role`). By reading, a node takes steps to keep only from a monitor, and from another
+node only steps that are signed and lead on from its map, so a lying archivist can only withhold them. The sabotage patch `nodes-pass-on-the-map` still makes its scenario fail.
+
+**Still open.** A step is sent to the archivists once, by the monitor that leads when it is applied. If all three miss it, and so does a primary, the nodes that have it from a summary cannot help.
+`and_though_every_archivist_has_missed_the_step_too` is expected to fail. To send it again until it is acknowledged would narrow this, and has not been tried.

@@ -25,3 +25,12 @@ The expected failure for monitor-R4 went with the bitmap. Its case, and half of 
 **Reproducers.** `restore-after-new-authority.sh`: the restored cluster serves. `restore-misnames-monitor.sh`: every daemon renews.
 
 **Cost.** Two to five bytes for each run in each checkpoint, a second copy of the set in each node's memory, and a longer inventory. The map is smaller.
+
+**Attacked (monitor-R4).** On the smallest disk, a set of wide numbers was made to outgrow its room and then to fit again, with a power cut after every write (`no_power_cut_leaves_a_disk_that_lacks_some…`).
+The store always opened, and either had every deletion or said that it had not. On real processes, a snapshot that was deleted after the backup stayed deleted, and the others read as before.
+What a checkpoint writes of the set follows the snapshots that stay, and is capped, so it does not grow with age. That it fits beside full tails and request ids was only worked out.
+An old backup did fail for another reason, which is [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md).
+
+**Still open (monitor-R4).** One disk that is too small has the restore refused, even if the others know everything, and a newer backup no longer helps. `they_fit_a_disk_of_any_size` is expected to fail.
+If each disk kept the epoch of its last deletion, a backup or a larger disk that was as late could speak for it. That has not been tried.
+A restore also holds every inventory's set at once, at 16 bytes for each run, which is 1.6 GB for a thousand nodes and 100,000 runs.

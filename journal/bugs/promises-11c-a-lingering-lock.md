@@ -19,3 +19,6 @@ Each fails without its half. The reproducer now keeps the quorum through 150 dou
 If it was killed just then, they told its next process of a life that its disk lacked. That is how a disk which has gone back looks, so it gave up being sound, and waited for every monitor.
 Now nothing is sent until the life is durable (`Consensus::send`). The rule of [quorum-1](quorum-1-old-disks-and-changes-of-members.md) is untouched: a life that the disk lacks still convicts it.
 `a_monitor_that_is_killed_as_it_rejoins_is_still_sound`, in the monitor's `quorum` tests, failed before. The reproducer then passed twice, with 150 double restarts each. Rejoining takes one flush longer.
+
+**Attacked again.** With one monitor dead, another was restarted three times running, and its disk hung at each of 60 moments of its rejoining (`at_whatever_moment_that_is_and_however_often`). The quorum always came back,
+and did not without the fix. The fix only holds messages back, as a network may, so it cannot weaken quorum-1. The tests of old disks still pass.

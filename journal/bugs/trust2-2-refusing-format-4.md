@@ -13,3 +13,5 @@ every file after each. The same steps by hand, before the fix, showed the change
 Nodes and monitors of each format were also started by hand against a cluster of the other, and a gateway of format 5 against one of format 4. Each link was refused, with a line in the log that names the format.
 
 **Cost.** A monitor reads its file twice at each start.
+
+**Formats 5 and 6** were added to the refusal test later. An independent check found it as strict for format 4, and that each new record is, byte for byte, what had been kept as the release's in that format.

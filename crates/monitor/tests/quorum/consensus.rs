@@ -342,3 +342,21 @@ fn a_monitor_that_is_killed_as_it_rejoins_is_still_sound() {
         assert!(quorum.leader().is_some(), "monitor {id} waits for the dead one");
     }
 }
+
+#[test]
+fn at_whatever_moment_that_is_and_however_often() {
+    for moment in 0..60 {
+        let (mut quorum, id) = (Quorum::new(3, moment), 1 + moment % 2);
+        quorum.kill(3);
+        for _ in 0..3 {
+            quorum.restart(id);
+            quorum.run(Duration::from_millis(2 * moment));
+            quorum.seat(id).hang = Hang::All;
+            quorum.run(Duration::from_millis(100));
+            quorum.seat(id).hang = Hang::None;
+        }
+        quorum.restart(id);
+        quorum.run(seconds(3));
+        assert!(quorum.leader().is_some(), "after {moment}, monitor {id} waits for the dead one");
+    }
+}

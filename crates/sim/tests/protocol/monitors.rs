@@ -59,6 +59,46 @@ fn and_in_a_fleet_that_uses_summaries() {
     }
 }
 
+/// No summary spans a split, so only an archivist can take a node across one.
+#[test]
+fn and_across_a_split_and_changes_of_role() {
+    let mut s = Script::with_summaries();
+    let [primary, backup, .., outsider] = s.cast;
+    s.write(block(0, 0));
+    s.lag(outsider);
+    s.take_back(outsider);
+    s.run_for(seconds(1));
+    let route = Route::between(s.leader().expect("there is one"), primary);
+    for kind in ["Summary", "Whole", "Edition", "Archive"] {
+        s.lose(route.only(kind));
+    }
+    s.add_node();
+    s.until("the group splits", |it| it.map().groups.len() == 2);
+    s.order_node(backup, NodeOrder::Sideline);
+    s.create_volume("new", 1 << 30, false);
+    let guest = s.open(gateway(0), "new");
+    s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+    let map = s.node(primary).expect("it is up").map();
+    assert!(map.settings.summaries && map.groups.len() == 1);
+    (0..8).for_each(|chunk| _ = s.perform(guest, Intent::Write, block(chunk, 0)));
+    assert_eq!(s.node(primary).expect("it is up").map().groups.len(), 2);
+    let reader = s.guest;
+    s.perform(reader, Intent::Read, block(0, 0));
+}
+
+/// The backups have the epoch, but only from a summary, which they cannot pass on.
+#[test]
+#[should_panic = "known issue monitor4-3"]
+fn and_though_every_archivist_has_missed_the_step_too() {
+    let mut s = Script::with_summaries();
+    let [.., outsider] = s.cast;
+    s.lag(outsider);
+    s.take_back(outsider);
+    s.run_for(seconds(1));
+    s.lose(Route::default().only("Archive"));
+    assert!(writes_after_a_primary_has_missed(s, 1), "known issue monitor4-3");
+}
+
 /// Most groups have no archivist among their members, and some have new roles.
 #[test]
 fn even_if_only_one_archivist_has_heard() {

@@ -105,3 +105,41 @@ fn a_disk_that_is_too_small_for_them_says_so_until_they_fit_again() {
     rig.checkpoint();
     assert_eq!(rig.after_power_cut(1).store.deletions(), Some(&scattered(1)));
 }
+
+/// While they do not, the monitors can be restored only without their snapshots.
+#[test]
+#[should_panic = "known issue monitor-R4"]
+fn they_fit_a_disk_of_any_size() {
+    let mut rig = Rig::tiny();
+    rig.store.keep_deletions(&scattered(2));
+    rig.settle();
+    rig.checkpoint();
+    assert!(rig.after_power_cut(0).store.deletions().is_some(), "known issue monitor-R4");
+}
+
+/// The set outgrows the disk and then shrinks, as its runs join up. It is told as a node tells it.
+#[test]
+fn no_power_cut_leaves_a_disk_that_lacks_some_and_does_not_say_so() {
+    const NUMBERS: u64 = 300_000;
+    const ROUNDS: u64 = 12;
+    let (mut rig, mut all, mut has_fallen_short) = (Rig::tiny(), VolumeSet::default(), false);
+    for round in 0..ROUNDS {
+        let numbers = (0..NUMBERS).filter(|it| mix(*it) % ROUNDS == round);
+        let news: VolumeSet = numbers.map(|it| VolumeId(VolumeId::LAST.0 - it)).collect();
+        let durable = all.clone();
+        all.extend(news.runs());
+        rig.store.keep_all_deletions(&all);
+        loop {
+            rig.submit();
+            let Some(id) = rig.disk.in_flight().next() else { break };
+            rig.complete(id);
+            match rig.after_power_cut(round).store.deletions() {
+                Some(kept) => assert!(durable.runs().all(|run| kept.covers(&run))),
+                None => has_fallen_short = true,
+            }
+        }
+        rig.checkpoint();
+        rig = rig.after_power_cut(round);
+    }
+    assert!(has_fallen_short && rig.store.deletions() == Some(&all));
+}
