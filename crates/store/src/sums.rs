@@ -154,7 +154,7 @@ impl Sums {
         !self.flawed.is_empty()
     }
 
-    /// Only as a checkpoint begins, since none may write a page twice.
+    /// Only as a checkpoint begins, or reads could keep it from ending.
     pub fn ripen_flawed(&mut self) {
         self.ripe.append(&mut self.flawed);
     }

@@ -22,7 +22,8 @@ pub struct Fold {
     in_flight: BTreeMap<Page, Stage>,
     /// The loose checksums of `in_flight`, which are as good as gone.
     leaving: usize,
-    unreadable: BTreeSet<Page>,
+    /// The pages that this checkpoint has started on. A second write would hit the side that stands.
+    begun: BTreeSet<Page>,
 }
 
 #[derive(Debug)]
@@ -44,6 +45,7 @@ impl Fold {
         let Some(page) = self.next_ripe(core).or_else(|| self.next_unripe(core)) else {
             return false;
         };
+        self.begun.insert(page);
         self.leaving += weight_of(page, core);
         if core.layout.extents_of(page).all(|extent| is_known(extent, core)) {
             self.write(page, &[], core);
@@ -54,7 +56,7 @@ impl Fold {
     }
 
     pub fn end(&mut self) {
-        self.unreadable.clear();
+        self.begun.clear();
     }
 
     /// `bytes` is empty after an error. That may pass, and so may wrong bytes, which a fold would make
@@ -69,7 +71,6 @@ impl Fold {
         };
         if !is_sound(page, &best, core) && (has_failed || has_room_to_wait(core)) {
             self.leave(page, core);
-            self.unreadable.insert(page);
         } else {
             self.write(page, &best, core);
         }
@@ -112,7 +113,7 @@ impl Fold {
     }
 
     fn may_start(&self, page: &Page) -> bool {
-        !self.in_flight.contains_key(page) && !self.unreadable.contains(page)
+        !self.begun.contains(page)
     }
 
     fn read(&mut self, page: Page, stage: Stage, core: &mut Core) {

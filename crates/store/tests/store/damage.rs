@@ -2,7 +2,7 @@
 
 use ballast_map::{ChunkKey, GatewayId, Incarnation, Span};
 use ballast_store::device::{Device, IoClass, IoOp};
-use ballast_store::testing::{SimDisk, WriteFault};
+use ballast_store::testing::{Areas, SimDisk, WriteFault, areas};
 use ballast_store::{Config, OpenError, ReadId, Scrubbed, Store, Want};
 use ballast_wire::{Checksum, CopyState, Entry, Op, Position, RequestId};
 use rand::Rng;
@@ -137,6 +137,33 @@ fn a_verified_read_has_either_twin_written_again() {
         assert_eq!(rig.after_power_cut(0).read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
         rig.store.checkpoint();
         assert!(rig.store.poll_io().is_none(), "once is enough");
+    }
+}
+
+#[test]
+fn a_checkpoint_that_mends_twins_leaves_the_standing_side_alone() {
+    let mut rig = rig_with_pages();
+    // Two pages, with eight extents each.
+    let firsts = || (0..16).map(|segment| Span::block(segment * 64));
+    firsts().for_each(|span| drop(rig.write(KEY, span, 1)));
+    rig.store.checkpoint();
+    let Areas { pages, twins, .. } = areas(DISK_SIZE, &rig.config);
+    for page in watch(&mut rig, IoClass::Apply, 0) {
+        if (pages..twins).contains(&page) {
+            rig.disk.spoil_sector(page);
+        }
+    }
+    rig.read(KEY, Span::WHOLE, Want::Verified);
+    rig.write(KEY, Span::block(8 * 64 + 1), 2);
+    rig.store.checkpoint();
+    // The newest operation always ends first, so the second page is done before the first.
+    loop {
+        rig.submit();
+        let Some(id) = rig.disk.in_flight().last() else { return };
+        rig.complete(id);
+        for mut after in (0..8).map(|seed| rig.after_power_cut(seed)) {
+            firsts().for_each(|it| assert_eq!(after.read(KEY, it, Want::Data), blocks(KEY, it, 1)));
+        }
     }
 }
 

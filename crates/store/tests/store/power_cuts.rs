@@ -7,7 +7,7 @@ use std::io;
 use ballast_cast::Cast;
 use ballast_store::Store;
 use ballast_store::device::Device;
-use ballast_store::testing::SimDisk;
+use ballast_store::testing::{Areas, SimDisk, areas};
 use bytes::Bytes;
 use rand::Rng;
 
@@ -40,6 +40,26 @@ fn after_every_operation() {
     for_seeds(8, |seed| {
         let mut run = Workload::new(seed);
         while run.rig.store.stats().checkpoints < 20 {
+            if run.step() {
+                let mut rig = run.rig.after_power_cut(run.rng.random());
+                check_recovered(&run, &mut rig, seed);
+            }
+        }
+    });
+}
+
+#[test]
+fn while_one_twin_of_every_page_keeps_going_bad() {
+    for_seeds(8, |seed| {
+        let mut run = Workload::new(seed);
+        let Areas { pages, twins, data, .. } = areas(run.rig.disk.size(), &run.rig.config);
+        let bad = if run.rng.random() { pages..twins } else { twins..data };
+        while run.rig.store.stats().checkpoints < 40 {
+            if run.rng.random_bool(0.05) {
+                let written = run.rig.disk.written().into_iter().filter(|at| bad.contains(at));
+                let sectors = written.flat_map(|at| (at..).step_by(512).take(8));
+                sectors.for_each(|at| run.rig.disk.spoil_sector(at));
+            }
             if run.step() {
                 let mut rig = run.rig.after_power_cut(run.rng.random());
                 check_recovered(&run, &mut rig, seed);
