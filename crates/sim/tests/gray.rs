@@ -8,7 +8,7 @@ use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder, Order, Setting};
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
-use ballast_sim::world::{Cut, DiskFault, Latency, Port, Route, gateway, micros, millis, seconds};
+use ballast_sim::world::{Cut, DiskFault, Latency, Port, Route, gateway, millis, seconds};
 use rayon::prelude::*;
 
 const SLOW: DiskFault = DiskFault::Slow(millis(50));
@@ -105,21 +105,6 @@ fn where_disks_are_known_to_hiccup_a_slow_one_is_dropped_as_soon() {
     assert!(rig.verdicts().is_empty());
     rig.sicken(SLOW);
     is_dropped_within(&mut rig, millis(20));
-}
-
-/// Its probe is out from before the patient's, and is the first to be answered.
-#[test]
-fn a_control_that_has_just_stalled_does_not_set_the_standard() {
-    for gap in (0..20).map(|step| micros(38_000 + 100 * step)) {
-        let mut rig = rig(Hardware::Fast, 4000.0);
-        let other = NodeId((rig.patient.0 + 1) % 9);
-        rig.cluster
-            .afflict(other, Some(DiskFault::StopAndGo { stop: millis(40), go: seconds(3600) }));
-        rig.run(gap, |_, _| {});
-        rig.sicken(SLOW);
-        rig.run(millis(30), |_, _| {});
-        assert!(rig.cluster.map().is_lagging(rig.patient), "after {gap:?}");
-    }
 }
 
 #[test]

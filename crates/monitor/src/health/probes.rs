@@ -60,6 +60,17 @@ impl Probe {
     pub fn needs_warning(&self) -> bool {
         self.is_awaited && self.warned.is_none()
     }
+
+    fn add_control(&mut self, control: Control) {
+        let best = self.control.get_or_insert(control);
+        // The first may be a node that has just come out of a stall of its own.
+        if self.controls < CONTROLS {
+            best.excess = best.excess.min(control.excess);
+            best.borne_out = best.borne_out.min(control.borne_out);
+            self.controls += 1;
+        }
+        best.hiccup = best.hiccup.min(control.hiccup);
+    }
 }
 
 impl Probes {
@@ -127,14 +138,7 @@ impl Probes {
         };
         let pending = self.pending.iter_mut().filter(|(_, probe)| is_news(probe));
         let compare = |(node, probe): (&NodeId, &mut Probe)| {
-            let best = probe.control.get_or_insert(control);
-            // The first may be a node that has just come out of a stall of its own.
-            if probe.controls < CONTROLS {
-                best.excess = best.excess.min(control.excess);
-                best.borne_out = best.borne_out.min(control.borne_out);
-                probe.controls += 1;
-            }
-            best.hiccup = best.hiccup.min(control.hiccup);
+            probe.add_control(control);
             *node
         };
         pending.filter(|(node, _)| may_control(state, other, **node)).map(compare).collect()
@@ -179,4 +183,22 @@ fn ask(node: NodeId, sent: Time) -> (Peer, Message) {
 fn may_control(state: &State, control: NodeId, suspect: NodeId) -> bool {
     let domain = |node| state.nodes.get(&node).map(|node| state.domain_of(node));
     is_peer(state, control) && domain(control) != domain(suspect)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_control_that_has_just_stalled_does_not_set_the_standard() {
+        let (mut probes, node) = (Probes::default(), NodeId(1));
+        probes.send(Time(0), node, &mut Outbox::new());
+        let mut probe = probes.pending[&node];
+        // A later one says nothing of the moment at which the probe was sent.
+        for excess in [19, 1, 0].map(Duration::from_millis) {
+            probe.add_control(Control { excess, borne_out: excess, ..Control::default() });
+        }
+        let best = probe.control.unwrap();
+        assert_eq!([best.excess, best.borne_out], [Duration::from_millis(1); 2]);
+    }
 }
