@@ -96,6 +96,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused
 - [forgot-1](forgot-1-a-flattening-outlived-its-grant.md): a gateway went on flattening a clone after its grant had been withdrawn
 - [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
+- [proofs-1, proofs-2](proofs-1-who-waits-for-a-writer.md): a new member did not wait for a writer's proof, and a rolling restart did
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
 - [store-6](store-6-writes-that-outlive-their-guest.md): writes that waited for room kept their volume from being deleted

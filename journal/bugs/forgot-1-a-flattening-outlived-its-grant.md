@@ -14,3 +14,5 @@ A diff has no pass, and the grant is checked for each page.
 **Tests.** `liars::a_flattening_s_pass_ends_with_its_grant_…` and `nor_is_that_gateway_believed_…`, in the simulator. Both fail without the fix, and there is no other reproducer.
 
 **Cost.** None. A clone that is granted to no gateway is not flattened until it is granted to one, as was already so if the order came first.
+
+**Attacked.** After the withdrawal, the old gateway never gave the export back, or lost power, or the leader restarted. Its pass stayed void, and another gateway finished the flattening.

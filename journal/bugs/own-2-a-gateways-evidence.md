@@ -35,9 +35,14 @@ It costs one write to shared memory in each turn that ends a guest's write, whic
 **Any 32 restarts pushed the gap out.** Gaps that follow a proved restart, or a split, now go first. `the_proof_counts_though_its_gateway_is_unheard_…` failed before.
 
 **Still open: the gateway is not heard.** A silent gateway cannot be told from a dead one, so to wait for it without a limit would let any dead gateway stop its volumes for ever. After the wait others are served until it is heard.
-So they are by a node that was up all along and joins the group within those 10 s. Nor can any limit on the gaps be done without, which `and_through_as_many_power_cuts` shows, and is expected to fail.
+`nor_once_the_members_have_given_up_…` shows that, and `no_old_data_is_read_once_…` shows it after a takeover. Both are expected to fail.
+Nor can any limit on the gaps be done without, which `and_through_as_many_power_cuts` shows, and is expected to fail.
 A forgotten write leaves no trace of its gateway on the disks, so it could lie in the gap of any power cut. To judge its proof the log must know where it stood at that one, and with tenants writing in between, no such place follows from the others.
 So an exact answer takes room for each power cut, in every checkpoint. To believe a proof that is older than the gaps would let a gateway stop a sound group by keeping one.
+
+We built a wait that lasts until the monitors end the gateway, and it failed. They end a lane that holds a volume only when another wants that volume, so a dead gateway stopped the readers of a shared one for good, and the takeover read old data as before.
+To end silent lanes sooner would only move the limit. Take a gateway that is cut off from everybody after an acknowledgement, and one that dies just before it sends that write: once the disks have forgotten, nobody else can tell the two apart, and the second must not be waited for.
+That argument does not cover a lane that reaches the monitors and none of the members. To wait for it without a limit would let a liar stop volumes that it has given back. The leader could pass its proofs on instead, which has not been built, since a large fleet's cold start would send them all through the leader.
 
 **Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible for a gateway whose host ends with the members. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
 and every member's disk forgets it. In the other, it is never sent. Only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.
@@ -60,3 +65,8 @@ A restore with `--forget-missing` may give writes up, and yet left their proofs 
 
 The reminders were attacked as well. All the nodes of clusters of 9 and 48 lost power 24 times, busy and idle, and came back one by one. Every group became clean, and with 48 nodes the reminders were at most a fifth of the messages and 4% of the bytes.
 Forged ones, and real ones replayed by another gateway after a split, changed nothing (`nor_does_a_reminder_that_is_forged…`).
+
+**Attacked a third time.** The wait had two faults, [proofs-1 and proofs-2](proofs-1-who-waits-for-a-writer.md), which are mended. With every gateway alive, no restart of one member or of all three in turn delayed a read by more than 52 ms in the simulator, with or without summaries.
+Both tests on real processes fail if the lanes are not given the files' proofs. A cluster that is put back to a copy from before its gateway started is not stopped (`they_stop_no_cluster_…`, which hangs without that rule).
+By reading, one that is put back to a copy from the same life of a gateway is stopped until a salvage, since acknowledged writes are then really gone. Only the gateway's own user can write the files, and a proof in them convicts no copy that has the write. No fleet of full size was tried.
+The argument about gaps was checked, and holds for any fixed room. If nodes refused the writes of lanes that they had not heard, a log would need gaps only for each unheard lane, but there is no limit to those either.

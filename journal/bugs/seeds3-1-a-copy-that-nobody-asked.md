@@ -13,3 +13,6 @@ For the same reason a stray cannot supply a block whose checksum every member ha
 **Tests.** `sim/tests/protocol/strays.rs`. `a_lost_block_is_mended_from_…` fails without the fix. The other two have a stray lie and keep silent. The five seeds pass, and are in `failed_seeds.txt`.
 
 **Cost.** A stray that keeps silent delays each try at a block that is good nowhere else by half a second or more, and there are five tries before EIO.
+
+**Attacked.** A stray that had missed an overwrite did not bring the old bytes back. Nor was one believed that sent no bytes, a hole, zeroes, another span, wrong bytes or a list, each with a false version and commit point. The group became clean each time.
+By reading, a stray has the checksums' key, so one that knows the block and can find other bytes with its checksum would be believed, as a member would.

@@ -11,3 +11,5 @@ Writes could have waited those 28 s for a silent learner too.
 **Test.** `one_slow_answer_of_a_member_…`, in `sim/tests/protocol/returns.rs`, fails without the fix. The seed passes, and is in `failed_seeds.txt`.
 
 **Cost.** None.
+
+**Attacked.** It was read for a wait that ends too early. Only a joiner's wait and the rest after it are cut down, never a nominee's, so no commit goes without a node that may become a member.

@@ -8,3 +8,5 @@ A commit causes no disk write of its own, so the disk had that overwrite only in
 **Fix.** Such a block stays excused while a durable entry in the tail overwrites it. The node must still have asked for it while blocks could be lost, and its log must still admit the damage.
 
 **Test.** The seed, which is in `failed_seeds.txt`. **Cost.** None.
+
+**Attacked.** The change was checked independently, by reading. It excuses only a block that the node asked for, that its log admits, and that an entry in that same disk's tail covers. The check of acting members is untouched.

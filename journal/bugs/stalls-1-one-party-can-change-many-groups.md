@@ -33,3 +33,5 @@ We have not built it: the harm that it would prevent is a few milliseconds for e
 
 **Attacked.** A lying primary named both backups, all three members, and each backup in turn, for 400 reports, and no other node was left out. A member that every primary fails to feed is dropped after 5 s, if only one group shows it.
 A fault between one primary and one member stalled the group again and again, which is [gateway4-3](gateway4-fixes-that-cost-too-much.md). The argument about gateways was checked, and holds for one that has a large volume open.
+
+**Attacked again.** The limit of 13 moves was tried with six seeds, and the first sixty groups of each moved exactly 13 times. So it comes from the timers and not from the dice, and has no slack.

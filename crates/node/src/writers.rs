@@ -3,11 +3,14 @@
 //! If every member's disk has forgotten a write, only the lane that made it can tell. That lane's own
 //! requests carry its proof, and writes give no old data, so only other lanes' reads wait. They go to
 //! another member meanwhile, if there is one that has not just started too.
+//!
+//! A node that joins the group could not do this waiting itself: it may have started long ago, and a
+//! proof convicts only members. So a primary that is still waiting lets nobody in.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Map, Time, VolumeId, VolumeSet};
+use ballast_map::{GatewayId, Map, Time, VolumeSet};
 
 /// A lane that is silent for this long may be dead, and must not stop its volumes for ever.
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -33,15 +36,9 @@ impl Writers {
         self.unheard.remove(&lane);
     }
 
-    /// The lanes that may yet prove `volume` to lack a write. Nobody waits for one that has been ended.
-    pub fn awaited(
-        &self,
-        now: Time,
-        map: &Map,
-        volume: VolumeId,
-    ) -> impl Iterator<Item = GatewayId> {
+    /// Each with its volumes. Nobody waits for a lane that has been ended.
+    pub fn awaited(&self, now: Time, map: &Map) -> impl Iterator<Item = (GatewayId, &VolumeSet)> {
         let unheard = self.unheard.iter().take_while(move |_| now < self.until);
-        let lanes = unheard.filter(move |(_, it)| it.contains(volume)).map(|(lane, _)| *lane);
-        lanes.filter(|lane| map.gateways.contains_key(lane))
+        unheard.filter(|(lane, _)| map.gateways.contains_key(lane)).map(|(lane, it)| (*lane, it))
     }
 }

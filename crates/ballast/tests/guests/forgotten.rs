@@ -38,3 +38,29 @@ fn a_gateways_proofs_outlive_its_process() {
 fn and_its_reload() {
     forget_a_write_and(reload);
 }
+
+#[test]
+fn they_stop_no_cluster_that_is_put_back_to_a_copy_from_before_the_gateway_started() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let export = cluster.create_volume("disk", MIB).unwrap();
+    let open = || eventually("the volume to open", || Raw::open(&export).ok());
+    let daemons = [cluster.names("monitor"), cluster.names("node")].concat();
+    let stop = || {
+        cluster.kill("gateway-0").unwrap();
+        daemons.iter().for_each(|name| cluster.power_off(name).unwrap());
+    };
+    let start = || {
+        daemons.iter().for_each(|name| cluster.restart(name).unwrap());
+        eventually("a quorum", || cluster.status().ok());
+        cluster.restart("gateway-0").unwrap();
+    };
+    assert_eq!(open().write(0, &noise(1, 4096)), 0);
+    stop();
+    let copies: Vec<_> = daemons.iter().map(|name| cluster.back_up(name).unwrap()).collect();
+    start();
+    assert_eq!(open().write(0, &noise(2, 4096)), 0);
+    stop();
+    copies.iter().for_each(|copy| copy.restore().unwrap());
+    start();
+    open().assert_holds(0, &noise(1, 4096));
+}

@@ -96,7 +96,9 @@ impl Group {
             return cx.refuse(receipt, Refusal::Busy);
         }
         match (action, &mut self.role) {
-            (Action::Read(_), _) if awaits_writer(cx, key.volume, Some(receipt.gateway)) => {
+            (Action::Read(_), _)
+                if awaits_writer(cx, replica, key.volume, Some(receipt.gateway)) =>
+            {
                 cx.refuse(receipt, Refusal::Busy)
             }
             (Action::Read(read), role) => {
@@ -232,7 +234,8 @@ impl Group {
 
     pub fn handle_census(&mut self, cx: &mut Context, census: &Census) {
         if let Role::Primary(primary) = &mut self.role
-            && (census.topic == CensusTopic::Usage || !awaits_writer(cx, census.volume, None))
+            && (census.topic == CensusTopic::Usage
+                || !awaits_writer(cx, &self.replica, census.volume, None))
         {
             primary.counts.begin(cx, &self.replica, census);
         }
@@ -265,8 +268,15 @@ impl Role {
 }
 
 /// Whether a lane other than the `reader` may yet prove that the volume lacks a write.
-fn awaits_writer(cx: &Context, volume: VolumeId, reader: Option<GatewayId>) -> bool {
-    cx.writers.awaited(cx.now, cx.map(), volume).any(|lane| Some(lane) != reader)
+fn awaits_writer(
+    cx: &Context,
+    replica: &Replica,
+    volume: VolumeId,
+    reader: Option<GatewayId>,
+) -> bool {
+    replica
+        .awaited_writers(cx)
+        .any(|(lane, volumes)| Some(lane) != reader && volumes.contains(volume))
 }
 
 /// The read has finished, but its group has gone or has changed its role.

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use ballast_cast::Cast;
-use ballast_map::{BLOCK_SIZE, ChunkKey, Epoch, GroupId, Members, NodeId, Peer};
+use ballast_map::{
+    BLOCK_SIZE, ChunkKey, Epoch, GatewayId, GroupId, Members, NodeId, Peer, VolumeSet,
+};
 use ballast_store::{Log, NoSpace, Ticket, tail_weight};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Restart, is_witness};
@@ -25,6 +27,8 @@ pub(crate) struct Replica {
     pub witness: bool,
     /// It has been an active member since this process started.
     has_been_active: bool,
+    /// It has been a member ever since this process started, so no primary has let it in.
+    was_member_at_start: bool,
     /// The log has not been active since a restart, so where it goes on may be a gap. A copy that is
     /// fed takes its primary's word.
     pub(super) is_resuming: bool,
@@ -60,6 +64,7 @@ impl Replica {
                 .log(id)
                 .is_some_and(|log| is_witness(log.state, log.last(), cx.unbroken_since)),
             has_been_active: false,
+            was_member_at_start: layout.acting.contains(&cx.id),
             is_resuming: true,
             work: Work::new(cx, id),
             first_writes: FirstWrites::default(),
@@ -72,6 +77,7 @@ impl Replica {
         let layout = cx.layout(self.id);
         assert!(layout.interval > self.interval, "intervals only rise");
         (self.interval, self.acting) = (layout.interval, layout.acting.clone());
+        self.was_member_at_start &= self.is_member(cx);
         self.forget_durable();
         self.work.enter_interval(cx, self.id);
     }
@@ -255,6 +261,16 @@ impl Replica {
         } else {
             log.gaps.contains(acknowledged)
         }
+    }
+
+    /// The lanes that may yet prove that the copy lacks a write, each with the volumes that it has had.
+    /// One that has joined since its start waits for none, as its primary had done the waiting.
+    pub(super) fn awaited_writers<'a>(
+        &self,
+        cx: &'a Context,
+    ) -> impl Iterator<Item = (GatewayId, &'a VolumeSet)> {
+        let awaited = self.was_member_at_start.then(|| cx.writers.awaited(cx.now, cx.map()));
+        awaited.into_iter().flatten()
     }
 
     /// Says whether the copy is proved to lack an acknowledged write, and if so keeps the proof.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ballast_map::{Epoch, GroupId, NodeId};
 use ballast_monitor::admin::NodeOrder;
@@ -330,6 +331,105 @@ fn or_if_the_writer_has_given_the_volume_back() {
     let other = s.open(gateway(1), VOLUME);
     members.into_iter().for_each(|node| s.start(node));
     assert_is_not_read(&mut s, other, reminders);
+}
+
+#[test]
+fn or_if_a_node_that_was_up_all_along_is_about_to_join() {
+    for replaced in 1..=2 {
+        let mut s = Script::shared();
+        let other = s.open(gateway(1), VOLUME);
+        let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+        let members = lose_power_and_a_write(&mut s);
+        members.into_iter().for_each(|node| s.start(node));
+        s.until_active(&members);
+        members.into_iter().take(replaced).for_each(|node| s.order_node(node, NodeOrder::Drain));
+        assert_is_not_read(&mut s, other, reminders);
+    }
+}
+
+/// The longest that a read takes, as they follow each other for `time`.
+fn slowest_read(s: &mut Script, reader: Connection, time: Duration) -> Duration {
+    let (end, mut slowest) = (s.now() + time, Duration::ZERO);
+    while s.now() < end {
+        for chunk in 0..8 {
+            let began = s.now();
+            assert!(s.perform(reader, Intent::Read, block(chunk, 0)).done().is_some());
+            slowest = slowest.max(s.now() - began);
+        }
+        s.run_for(millis(20));
+    }
+    slowest
+}
+
+#[test]
+fn a_dead_gateway_delays_no_read_as_the_nodes_are_restarted_in_turn() {
+    for mut s in [Script::shared(), Script::shared_with_summaries()] {
+        let [a, b, c, _, e] = s.cast;
+        let other = s.open(gateway(1), VOLUME);
+        s.lag(e);
+        s.power_off(gateway(0));
+        let began = s.now();
+        for node in [a, b, c] {
+            s.terminate(node);
+            s.until("it has handed over", |it| !it.is_up(node));
+            s.start(node);
+            s.until_active(&[a, b, c]);
+            let slowest = slowest_read(&mut s, other, seconds(1));
+            assert!(slowest < millis(100), "a read has waited {slowest:?}");
+        }
+        assert!(s.now() - began < seconds(5), "a node has been kept out");
+    }
+}
+
+#[test]
+fn a_learner_that_is_kept_out_for_a_dead_gateway_is_not_blamed_and_joins_after_the_wait() {
+    let mut s = Script::shared();
+    let [a, b, c, ..] = s.cast;
+    s.guest = s.open(gateway(1), VOLUME);
+    s.power_off(gateway(0));
+    [a, b, c].into_iter().for_each(|node| s.kill(node));
+    s.run_for(seconds(5));
+    s.start(a);
+    s.run_for(seconds(1));
+    let (epoch, write) = (s.map().epoch, s.begin_write(block(0, 0)));
+    s.run_for(seconds(8));
+    assert_eq!(s.map().epoch, epoch, "the group has been changed");
+    s.run_for(seconds(2));
+    assert!(s.is_answered(write));
+}
+
+/// To the monitors it looks dead, and a dead gateway's volumes must be served.
+#[test]
+#[should_panic = "known issue own-2"]
+fn no_old_data_is_read_once_the_volume_has_been_taken_from_a_gateway_that_is_cut_off() {
+    let mut s = Script::exclusive();
+    let members = lose_power_and_a_write(&mut s);
+    s.hold(Route::out_of(gateway(0)));
+    members.into_iter().for_each(|node| s.start(node));
+    s.guest = s.open(gateway(1), VOLUME);
+    assert_is_not_read_until_the_writer_is_heard(&mut s);
+}
+
+#[test]
+#[should_panic = "known issue own-2"]
+fn nor_once_the_members_have_given_up_waiting_for_it() {
+    let mut s = Script::shared();
+    let other = s.open(gateway(1), VOLUME);
+    let members = lose_power_and_a_write(&mut s);
+    s.hold(Route::out_of(gateway(0)));
+    members.into_iter().for_each(|node| s.start(node));
+    s.guest = other;
+    assert_is_not_read_until_the_writer_is_heard(&mut s);
+}
+
+fn assert_is_not_read_until_the_writer_is_heard(s: &mut Script) {
+    let request = s.attempt(s.guest, Intent::Read, block(0, 1));
+    s.run_for(seconds(60));
+    let is_read = s.is_answered(request);
+    s.mend_all();
+    s.run_for(seconds(10));
+    assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+    assert!(!is_read, "known issue own-2: the forgotten block was read");
 }
 
 #[test]

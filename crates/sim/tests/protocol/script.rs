@@ -61,6 +61,10 @@ impl Script {
         Self::of(false, Spec { max_broadcast: 0, ..Spec::default() })
     }
 
+    pub fn shared_with_summaries() -> Self {
+        Self::of(true, Spec { max_broadcast: 0, ..Spec::default() })
+    }
+
     /// Node 2 has a rack to itself, 0 shares one with 3, and 1 with 4.
     pub fn in_three_racks() -> Self {
         Self::of(false, Spec { racks: 3, ..Spec::default() })

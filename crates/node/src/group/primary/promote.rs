@@ -218,6 +218,14 @@ fn may_join(cx: &Context, replica: &Replica, feed: &Feed) -> bool {
         && !feed.is_replaying()
         && cx.layout(replica.id).learner(feed.node()).is_none_or(|learner| learner.wanted)
         && cx.feed.term().is_some()
+        && !is_kept_out(cx, replica, feed)
+}
+
+/// Whether a complete learner must wait for [writers](crate::writers), whose proofs it would not get.
+pub(super) fn is_kept_out(cx: &Context, replica: &Replica, feed: &Feed) -> bool {
+    feed.state == State::Complete
+        && !replica.acting.contains(&feed.node())
+        && replica.awaited_writers(cx).next().is_some()
 }
 
 impl Primary {

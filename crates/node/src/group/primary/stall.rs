@@ -7,6 +7,7 @@ use ballast_wire::control::Stall;
 
 use super::Primary;
 use super::feed::Feed;
+use super::promote::is_kept_out;
 use crate::context::Context;
 use crate::group::Replica;
 
@@ -52,6 +53,7 @@ impl Primary {
             cx.now - feed.progressed >= Stall::AFTER
                 && layout.learner(feed.node()).is_none_or(|learner| learner.wanted)
                 && self.nominee() != Some(feed.node())
+                && !is_kept_out(cx, replica, feed)
         });
         let mut nodes = self.peering.awaited(cx, replica);
         nodes.extend(behind.chain(idle.map(Feed::node)));
