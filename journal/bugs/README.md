@@ -8,6 +8,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
 - [layers-6](layers-6-a-stream-that-shrank-its-volume.md): an export wrote a stream that no import could take
 - [reader-1, reader-2](reader-1-imports-met-each-other.md): two imports mixed their streams, and one that had hung undid its successor
+- [reader-3](reader-3-cinder-cut-off-a-host-that-was-arriving.md): one instance's detachment cut its host off from the next
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
 - [store-7](store-7-a-fold-after-damage.md): after damage to the image, a fold destroyed verified blocks

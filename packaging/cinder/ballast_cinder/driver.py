@@ -45,6 +45,8 @@ NQN_PREFIX = "nqn.2027-01.local.ballast:"
 COPIES = 3
 # In seconds: how long a gateway may take to close a volume, or be found dead.
 CLOSE_LIMIT = 15
+# And how long Cinder may take to record a connector, once the driver has accepted it.
+RECORD_LIMIT = 5
 POLL = 0.2
 RETRY_AFTER = 2
 
@@ -262,9 +264,8 @@ class BallastDriver(driver.VolumeDriver):
 
     @coordination.synchronized("ballast-{volume.id}")
     def _cut_off_if_gone(self, volume, host):
-        attachments = objects.VolumeAttachmentList.get_all_by_volume_id(contexts.get_admin_context(), volume.id)
         # One that is being made has no connector yet, and may be for this host.
-        if any(not it.connector or it.connector.get("nqn") == host for it in attachments):
+        if any(not it.connector or it.connector.get("nqn") == host for it in _attachments(volume)):
             return False
         self._cut_off(volume, {host})
         return True
@@ -306,8 +307,19 @@ def _once_closed(order, *arguments):
         time.sleep(POLL)
 
 
+def _attachments(volume):
+    """As they are now. Those in `volume` are as they were when the request began."""
+    return objects.VolumeAttachmentList.get_all_by_volume_id(contexts.get_admin_context(), volume.id)
+
+
 def _attachments_on(volume, host):
-    return sum((it.connector or {}).get("nqn") == host for it in volume.volume_attachment)
+    """One that has just been connected still has no connector, so it is given time to show its host."""
+    deadline = time.monotonic() + RECORD_LIMIT
+    while True:
+        connectors = [it.connector or {} for it in _attachments(volume)]
+        if all(connectors) or time.monotonic() > deadline:
+            return sum(it.get("nqn") == host for it in connectors)
+        time.sleep(POLL)
 
 
 def _limits(volume_type_id):

@@ -36,6 +36,7 @@ from ballast_cinder import client
 CLUSTER, PROGRAM, GUEST_NQN = sys.argv[1:]
 PROCESSES = {it["name"]: it for it in json.loads(Path(CLUSTER, "cluster.json").read_text())["processes"]}
 GIB = 1 << 30
+OTHER_NQN = "nqn.2027-01.test:other"
 
 
 def start_cinder():
@@ -181,6 +182,25 @@ API.extend_attached_volume(ADMIN, volume, 2)
 settled(volume, "in-use")
 brick("extend", attachment, 2 * GIB)
 write("last", mebibyte=2047)
+
+print("One instance leaves a host just as another comes", file=sys.stderr)
+leaving, coming = attach(volume, OTHER_NQN), API.attachment_create(ADMIN, volume, str(uuid.uuid4()))
+manager.driver.initialize_connection(volume, {"nqn": OTHER_NQN})
+
+
+def record_connector(_seconds):
+    """What Cinder does only after the driver has answered."""
+    coming.connector, coming.attach_status = {"nqn": OTHER_NQN}, "attached"
+    coming.save()
+
+
+# No watcher may be running yet, since its sleep would record the connector too soon.
+with mock.patch("ballast_cinder.driver.time", monotonic=time.monotonic, sleep=record_connector):
+    with mock.patch("ballast_cinder.driver.BallastDriver._watch_departures"):
+        detach(volume, leaving)
+assert OTHER_NQN in info(volume)["nvme_hosts"]
+detach(volume, coming)
+assert info(volume)["nvme_hosts"] == [GUEST_NQN]
 
 print("A second instance on the host, and a second host", file=sys.stderr)
 neighbour, target = attach(volume), attach(volume, "nqn.2027-01.test:target")
