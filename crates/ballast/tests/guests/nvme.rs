@@ -337,3 +337,45 @@ fn a_queue_that_holds_only_half_sent_writes_goes_on_once_there_is_room() {
     (0..16).for_each(|_| assert!(busy.completion().unwrap().1.is_ok()));
     (0..2).for_each(|_| assert!(parts.completion().unwrap().1.is_ok()));
 }
+
+#[test]
+fn a_controller_that_is_reset_stays_behind_its_writes_that_are_under_way() {
+    let cluster = Options { injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let host = export(&cluster, SIZE);
+    let disks =
+        |order| cluster.names("node").iter().for_each(|n| cluster.disk_fault(n, order).unwrap());
+    let (mut admin, mut old) = host.open().unwrap();
+    disks("stall");
+    old.submit(Entry::io(0x08, 0, 12 << 20), &[]);
+    old.ask(Entry::new(0x00, 0), &[]).unwrap();
+
+    for is_enabled in [0, 1] {
+        admin.ask(Entry::fabrics(0, 0).with(44, &[0x14]).with(48, &[is_enabled]), &[]).unwrap();
+    }
+    let mut new = host.connect(1).unwrap();
+    new.submit(Entry::io(WRITE, 11 * MIB, 4096), &noise(1, 4096));
+    new.ask(Entry::new(0x00, 0), &[]).unwrap();
+    disks("heal");
+    new.completion().unwrap().1.unwrap();
+    assert_closed(old);
+    assert_holds(&mut new, 11 * MIB, &[noise(1, 4096), vec![0; (1 << 20) - 4096]].concat());
+}
+
+#[test]
+fn nothing_of_a_write_is_written_if_any_part_fails_its_digest() {
+    let cluster = start();
+    let (_admin, mut queue) = Host { has_digests: true, ..export(&cluster, SIZE) }.open().unwrap();
+    let before = noise(1, 3 * 4096);
+    write(&mut queue, 0, &before).unwrap();
+    for spoilt in 0..3 {
+        queue.submit(Entry::io(WRITE, 0, before.len()), &[]);
+        assert_eq!(queue.receive().unwrap()[0], 9);
+        for part in 0..3 {
+            queue.put(6, &[0, part * 4096, 4096, 0].map(u32::to_le_bytes).concat(), &[7; 4096]);
+            let in_data = queue.output.len() - 100;
+            queue.output[in_data] ^= u8::from(part == spoilt);
+        }
+        assert_eq!(queue.completion().unwrap().1, Err(0x22));
+        assert_holds(&mut queue, 0, &before);
+    }
+}
