@@ -21,3 +21,6 @@ To withdraw it could then lose an acknowledged write, and to keep it takes room 
 
 It takes more writes on their way to one disk, as it fills, than the 32nd that is held back: 30 GiB of segments on a disk of 1 TB, and four segments in the test. Two ways to prevent it were worked out, and neither was built.
 A durable commit point would cost every first write a second flush. Room for all that every group may have in flight would take a third of a small disk.
+
+**Attacked.** No way was found to withdraw a committed write. In `but_it_keeps_a_write_that_another_primary_has_committed` the other member commits one and forgets that, and its author is then told that there is no room.
+The write stays, and is lost if the rule is removed (`followed-is-not-withdrawn.patch`). The shares do fail when groups are very unequal, which is [space-3](space-1-the-reserve-and-odd-shapes.md).

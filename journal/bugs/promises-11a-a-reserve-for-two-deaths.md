@@ -19,3 +19,6 @@ So four nodes hold no more than three, and no less would do: after two deaths, t
 
 **What no reserve can do.** It is for two nodes. To be ready for any number of deaths, a cluster could hold no more than one disk does. Nor is there room to keep in a cluster that was too full when its shape changed.
 In both cases a group may still wait for room, and `status` says so. `no_group_waits_though_the_disks_were_too_full…` shows the second, and is expected to fail.
+
+**Attacked.** Thirteen shapes with unequal disks or racks were filled, and two nodes killed. In nine no group waited. The other four needed more than 27%, and `status` did not say so. A drain or a rebuild could also leave a cluster full for tenants.
+[Their page](space-1-the-reserve-and-odd-shapes.md) has both. The seeds from 125,000,000,000 now run full clusters with the reserve on.

@@ -13,3 +13,6 @@ so the monitors' log puts either the opening or the deletion first. A holder tha
 `operators/sparse.rs` no longer restarts the gateway. It took 63 s without the probe, and now fails if it takes 50.
 
 **Cost.** There are two new messages. If the deletion of a deserted volume is refused, its next opening needs the monitors, as most do.
+
+**Attacked.** In `nor_while_any_guest_of_a_shared_volume…`, guests come and go at random on two gateways, among deletions and restarts of gateways and the leader. No open volume was deleted, and one is if the monitors ignore a second attach.
+The gateway lets go of the writes afterwards, with a clone too. A dead NVMe host needs no probe, since the end of its controller closes its queues (`a_host_that_has_died_with_writes_waiting…`). Reloads and migrations were only read.

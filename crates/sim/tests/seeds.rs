@@ -1,7 +1,7 @@
 //! Random runs. See `docs/internals/simulator.md`.
 
 use ballast_sim::seed::{
-    FIRST_DATAGRAM_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED, run, search,
+    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED, run, search,
 };
 use ballast_sim::world::Trace;
 
@@ -62,5 +62,12 @@ fn seeds_pass_with_snapshots_and_clones_and_replay_exactly() {
 fn seeds_pass_with_the_shipped_limits_on_small_disks() {
     // Each holds a few hundred megabytes.
     let summary = search(FIRST_SHIPPED_SEED..FIRST_SHIPPED_SEED + 30, cores().min(4), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+#[test]
+fn seeds_pass_on_full_clusters_that_keep_their_reserve() {
+    let firsts = [FIRST_RESERVE_SEED, FIRST_RESERVE_SEED + FIRST_SNAPSHOT_SEED];
+    let summary = search(firsts.into_iter().flat_map(|first| first..first + 150), cores(), 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }

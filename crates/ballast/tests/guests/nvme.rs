@@ -379,3 +379,16 @@ fn nothing_of_a_write_is_written_if_any_part_fails_its_digest() {
         assert_holds(&mut queue, 0, &before);
     }
 }
+
+/// The hang-up of its I/O queue may lie behind writes that the gateway is not reading. Here it never comes.
+#[test]
+fn a_host_that_has_died_with_writes_waiting_does_not_keep_its_volume_from_being_deleted() {
+    let cluster = start();
+    let (admin, mut queue) = export(&cluster, SIZE).open().unwrap();
+    cluster.names("node").iter().for_each(|node| cluster.kill(node).unwrap());
+    queue.submit(Entry::io(WRITE, 0, 8192), &noise(1, 8192));
+    queue.flush().unwrap();
+    assert!(cluster.run("volume delete disk --yes").is_err());
+    drop(admin);
+    eventually("the deletion", || cluster.run("volume delete disk --yes").ok());
+}

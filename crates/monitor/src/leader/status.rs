@@ -73,7 +73,7 @@ impl Leader {
             lost_blocks: self.lost_blocks(state),
             warnings: (self.waits.warnings(world, &self.stalls))
                 .chain(warnings(state))
-                .chain(reserve_warning(state))
+                .chain(reserve_warnings(state))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
                 .chain(self.rebuild.warning.clone())
@@ -288,27 +288,38 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
     holdings
 }
 
-/// A disk with a large reserve is full for tenants well before it looks so.
-fn reserve_warning(state: &State) -> Option<String> {
-    const NEAR: u64 = 10;
-    let (kept, wanted) = (state.map.settings.reserve_percent, state.reserve_wanted());
-    if kept < wanted {
-        return Some(format!(
-            "the disks are too full to keep {wanted}% free, so some groups might take no writes if \
-             two nodes died. Free space, or add nodes"
-        ));
-    }
-    let limit = 100 - u64::from(kept);
-    let is_near = state.nodes.values().filter(|node| node.takes_data()).any(|node| {
-        u64::from(node.progress.used_segments) * 100
-            >= u64::from(node.capacity_segments) * (limit - NEAR)
-    });
-    (kept > 0 && is_near).then(|| {
+/// A disk with a large reserve is full for tenants well before it looks so, and the reserve may be too small.
+fn reserve_warnings(state: &State) -> impl Iterator<Item = String> {
+    const NEAR: u8 = 10;
+    let any_is_over = |percent: u8| {
+        state.nodes.values().filter(|node| node.takes_data()).any(|node| {
+            u64::from(node.progress.used_segments) * 100
+                > u64::from(node.capacity_segments) * u64::from(percent)
+        })
+    };
+    let kept = state.map.settings.reserve_percent;
+    let (wanted, needed) = (state.reserve_wanted(), state.reserve_needed());
+    let limit = 100 - kept;
+    let full_early = (kept > 0 && any_is_over(limit - NEAR)).then(|| {
         format!(
             "first writes get ENOSPC once a disk is {limit}% full. The rest is kept in case two nodes \
              die; add nodes, or give it up with `ballast config set keep-room off`"
         )
-    })
+    });
+    let too_full = (kept < wanted).then(|| {
+        format!(
+            "the disks are too full to keep {wanted}% free, so some groups might take no writes if \
+             two nodes died. Free space, or add nodes"
+        )
+    });
+    let too_unequal = (wanted < needed && any_is_over(100 - needed)).then(|| {
+        format!(
+            "the disks or failure domains are so unequal that {needed}% of each disk would have to be \
+             free, so some groups might take no writes if two nodes died. Free space, or add nodes \
+             as large as the largest"
+        )
+    });
+    [full_early, too_full, too_unequal].into_iter().flatten()
 }
 
 fn warnings(state: &State) -> impl Iterator<Item = String> {

@@ -116,7 +116,7 @@ impl State {
         let own = self.map.all_groups().filter(|(_, group)| group.home.contains(&id));
         let own: Vec<GroupId> = own.map(|(group, _)| group).collect();
         self.node_mut(id).vacated.extend(own);
-        self.step.homes_outdated = true;
+        (self.step.homes_outdated, self.step.has_shrunk) = (true, true);
     }
 
     /// Every group's home. They stay as they are while there are too few failure domains.

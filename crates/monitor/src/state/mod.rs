@@ -157,6 +157,8 @@ struct Step {
     booted: BTreeMap<NodeId, Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
+    /// A node has begun to be drained or rebuilt.
+    has_shrunk: bool,
     cuts_changed: bool,
 }
 

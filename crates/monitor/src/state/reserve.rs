@@ -16,7 +16,7 @@ use super::State;
 /// In thousandths of a disk. Groups differ in size, and none can be divided between two disks.
 const MARGIN: u64 = 15;
 /// What four equal nodes need, in percent. Odder shapes could need nearly everything.
-const MAX_RESERVE: u64 = 27;
+const MAX_RESERVE: u8 = 27;
 /// A larger reserve begins only once it would leave tenants this percentage of every disk.
 const HEADROOM: u64 = 5;
 
@@ -56,9 +56,14 @@ impl Sub for Load {
 type Loads = BTreeMap<NodeId, (u32, Load)>;
 
 impl State {
+    /// The percentage that two deaths would take, unless the operator has given that room up.
+    pub fn reserve_needed(&self) -> u8 {
+        if self.policy.keep_room { self.reserve_needed } else { 0 }
+    }
+
     /// The percentage that should be kept. The map has less while that is not free.
     pub fn reserve_wanted(&self) -> u8 {
-        if self.policy.keep_room { self.reserve_needed } else { 0 }
+        self.reserve_needed().min(MAX_RESERVE)
     }
 
     /// A new shape must not fill the cluster at a stroke, least of all when a node is added to a full one.
@@ -68,8 +73,16 @@ impl State {
             self.reserve_needed = needed(&self.map.groups, &self.loads());
         }
         let (wanted, kept) = (self.reserve_wanted(), self.map.settings.reserve_percent);
-        if wanted < kept || wanted > kept && self.has_room_for(wanted) {
-            self.change_settings(|settings| settings.reserve_percent = wanted);
+        let percent = if self.step.has_shrunk {
+            // The copies of the node that leaves may need what has been kept so far.
+            (1..=wanted).rev().find(|percent| self.has_room_for(*percent)).unwrap_or(0)
+        } else if wanted <= kept || self.has_room_for(wanted) {
+            wanted
+        } else {
+            kept
+        };
+        if percent != kept {
+            self.change_settings(|settings| settings.reserve_percent = percent);
         }
     }
 
@@ -108,7 +121,7 @@ fn needed(groups: &[Group], loads: &Loads) -> u8 {
     if thousandths <= u64::from(1000 / HELD_BACK) {
         return 0;
     }
-    thousandths.div_ceil(10).min(MAX_RESERVE).exact()
+    thousandths.div_ceil(10).min(100).exact()
 }
 
 /// The size at which the second copies just fit, whichever two nodes die. Groups whose survivors are

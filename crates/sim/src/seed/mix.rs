@@ -87,6 +87,11 @@ impl Mix {
     pub fn draw(dice: &mut Dice) -> Self {
         let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];
         let room = dice.weighted(&rooms).expect("they have weights");
+        Self::with_room(dice, room)
+    }
+
+    /// Decides all but the room.
+    pub fn with_room(dice: &mut Dice, room: Room) -> Self {
         let (tight, is_tiny) = (room != Room::Ample, room == Room::Tiny);
         let chunks = if is_tiny { dice.among(3..=8).exact::<u32>() } else { CHUNKS };
         let window = dice.pick(&[1, 1, 2, 2, 4, 4, 12, 80]);

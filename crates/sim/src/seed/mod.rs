@@ -61,13 +61,24 @@ pub const FIRST_SNAPSHOT_SEED: u64 = FIRST_DATAGRAM_SEED / 2;
 /// From here to [`FIRST_SNAPSHOT_SEED`], seeds have a real cluster's limits, and small disks.
 pub const FIRST_SHIPPED_SEED: u64 = FIRST_SNAPSHOT_SEED / 2;
 
+/// From here to [`FIRST_SHIPPED_SEED`], and as far into each later run of seeds, every cluster is full
+/// or tiny, and keeps its reserve for second copies.
+pub const FIRST_RESERVE_SEED: u64 = FIRST_SHIPPED_SEED / 2;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut dice = Dice::new(seed);
     if (FIRST_SHIPPED_SEED..FIRST_SNAPSHOT_SEED).contains(&seed) {
         return report(&shipped::run(dice, trace), std::iter::empty());
     }
-    let mut mix = Mix::draw(&mut dice);
+    let keeps_room =
+        (FIRST_RESERVE_SEED..FIRST_SHIPPED_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
+    let mut mix = if keeps_room {
+        let room = dice.pick(&[Room::Full, Room::Full, Room::Tiny]);
+        Mix::with_room(&mut dice, room)
+    } else {
+        Mix::draw(&mut dice)
+    };
     if seed >= FIRST_DATAGRAM_SEED {
         mix.spec.datagrams = Some(dice.pick(&[1472, 8972, ballast_transport::MAX_DATAGRAM]));
     }
@@ -80,7 +91,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY {
         cluster.expect_cheap_returns();
     }
-    if mix.room != Room::Ample {
+    if mix.room != Room::Ample && !keeps_room {
         // Or few of these clusters would ever have a disk that is really full.
         cluster.order(Order::Set(Setting::KeepRoom(false)));
     }

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, Peer, VolumeId};
+use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, NodeId, Peer, VolumeId};
 use ballast_monitor::admin::{Order, Request, Setting, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
-    Cluster, Connection, ConnectionState, Cut, DiskFault, Route, Spec, gateway, millis, seconds,
+    Cluster, Connection, ConnectionState, Cut, Dice, DiskFault, Route, Spec, gateway, millis,
+    seconds,
 };
 use ballast_wire::Message;
 use ballast_wire::control::AttachError;
-use ballast_wire::replica::{Body, Envelope, Lead};
+use ballast_wire::replica::{Body, Envelope, Follow, Lead};
 
-use crate::script::block;
+use crate::script::{Script, VOLUME, block};
 
 const CHUNKS: u64 = 256;
 const SMALL: NodeId = NodeId(0);
@@ -138,6 +139,49 @@ fn it_does_so_though_the_backup_has_lost_power() {
     cluster.history.check();
 }
 
+/// The write's author never hears of the commit, and the one who made it forgets it.
+#[test]
+fn but_it_keeps_a_write_that_another_primary_has_committed() {
+    let mut s = Script::exclusive();
+    let [author, other, third, ..] = s.cast;
+    s.write(block(0, 0));
+    s.kill(third);
+    s.until_active(&[author, other]);
+
+    let acks = s.lose(Route::between(other, author).only("Ack"));
+    s.lose(Route::between(other, author).only("Commit"));
+    let write = s.begin_write(block(1, 0));
+    let requests = s.lose(Route::between(gateway(0), author));
+    let last_word = s.hold(Route::between(author, other).only("Ack"));
+    s.until_sent(last_word);
+    s.run_for(millis(10));
+    let before = s.image(other);
+    s.mend(last_word);
+    s.await_answer(write);
+    assert_eq!(s.group().primary(), other);
+    let log = s.node(author).unwrap().store().log(GroupId(0)).unwrap();
+    assert!(log.tail.iter().any(|entry| entry.data_len() > 0), "its author knows of the commit");
+
+    // Or its proof would show the old disk up.
+    s.power_off(gateway(0));
+    s.power_off(other);
+    s.roll_back(other, before);
+    [acks, requests].into_iter().for_each(|route| s.mend(route));
+    let entries = s.lose(Route::default().only("Append"));
+    s.until("its author leads again", |it| it.map().groups[0].primary() == author);
+    s.start(other);
+    s.until_sent(Route::between(author, other).only("Adopt"));
+    let (interval, body) = (s.group().interval, Body::Follow(Follow::Full));
+    s.inject(other, author, Message::Replica(Envelope { group: GroupId(0), interval, body }));
+    s.run_for(millis(100));
+    s.mend(entries);
+    s.until_active(&[author, other]);
+    s.start(gateway(0));
+    s.guest = s.open(gateway(0), VOLUME);
+    s.read(block(1, 0));
+    s.end();
+}
+
 /// Nobody is left who can tell the entries from ones that were acknowledged.
 #[test]
 #[should_panic = "known issue own-6"]
@@ -181,6 +225,28 @@ fn a_node_can_catch_up_however_much_was_written_while_the_monitors_were_down_too
     }
 }
 
+/// One primary's groups have four fifths of the disk, and the other primary counts on half of it.
+#[test]
+#[should_panic = "known issue space-3"]
+fn and_however_unequal_its_groups_are() {
+    let (mut cluster, guest) = with_a_small_node(16);
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(6));
+    let group_of = |at: u64| cluster.map().group_of(ChunkKey::at(VolumeId(1), at * CHUNK_SIZE));
+    let is_first = |at: &u64| cluster.map().group(group_of(*at)).unwrap().primary() == NodeId(1);
+    let (first, second): (Vec<_>, Vec<_>) = (0..CHUNKS).partition(is_first);
+    assert_eq!(fill(&mut cluster, guest, first[..100].iter().copied()).len(), 100);
+    let monitors: Vec<_> = cluster.monitors().collect();
+    monitors.iter().for_each(|it| cluster.kill(*it));
+    for at in second {
+        cluster.submit(guest, Intent::Write, block(at, 0));
+        cluster.run_for(millis(50));
+    }
+    monitors.iter().for_each(|it| cluster.start(*it));
+    cluster.start(SMALL);
+    assert!(cluster.becomes_clean(seconds(60)), "known issue space-3: it cannot catch up");
+}
+
 /// The disks fail every write, as sparse ones do whose file system is full.
 fn with_writes_whose_guest_has_gone(has_clone: bool) -> Cluster {
     let (mut cluster, guest) = with_a_small_node(1);
@@ -217,6 +283,17 @@ fn a_volume_whose_guest_has_gone_can_be_deleted_while_its_writes_wait() {
 }
 
 #[test]
+fn its_gateway_then_lets_go_of_those_writes() {
+    for has_clone in [false, true] {
+        let mut cluster = with_writes_whose_guest_has_gone(has_clone);
+        assert!(cluster.ask(deletion()).is_ok());
+        afflict_all(&mut cluster, None);
+        let has_let_go = |it: &Cluster| !it.gateway(gateway(0)).unwrap().holds("disk");
+        assert!(cluster.run_until(seconds(60), has_let_go), "with a clone: {has_clone}");
+    }
+}
+
+#[test]
 fn but_not_if_a_guest_comes_back_at_any_moment_of_that() {
     let mut outcomes = BTreeSet::new();
     for delay in (0..40).map(|step| millis(10 * step)) {
@@ -234,6 +311,58 @@ fn but_not_if_a_guest_comes_back_at_any_moment_of_that() {
         outcomes.insert(is_deleted);
     }
     assert_eq!(outcomes.len(), 2, "the guest came both in time and too late");
+}
+
+/// Guests come, write and go on two gateways, which restart, as the leader does.
+#[test]
+fn nor_while_any_guest_of_a_shared_volume_has_it_open() {
+    let mut deletions = 0;
+    for seed in 0..300 {
+        let mut dice = Dice::new(seed);
+        let spec = Spec { seed, nodes: 3, gateways: 2, max_copies_per_node: 1, ..Spec::default() };
+        let mut cluster = Cluster::serving(spec);
+        cluster.create_volume("disk", CHUNK_SIZE, true);
+        let mut guests = [0, 1].map(|at| cluster.open(gateway(at), "disk"));
+        afflict_all(&mut cluster, Some(DiskFault::Errors { reads: 0.0, writes: 1.0 }));
+        let is_open = |it: &Cluster, guest| *it.state_of(guest) == ConnectionState::Open;
+        let mut orders = Vec::new();
+        for _ in 0..60 {
+            let at = dice.below(2);
+            let (guest, host) = (guests[at], [0, 1].map(gateway)[at]);
+            let Some(leader) = cluster.leader() else {
+                cluster.run_for(seconds(1));
+                continue;
+            };
+            cluster.network.path(leader, host).delay = dice.up_to(millis(60));
+            match dice.below(20) {
+                0..8 if is_open(&cluster, guest) => {
+                    cluster.submit(guest, Intent::Write, block(0, 0));
+                    cluster.run_for(millis(1));
+                    cluster.hang_up(guest);
+                }
+                0..12 if cluster.live_connections().all(|it| it != guest) => {
+                    guests[at] = cluster.connect(host, "disk");
+                }
+                12..18 => orders.push(cluster.send_admin(leader, deletion())),
+                18 => {
+                    let victim: Peer = dice.pick(&[host.into(), leader.into()]);
+                    cluster.kill(victim);
+                    cluster.start(victim);
+                }
+                _ => {}
+            }
+            let live: Vec<_> = cluster.live_connections().collect();
+            cluster.run_for(dice.any_scale(millis(1), millis(300)));
+            let is_dropped = |it: &Connection| *cluster.state_of(*it) == ConnectionState::Closed;
+            assert!(!live.iter().any(is_dropped), "seed {seed}");
+            if orders.iter().any(|key| cluster.answer(*key).is_some_and(|it| it.is_ok())) {
+                assert!(!guests.iter().any(|it| is_open(&cluster, *it)), "seed {seed}");
+                deletions += 1;
+                break;
+            }
+        }
+    }
+    assert!(deletions >= 10, "only {deletions} were deleted");
 }
 
 #[test]

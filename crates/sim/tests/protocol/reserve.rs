@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ballast_map::{CHUNK_SIZE, NodeId};
-use ballast_monitor::admin::{Order, Setting};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Connection, Spec, gateway, seconds};
 
@@ -107,4 +107,60 @@ fn a_rebuild_onto_four_nodes_does_not_fill_them_for_tenants() {
     cluster.run_for(seconds(5));
     assert!(cluster.becomes_clean(seconds(120)));
     assert_eq!(write(&mut cluster, guest, 1000..1050), 0);
+}
+
+/// Five nodes are 70% full, and four would be 88% full: more than five may be.
+#[test]
+fn nor_does_a_rebuild_or_a_drain_that_eats_into_the_reserve_that_was_kept() {
+    for is_drained in [false, true] {
+        let (mut cluster, guest) = serving(5, 0);
+        assert_eq!(write(&mut cluster, guest, 0..1190), 0);
+        if is_drained {
+            cluster.order_node(NodeId(4), NodeOrder::Drain);
+        } else {
+            cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+            cluster.kill(NodeId(4));
+        }
+        cluster.run_for(seconds(5));
+        assert!(cluster.becomes_clean(seconds(120)));
+        assert_eq!(write(&mut cluster, guest, 1190..1220), 0);
+        assert!(warns_of(&mut cluster, "too full to keep 27% free"));
+    }
+}
+
+#[test]
+fn status_says_why_a_disk_is_full_early_though_the_reserve_is_too_small() {
+    let (mut cluster, guest) = serving(5, 0);
+    assert_eq!(write(&mut cluster, guest, 0..1000), 0);
+    cluster.order_node(NodeId(4), NodeOrder::Drain);
+    cluster.run_for(seconds(5));
+    assert!(cluster.becomes_clean(seconds(120)));
+    assert!(write(&mut cluster, guest, 1000..1300) > 0);
+    assert!(warns_of(&mut cluster, "too full to keep 27% free"));
+    let limit = 100 - cluster.map().settings.reserve_percent;
+    assert!(warns_of(&mut cluster, &format!("ENOSPC once a disk is {limit}% full")));
+}
+
+/// The fourth disk is about a third as large as the others, and they are as full as tenants can make them.
+fn filled_beside_a_small_node() -> Cluster {
+    let (mut cluster, guest) = serving(4, 0);
+    cluster.refit(NodeId(3), 128 << 20);
+    cluster.run_for(seconds(5));
+    assert!(cluster.becomes_clean(seconds(120)));
+    assert!(!warns_of(&mut cluster, "two nodes died"));
+    assert!(write(&mut cluster, guest, 0..1200) > 0);
+    cluster
+}
+
+#[test]
+fn status_says_when_the_disks_are_too_unequal_for_the_reserve() {
+    assert!(warns_of(&mut filled_beside_a_small_node(), "so unequal"));
+}
+
+/// If two of the large disks die, the small one must hold everything.
+#[test]
+#[should_panic = "known issue promises-11a"]
+fn no_group_waits_though_the_disks_are_that_unequal() {
+    let stalled = stalled_after_two_deaths(&mut filled_beside_a_small_node());
+    assert!(stalled == 0, "known issue promises-11a: {stalled} groups take no writes");
 }
