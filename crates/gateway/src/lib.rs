@@ -61,10 +61,6 @@ use piece::Piece;
 use session::Session;
 pub use stats::{Counters, Latencies, VolumeStats};
 
-/// How much a lane answers from its cache before it looks for other work. No node holds those reads
-/// back, so in a boot storm every other guest would wait while all the clones were served.
-const TURN_BYTES: usize = 64 << 10;
-
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -242,8 +238,9 @@ impl Gateway {
             }
             Some(Answered::Done(piece, result)) => self.finish(now, piece, result),
             Some(Answered::Read(piece, blocks)) if piece.path.is_some() => {
-                layering.remember(&piece, &blocks);
-                self.pass_through(now, piece, &blocks);
+                if let Some((piece, blocks)) = layering.share(lane, piece, blocks) {
+                    self.pass_through(now, piece, &blocks);
+                }
             }
             Some(Answered::Read(piece, blocks)) => {
                 read::keep_found(self.commands.job_mut(piece.job), piece.range.clone(), &blocks);
@@ -390,12 +387,9 @@ impl Machine for Gateway {
         }
         self.talk_to_monitor(now);
         self.commands.report_traffic(&mut self.lane, now);
-        let mut budget = TURN_BYTES;
-        while budget > 0
-            && let Some((piece, blocks)) =
-                self.layering.poll_answered(&mut self.lane, &mut self.in_flight, now)
+        while let Some((piece, blocks)) =
+            self.layering.poll_answered(&mut self.lane, &mut self.in_flight, now)
         {
-            budget = budget.saturating_sub(blocks.data.len());
             self.pass_through(now, piece, &blocks);
         }
         if !self.flattenings.is_empty() {

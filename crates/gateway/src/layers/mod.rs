@@ -11,9 +11,8 @@
 
 mod cache;
 mod fetches;
+mod ready;
 mod through;
-
-use std::collections::VecDeque;
 
 use ballast_map::Time;
 use ballast_wire::Blocks;
@@ -22,6 +21,7 @@ use ballast_wire::control::FromGateway;
 
 use self::cache::Cache;
 use self::fetches::Fetches;
+use self::ready::Ready;
 use crate::absent::Absences;
 use crate::divide;
 use crate::in_flight::InFlight;
@@ -35,8 +35,7 @@ pub struct Layering {
     /// Of snapshots that lie beneath clones. They never change, so this never goes stale.
     absences: Absences,
     cache: Cache,
-    /// Reads that the cache or another's fetch has answered, to be finished once their commands have been cut.
-    cached: VecDeque<(Piece, Blocks)>,
+    ready: Ready,
     fetches: Fetches,
     /// Reads that were waiting for one that has failed, and must ask for themselves.
     orphans: Vec<Piece>,
@@ -44,12 +43,12 @@ pub struct Layering {
 
 impl Layering {
     pub fn poll_timeout(&self) -> Time {
-        if self.cached.is_empty() && self.orphans.is_empty() { Time::NEVER } else { Time(0) }
+        if self.ready.is_empty() && self.orphans.is_empty() { Time::NEVER } else { Time(0) }
     }
 
     /// Drops the pieces of a volume that the cluster no longer honours.
     pub fn forget(&mut self, volume: VolumeSlot) {
-        self.cached.retain(|(piece, _)| piece.volume != volume);
+        self.ready.retain(|piece| piece.volume != volume);
         self.orphans.retain(|piece| piece.volume != volume);
         self.orphans.extend(self.fetches.forget(volume));
     }
@@ -61,8 +60,7 @@ impl Layering {
 
     /// The reads that are under way, but are not at a node.
     fn unsent(&mut self) -> impl Iterator<Item = &mut Piece> {
-        let cached = self.cached.iter_mut().map(|(piece, _)| piece);
-        cached.chain(self.fetches.waiting()).chain(&mut self.orphans)
+        self.ready.pieces_mut().chain(self.fetches.waiting()).chain(&mut self.orphans)
     }
 
     /// Acts on the grant that the volume has just accepted.
@@ -178,7 +176,7 @@ impl Layering {
         heed(lane, piece.volume);
     }
 
-    /// The next read that has its blocks without having asked a node. Called last in each turn.
+    /// The next read of an ancestor that has its blocks, and its turn. Called last in each turn.
     pub fn poll_answered(
         &mut self,
         lane: &mut Lane,
@@ -189,7 +187,7 @@ impl Layering {
             let path = piece.path.take().expect("it is layered");
             self.read_from(lane, in_flight, now, piece, path);
         }
-        self.cached.pop_front()
+        self.ready.pop()
     }
 }
 

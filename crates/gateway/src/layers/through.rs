@@ -31,13 +31,17 @@ impl Layering {
             path.depth += 1;
         }
         piece.key.volume = path.level().volume;
+        if is_flattening(lane, &piece) {
+            piece.path = Some(path);
+            return in_flight.launch(lane, now, piece);
+        }
         let parent = path.level().snapshot.filter(|_| path.is_in_ancestor());
         let cached = parent.and_then(|it| self.cache.get(it, piece.key.index, span));
         piece.path = Some(path);
         match cached {
             Some(blocks) => {
                 lane.counters.cached_reads += 1;
-                self.cached.push_back((piece, blocks));
+                self.ready.push(piece, blocks);
             }
             None => match self.fetches.join(piece) {
                 Some(piece) => in_flight.launch(lane, now, piece),
@@ -87,16 +91,20 @@ impl Layering {
         }
     }
 
-    /// Keeps a node's whole answer to a layered read, for other reads of the same ancestor.
-    pub fn remember(&mut self, piece: &Piece, blocks: &Blocks) {
+    /// Takes a node's whole answer to a layered read. An ancestor's is kept for other reads, and waits
+    /// with them for its turn. Any other is given back.
+    pub fn share(&mut self, lane: &Lane, piece: Piece, blocks: Blocks) -> Option<(Piece, Blocks)> {
         let path = piece.path.as_ref().expect("it is layered");
-        if let Some(snapshot) = path.level().snapshot.filter(|_| path.is_in_ancestor())
-            && matches!(piece.work, Work::Read { sums_only: false, .. })
-        {
-            self.cache.insert(snapshot, piece.key.index, blocks, path.has_more());
-            let waiting = self.fetches.end(piece).into_iter();
-            self.cached.extend(waiting.map(|piece| (piece, blocks.clone())));
+        let is_shared = matches!(piece.work, Work::Read { sums_only: false, .. })
+            && !is_flattening(lane, &piece);
+        let snapshot = path.level().snapshot.filter(|_| path.is_in_ancestor() && is_shared);
+        let Some(snapshot) = snapshot else { return Some((piece, blocks)) };
+        self.cache.insert(snapshot, piece.key.index, &blocks, path.has_more());
+        let waiting = self.fetches.end(&piece);
+        for piece in std::iter::once(piece).chain(waiting) {
+            self.ready.push(piece, blocks.clone());
         }
+        None
     }
 
     /// Keeps what this level has, and asks the next for the rest. Returns the piece if it is finished.
@@ -152,6 +160,11 @@ impl Layering {
         }
         Some(piece)
     }
+}
+
+/// A flattening passes the cache by. It reads each block once, and nodes must be able to hold it back.
+fn is_flattening(lane: &Lane, piece: &Piece) -> bool {
+    lane.volumes[piece.volume].backlog.is_background
 }
 
 /// A partial write, with the block that it is to make if the clone still lacks one.

@@ -268,21 +268,40 @@ fn two_deep_clients_that_overlap_take_turns_without_stopping_the_lane() {
     }
 }
 
-/// Other guests of the lane wait for as long as a turn takes.
-#[test]
-fn reads_of_a_parent_that_share_one_answer_take_many_turns() {
+/// A clone whose reads of so many blocks each have all been found absent from it.
+fn clone_reading(counts: &[u16]) -> Rig {
     let clone = Level { volume: VolumeId(1), ..Level::default() };
     let parent = Level { volume: VolumeId(2), snapshot: Some(VolumeId(3)), ..Level::default() };
     let view = View { levels: vec![clone, parent], is_paused: false };
     let mut rig = Rig::open(Grant { view: Some(view.into()), ..grant() });
-    (0..6).for_each(|_| rig.submit(read(16)));
-    for (node, request) in rig.requests() {
-        let holes = Blocks::filled(Span { first: 0, count: 16 }, Checksum::HOLE);
+    counts.iter().for_each(|count| rig.submit(read((*count).into())));
+    for ((node, request), &count) in rig.requests().into_iter().zip(counts) {
+        let holes = Blocks::filled(Span { first: 0, count }, Checksum::HOLE);
         rig.reply(node, &request, Outcome::Read(holes));
     }
+    rig
+}
+
+/// Other guests have their turns in between. Nor does the read that asked get ahead of the rest.
+#[test]
+fn reads_of_a_parent_that_share_one_answer_take_a_turn_each() {
+    let mut rig = clone_reading(&[16; 6]);
     let (node, request) = rig.request();
     rig.reply(node, &request, answer(&request, &[Some(1); 16]));
-    assert_eq!(rig.results().len(), 2);
+    assert_eq!(rig.results().len(), 1);
     rig.wait(10);
-    assert_eq!(rig.results().len(), 4);
+    assert_eq!(rig.results().len(), 5);
+}
+
+#[test]
+fn a_small_read_of_a_parent_does_not_wait_behind_large_ones() {
+    let mut rig = clone_reading(&[16; 6]);
+    let (node, request) = rig.request();
+    rig.reply(node, &request, answer(&request, &[Some(1); 16]));
+    rig.submit(read(1));
+    let (node, request) = rig.request();
+    let hole = Blocks::filled(Span { first: 0, count: 1 }, Checksum::HOLE);
+    rig.results();
+    rig.reply(node, &request, Outcome::Read(hole));
+    assert_eq!(rig.results().len(), 2, "it shares a turn with the third large one");
 }
