@@ -365,10 +365,11 @@ impl Scheduler {
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
     }
 
-    /// A source has answered a question, which `took` so long there and back.
-    pub fn note_answer(&mut self, now: Time, took: Duration) {
-        if let Some(usual) = self.tail.usual().filter(|_| now - took >= self.unsettled_until) {
-            self.pacer.stand_in(now, took, usual);
+    /// A source has `spent` so long on a question that was `sent` then. The rest is put down to the links,
+    /// unless a member has lagged since: the question may have waited for the source's process to go on.
+    pub fn note_answer(&mut self, now: Time, sent: Time, spent: Duration) {
+        if let Some(usual) = self.tail.usual().filter(|_| sent >= self.unsettled_until) {
+            self.pacer.stand_in(now, (now - sent).saturating_sub(spent), usual);
         }
     }
 
@@ -526,6 +527,19 @@ fn part_of_floods(urgency: Urgency) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_answer_that_waited_for_a_lagging_source_does_not_slow_repair() {
+        let (mut scheduler, sent) = (Scheduler::default(), Time(1_000_000_000));
+        let (stop, spent) = (Duration::from_millis(200), Duration::from_secs(1));
+        let (answered, pace) = (sent + stop + spent, scheduler.pacer.brake().pace());
+        scheduler.hear_usual_tail(sent, Some(1000));
+        scheduler.note_lag(sent + stop, false);
+        scheduler.note_answer(answered, sent, spent);
+        assert!(scheduler.pacer.brake().pace() >= pace);
+        scheduler.note_answer(answered + stop + spent, answered, spent);
+        assert!(scheduler.pacer.brake().pace() < pace);
+    }
 
     #[test]
     fn mends_take_no_turn_from_a_catch_up() {

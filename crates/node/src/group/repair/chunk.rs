@@ -282,7 +282,7 @@ impl ChunkRepair {
     ) {
         let Some(Pending { step, sent, .. }) = self.take(token) else { return };
         cx.repairs.patience.answered(cx.now - sent);
-        cx.scheduler.note_answer(cx.now, (cx.now - sent).saturating_sub(spent));
+        cx.scheduler.note_answer(cx.now, sent, spent);
         match step {
             Step::Ask(from, Question::Sums { .. }) if blocks.span() == Span::WHOLE => {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
