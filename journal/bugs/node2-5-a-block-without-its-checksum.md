@@ -24,3 +24,11 @@ can tell them apart. Whatever a design records, a fault can destroy it on every 
 
 `a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` and `so_does_one_that_missed_no_trim` erase the checksum through the store, and so from both twins. They are unchanged, and still expected to fail.
 `it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence` is the run in which EIO is the right answer.
+
+**Attacked.** Random changes were run with a power cut after every operation, while one twin of every page kept going bad, on the smallest disks and with both sizes of sector. That found [twins-1](twins-1-a-page-was-folded-twice.md).
+
+The argument against a further fix was checked by building one: a returning node keeps its own checksum wherever no member has any. In the two open tests and in `nor_one_whose_later_write_the_members_disks_have_lost` all three disks have the same bytes
+and this block was not trimmed, so it acts there as either of the two candidates would. It mended the block in both open tests, and served the old bytes in the third. So it was taken out again, and the verdict stands: what is left cannot be closed.
+
+Two things qualify the count of sectors. A checksum that is still loose has no twin: it is in the image, whose loss makes the whole copy incomplete. And two bad sectors leave the extent's digest, which the open tests erase as well. It could vouch for
+the returning node's checksums of a segment that has not changed, but not for one that was overwritten and folded in its absence. That would narrow this case again without closing it, and it was not built.

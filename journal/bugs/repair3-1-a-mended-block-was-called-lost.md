@@ -15,3 +15,6 @@ who then try at once. `flatten --wait` fails only when an obstacle has lasted fo
 **Tests.** In the simulator, `damage::status_ceases_to_call_a_block_lost_as_soon_as_it_is_overwritten` and the two stories after it each failed before. `a_flattening_fails_only_at_an_obstacle_that_lasts` is a unit test of the command.
 
 **Cost.** One new message between members. A group with damage sends a message more for each commit, and `flatten --wait` takes 3 s longer to fail.
+
+**Attacked.** By reading, with no fault found. Only a member's `Regained` is heeded. It can bring a try forward, but it carries no data, and the time for which a block must be sought is counted by the clock. A gateway keeps an obstacle until
+a step succeeds, so `--wait` still ends at one that lasts. The unit test of `--wait` was seen to fail when the command gives up at the first obstacle.

@@ -12,6 +12,8 @@ without that change, 4 of 12 other draws of its stalls were over the limit too.
 
 **Tests.** That test is unchanged, fails without the fix, and now takes 25 s against 19 s. `a_piece_that_waited_for_a_stopped_process_does_not_slow_it` is a unit test of the second part.
 
-**What is left.** Over the same 12 draws the mean among stalls fell from 31 s to 24 s, and one is still over the limit, with 33 s against 16 s. That one has not been traced. A disk that hangs still halves its node's pace, since repair may be what hung it.
+**What is left.** Over the same 12 draws the mean among stalls fell from 31 s to 24 s, and one is still over the limit, with 33 s against 16 s. It was traced later, to [twins-2](twins-2-a-paused-source-slowed-its-askers.md). A disk that hangs still halves its node's pace, since repair may be what hung it.
 
 **Cost.** None has been seen.
+
+**Attacked.** The turns were read for starvation in either direction, and none was found: a question that is more urgent than the node's own work still goes first. Running 24 draws, with a trace of every fall in pace, found twins-2.
