@@ -148,6 +148,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [checker3-1, checker3-2, checker3-4, ledger-2](checker3-1-procedures-that-were-cut-short.md): a restore, an `init` or a change of key could not be taken up again
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
+- [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again
 - [own-10](own-10-bystanders.md): a boot storm's reads no longer hold up others on its lane; narrowed to its first moments
 
 ## What the fixes cost together

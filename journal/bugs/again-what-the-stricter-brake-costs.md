@@ -14,4 +14,4 @@ The figures are simulated, on nine nodes, with the scheduler from before the cha
 Every repair ended. In the last case it is slow although tenants feel nothing, and was so before. A piece's round trip is compared with a read's time within one node, which is the likely cause.
 
 **Changed tests.** `a_node_that_returns_after_forty_seconds…` now allows 4.8 s where it allowed 2.8 s, and the pacer's test of a node without tenants takes 4,000 pieces where it took 1,000.
-Both are weaker, and record that cost. The limit of `a_flood_that_is_over…` went from 2 to 1.8, which is stricter. The tests of the estimate's `level` went with it.
+Both were weaker, and [have their old limits again](own-7-the-floor-crept-up.md). The limit of `a_flood_that_is_over…` went from 2 to 1.8, which is stricter. The tests of the estimate's `level` went with it.

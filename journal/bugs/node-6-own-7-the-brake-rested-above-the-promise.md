@@ -1,5 +1,7 @@
 # node-6 (mended) and own-7 (narrowed): repair's brake rested above the promise
 
+*[A later page](own-7-the-floor-crept-up.md) supersedes what this says of own-7 and of a returning node.*
+
 **How it showed.** The worst volume's p99 was 2.45 to 2.89 times its baseline in `rebuild-weak-20`, and 2.44 to 2.98 in `rebuild-thin-20`. In the simulator, a flood seven seconds before the failure gave 4.46.
 
 **Causes and fixes.**

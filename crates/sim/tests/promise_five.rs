@@ -43,12 +43,11 @@ fn a_new_node_does_not_stall_its_own_disk_until_it_is_sidelined() {
     assert!(outcome.sidelined == 0 && outcome.worst_window < WITH_SLACK, "{outcome}");
 }
 
-/// It is sent few requests until then, and by those alone its pace would take minutes to rise.
 #[test]
-fn a_node_that_returns_after_forty_seconds_is_clean_within_five() {
+fn a_node_that_returns_after_forty_seconds_is_clean_within_three() {
     let outcome = run(Case::Return, Hardware::Virtual, 4000.0, 24);
     // The trial's time leaves out the first fifth of a second.
-    assert!(outcome.took < millis(4800) && outcome.worst_window < WITH_SLACK, "{outcome}");
+    assert!(outcome.took < millis(2800) && outcome.worst_window < WITH_SLACK, "{outcome}");
 }
 
 /// A start that overshot would be most of what tenants saw in so short a rebuild.

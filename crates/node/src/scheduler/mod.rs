@@ -79,8 +79,11 @@ const MAX_TAIL: u32 = 32;
 /// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
 const REPAIR_LIMIT: f64 = 1.7;
-/// What repair may add to a latency that it cannot be the cause of.
-const LIMIT_AT_FLOOR: f64 = 1.1;
+/// The limit, against what tenants see with repair at its floor. It keeps repair there, which may keep the promise.
+const LIMIT_AT_FLOOR: f64 = 0.9;
+/// Once that is this many times their usual p99, repair cannot help them, and may add a little to it.
+const HOPELESS: f64 = 3.0;
+const LIMIT_WHEN_HOPELESS: f64 = 1.1;
 
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 24.0;
@@ -104,6 +107,8 @@ pub(crate) struct Scheduler {
     device: Device,
     pacer: Pacer,
     tail: Tail,
+    /// The usual p99 from before this repair first sank to its floor.
+    usual_before_floor: Option<Duration>,
     flood_brake: Brake,
     last_flooded: Time,
     /// The queueing that a primary lets floods cause, and until when its word counts.
@@ -129,6 +134,7 @@ impl Default for Scheduler {
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
+            usual_before_floor: None,
             flood_brake: Brake::new(1.0, FLOOD_PACES),
             last_flooded: Time(0),
             primarys_flood_queue: Default::default(),
@@ -215,6 +221,7 @@ impl Scheduler {
         self.pacer.note_request(now);
         let is_unsettled = now - latency < self.unsettled_until;
         if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
+            self.usual_before_floor = None;
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
@@ -226,9 +233,14 @@ impl Scheduler {
             let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
             return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
         }
-        self.pacer.observe(now, latency, usual.mul_f64(REPAIR_LIMIT));
+        let limit = usual.mul_f64(REPAIR_LIMIT);
+        self.pacer.observe(now, latency, limit);
+        // What tenants see at the floor becomes the limit, or a rise in load would keep repair there for good.
         if self.pacer.brake().is_at_floor() {
-            self.tail.add(now, latency.mul_f64(LIMIT_AT_FLOOR / REPAIR_LIMIT));
+            let before = *self.usual_before_floor.get_or_insert(usual);
+            let margin =
+                if limit > before.mul_f64(HOPELESS) { LIMIT_WHEN_HOPELESS } else { LIMIT_AT_FLOOR };
+            self.tail.add(now, latency.mul_f64(margin / REPAIR_LIMIT));
         }
     }
 
@@ -549,5 +561,37 @@ mod tests {
         assert!(scheduler.next_piece(now, Urgency::TwoCopies) <= now);
         (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Scrub));
         assert!(scheduler.next_piece(now, Urgency::TwoCopies) > now);
+    }
+
+    /// Tenants' p99 against its baseline, and repair's pace, after two minutes of a repair. The p99
+    /// would be `without_repair`, and grows by half of the pace.
+    fn after_a_long_repair(without_repair: f64) -> (f64, f64) {
+        const MS: Duration = Duration::from_millis(1);
+        let (mut scheduler, mut p99) = (Scheduler::default(), 1.0);
+        for request in 0..130_000 {
+            let now = Time(0) + MS * request;
+            if request >= 10_000 {
+                if scheduler.pacer.next_piece() <= now {
+                    scheduler.pacer.charge(now, MS, MS);
+                }
+                p99 = without_repair + scheduler.pacer.brake().pace() / 2.0;
+            }
+            // They are spread evenly, from half of the p99 to just over it.
+            let part = 0.5 + f64::from(request * 379 % 1000) / 1980.0;
+            scheduler.observe(now, MS.mul_f64(p99 * part));
+        }
+        (p99, scheduler.pacer.brake().pace())
+    }
+
+    #[test]
+    fn repair_stays_at_its_floor_if_only_that_keeps_the_promise() {
+        let (p99, _) = after_a_long_repair(1.85);
+        assert!(p99 < 2.0, "{p99}");
+    }
+
+    #[test]
+    fn repair_leaves_its_floor_if_tenants_are_far_later_whatever_it_does() {
+        let (p99, pace) = after_a_long_repair(4.0);
+        assert!(pace > 0.5 && p99 < 4.0 * 1.25, "{p99} at {pace}");
     }
 }

@@ -17,6 +17,8 @@ const OVER_AFTER: Duration = Duration::from_secs(5);
 const RECENT: Duration = Duration::from_millis(100);
 /// A node that has had no request for this long has too few tenants to go by.
 const UNFELT_AFTER: Duration = Duration::from_millis(10);
+/// A node that has just returned is late with everything for a moment, which is not its repair's doing.
+const SETTLING: Duration = Duration::from_millis(100);
 /// However slow the device has been, repair never pauses for longer.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// A late timer may be made up for by this much.
@@ -25,6 +27,7 @@ const CATCH_UP: Duration = Duration::from_micros(500);
 pub(super) struct Pacer {
     brake: Brake,
     next_piece: Time,
+    first_piece: Time,
     last_piece: Option<Time>,
     last_request: Time,
     /// When the process last went on after standing still.
@@ -35,10 +38,11 @@ pub(super) struct Pacer {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let brake = Brake::new(START, FLOOR..=f64::MAX);
+        let brake = Brake::new(START, FLOOR..=f64::MAX).with_start();
         Self {
             brake,
             next_piece: Time(0),
+            first_piece: Time(0),
             last_piece: None,
             last_request: Time(0),
             last_standstill: Time(0),
@@ -75,7 +79,9 @@ impl Pacer {
     /// to go by, it counts as the one that might have been behind it. If the process stood still
     /// meanwhile, it says nothing of links or disks.
     pub fn stand_in(&mut self, now: Time, took: Duration, limit: Duration) {
-        if now - self.last_request > UNFELT_AFTER && now - took >= self.last_standstill {
+        let is_settling = took > limit && now - self.first_piece < SETTLING;
+        let is_excused = is_settling || now - took < self.last_standstill;
+        if now - self.last_request > UNFELT_AFTER && !is_excused {
             self.observe(now, took, limit);
         }
     }
@@ -98,7 +104,7 @@ impl Pacer {
     /// as far as they make up one whose pause is `whole`.
     pub fn charge(&mut self, now: Time, time: Duration, whole: Duration) {
         if !self.is_under_way(now) {
-            *self = Self { last_request: self.last_request, ..Self::default() };
+            *self = Self { first_piece: now, last_request: self.last_request, ..Self::default() };
         }
         let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
         self.next_piece =
@@ -147,7 +153,7 @@ mod tests {
     fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
         let pace_after = |took| {
             let mut pacer = Pacer::default();
-            for _ in 0..4000 {
+            for _ in 0..1000 {
                 let now = pacer.next_piece();
                 pacer.charge(now, PIECE, PIECE);
                 pacer.stand_in(now, took, 2 * PIECE);
@@ -165,6 +171,16 @@ mod tests {
         pacer.stand_in(now, stop, PIECE);
         assert!(pacer.brake().pace() >= START);
         pacer.stand_in(now + stop, stop, PIECE);
+        assert!(pacer.brake().pace() < START);
+    }
+
+    #[test]
+    fn what_is_late_in_its_first_moments_does_not_slow_it() {
+        let (mut pacer, now) = (Pacer::default(), Time(0) + OVER_AFTER);
+        pacer.charge(now, PIECE, PIECE);
+        pacer.stand_in(now + PIECE, 2 * PIECE, PIECE);
+        assert!(pacer.brake().pace() >= START);
+        pacer.stand_in(now + SETTLING, 2 * PIECE, PIECE);
         assert!(pacer.brake().pace() < START);
     }
 
