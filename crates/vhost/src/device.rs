@@ -86,6 +86,7 @@ struct Pending {
     status: Option<u64>,
     /// A previous life took it, and may have put a status there that the front end has not heard of.
     is_inherited: bool,
+    is_write: bool,
     room: u64,
     cost: usize,
 }
@@ -123,6 +124,11 @@ impl Device {
             held: 0,
             descriptors_read: 0,
         }
+    }
+
+    /// The name of its volume.
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
@@ -202,7 +208,7 @@ impl Device {
         self.descriptors_read
     }
 
-    /// Whether every request that was taken has been completed. A successor repeats those whose
+    /// Whether every request that was taken has been completed. A successor sees to those whose
     /// answers are withheld.
     pub fn is_drained(&self) -> bool {
         self.pending.is_empty()
@@ -257,10 +263,15 @@ impl Device {
         if !admits(cost) {
             return Ok(Taken::Blocked);
         }
-        let (is_inherited, room) = (ring.is_next_inherited(), writable.len);
+        let (inherited, room) = (ring.next_inherited(), writable.len);
+        let (is_inherited, is_write) = (inherited.is_some(), request.is_ok_and(Request::is_write));
         ring.take(head, memory)?;
         let mut pending =
-            Pending { queue: index, head, room, writable, status, is_inherited, cost };
+            Pending { queue: index, head, room, writable, status, is_inherited, is_write, cost };
+        if is_write && inherited.is_some_and(|owed| owed.is_done) {
+            self.give_back(&pending, Ok(()));
+            return Ok(Taken::Answered);
+        }
         let result = match request.and_then(|request| request.command(&mut readable, memory)) {
             Ok(Some(command)) => {
                 queue.outstanding += 1;
@@ -296,6 +307,9 @@ impl Device {
             pending.writable.used_up().chain(to_write.map(|at| at..at + 1)).peekable();
         if is_logging && changed.peek().is_some() {
             self.withheld.push(completion, changed.collect());
+            if pending.is_write && result.is_ok() {
+                self.on_ring(pending.queue, |ring, memory| ring.note_done(pending.head, memory));
+            }
         } else {
             self.publish(completion);
         }
@@ -309,8 +323,16 @@ impl Device {
     }
 
     fn publish(&mut self, Completion { queue, head, written }: Completion) {
+        self.on_ring(queue, |ring, memory| ring.give_back(head, written, memory));
+    }
+
+    fn on_ring(
+        &mut self,
+        queue: usize,
+        change: impl FnOnce(&mut Ring, &Memory) -> Result<(), RingError>,
+    ) {
         let ring = self.queues[queue].ring.as_mut().expect("a queue drains before it stops");
-        if let Err(error) = ring.give_back(head, written, &self.memory) {
+        if let Err(error) = change(ring, &self.memory) {
             self.halt(queue, error);
         }
     }

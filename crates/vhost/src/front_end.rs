@@ -136,7 +136,8 @@ impl FrontEnd {
         Some(self.read(Self::status_at(head), 1)[0]).filter(|&status| status != u8::MAX)
     }
 
-    fn status_at(head: u16) -> u64 {
+    /// The address of that status.
+    pub fn status_at(head: u16) -> u64 {
         FREE + u64::from(head) * 32 + 16
     }
 }

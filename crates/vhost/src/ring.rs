@@ -9,7 +9,7 @@ use bytes::Buf;
 use smallvec::SmallVec;
 
 use crate::memory::{BadAddress, Memory};
-use crate::used::UsedRing;
+use crate::used::{Owed, UsedRing};
 
 pub const MAX_RING_SIZE: u16 = 1024;
 pub const DESCRIPTOR_LEN: u64 = 16;
@@ -54,7 +54,7 @@ pub struct Ring {
     /// The used index when the guest was last considered for an interrupt.
     announced: u16,
     /// Chains that a previous life took and did not return, and this one has yet to take.
-    inherited: VecDeque<u16>,
+    inherited: VecDeque<Owed>,
     /// The guest's available index when the ring was started.
     first_offered: u16,
 }
@@ -88,7 +88,8 @@ impl Ring {
         let places = (0..self.first_offered.wrapping_sub(next).min(size))
             .map(move |ahead| next.wrapping_add(ahead) % size);
         let untaken = places.flat_map(move |at| memory.load(available + 4 + 2 * u64::from(at)));
-        self.inherited.iter().copied().chain(untaken).flat_map(|head| self.chain(head, memory))
+        let inherited = self.inherited.iter().map(|owed| owed.head);
+        inherited.chain(untaken).flat_map(|head| self.chain(head, memory))
     }
 
     /// Whether any device has taken a request from it. For one moment in 65,536 this is not seen.
@@ -99,7 +100,7 @@ impl Ring {
     /// The head of the next chain. If there is none, the guest has been asked to kick.
     pub fn peek(&self, memory: &Memory) -> Result<Option<u16>, RingError> {
         let Layout { size, available, used, .. } = self.layout;
-        if let Some(&head) = self.inherited.front() {
+        if let Some(&Owed { head, .. }) = self.inherited.front() {
             return if head < size { Ok(Some(head)) } else { Err(RingError::Index) };
         }
         let next = self.used.taken();
@@ -120,9 +121,9 @@ impl Ring {
         if head < size { Ok(Some(head)) } else { Err(RingError::Index) }
     }
 
-    /// Whether a previous life has taken the chain that [`Ring::peek`] shows.
-    pub fn is_next_inherited(&self) -> bool {
-        !self.inherited.is_empty()
+    /// How a previous life left the chain that [`Ring::peek`] shows, if it had taken it.
+    pub fn next_inherited(&self) -> Option<Owed> {
+        self.inherited.front().copied()
     }
 
     /// Takes the chain that [`Ring::peek`] showed.
@@ -164,6 +165,11 @@ impl Ring {
             index = bytes.get_u16_le();
         }
         Err(RingError::Shape)
+    }
+
+    /// Keeps any successor from repeating a write that has succeeded, and is not yet handed back.
+    pub fn note_done(&mut self, head: u16, memory: &Memory) -> Result<(), RingError> {
+        Ok(self.used.note_done(head, memory)?)
     }
 
     /// Hands a chain back, with how many of its bytes were written.

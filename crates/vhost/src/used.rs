@@ -13,7 +13,8 @@
 //! 4. The flags are cleared and the index moves, in one store. The request is the guest's again.
 //!
 //! Owed requests are simply done again. The guest has seen no answer, so their buffers are intact,
-//! and the cluster lets no write of the old life land after one of the new.
+//! and the cluster lets no write of the old life land after one of the new. But a write whose answer
+//! is [withheld](crate::withheld) is listed as done, and a successor only answers it.
 
 use std::collections::VecDeque;
 
@@ -21,11 +22,35 @@ use ballast_cast::Cast;
 
 use crate::memory::{BadAddress, Memory};
 
-// A later version of the gateway must understand these two.
+// A later version of the gateway must understand these three.
 /// With the slot's index in its low half. No answer is nearly so long.
 const OWED: u32 = 0xba11 << 16;
 /// In the flags, with a head in the bits from 1 up.
 const RETURNING: u16 = 1 << 15;
+/// In a slot, above its head.
+const DONE: u32 = 1 << 16;
+
+/// A request that has been taken, and not yet returned.
+#[derive(Clone, Copy)]
+pub struct Owed {
+    pub head: u16,
+    /// It is a write that has succeeded.
+    pub is_done: bool,
+}
+
+impl Owed {
+    fn new(head: u16) -> Self {
+        Self { head, is_done: false }
+    }
+
+    fn from_word(word: u32) -> Self {
+        Self { head: word.wrapped::<u16>(), is_done: word & DONE != 0 }
+    }
+
+    fn word(self) -> u32 {
+        u32::from(self.head) | if self.is_done { DONE } else { 0 }
+    }
+}
 
 /// An address, and the word to put there.
 type Store = (u64, u32);
@@ -35,7 +60,7 @@ pub struct UsedRing {
     size: u16,
     index: u16,
     /// What the slots beyond the index hold. The guest could change those, but not this.
-    owed: VecDeque<u16>,
+    owed: VecDeque<Owed>,
 }
 
 impl UsedRing {
@@ -55,12 +80,12 @@ impl UsedRing {
             if !(is_marked || is_returning && ahead == 0) {
                 break;
             }
-            ring.owed.push_back(memory.load(ring.slot(place))?);
+            ring.owed.push_back(Owed::from_word(memory.load_word(ring.slot(place))?));
         }
         if is_returning && !ring.owed.is_empty() {
             let head = (flags & !RETURNING) >> 1;
-            if !ring.owed.contains(&head) {
-                ring.owed[0] = head;
+            if ring.position(head).is_none() {
+                ring.owed[0] = Owed::new(head);
             }
             apply(&ring.listing(index, ring.owed[0]), memory)?;
         }
@@ -78,15 +103,25 @@ impl UsedRing {
         self.index.wrapping_add(self.owed.len().exact::<u16>())
     }
 
-    pub fn owed(&self) -> impl Iterator<Item = u16> {
+    pub fn owed(&self) -> impl Iterator<Item = Owed> {
         self.owed.iter().copied()
     }
 
     /// Records a request, before anything is done about it.
     pub fn take(&mut self, head: u16, memory: &Memory) -> Result<(), BadAddress> {
-        apply(&self.listing(self.taken(), head), memory)?;
-        self.owed.push_back(head);
+        apply(&self.listing(self.taken(), Owed::new(head)), memory)?;
+        self.owed.push_back(Owed::new(head));
         Ok(())
+    }
+
+    /// Records that an owed write has succeeded.
+    pub fn note_done(&mut self, head: u16, memory: &Memory) -> Result<(), BadAddress> {
+        let ahead = self.position(head).expect("it was taken");
+        self.owed[ahead].is_done = true;
+        apply(
+            &self.listing(self.index.wrapping_add(ahead.exact::<u16>()), self.owed[ahead]),
+            memory,
+        )
     }
 
     /// Hands an owed chain back, with how many of its bytes were written.
@@ -96,23 +131,27 @@ impl UsedRing {
         written: u32,
         memory: &Memory,
     ) -> Result<(), BadAddress> {
-        let ahead = self.owed.iter().position(|&owed| owed == head).expect("it was taken");
+        let ahead = self.position(head).expect("it was taken");
         apply(&self.returning(ahead, written), memory)?;
         self.owed.swap_remove_front(ahead);
         self.index = self.index.wrapping_add(1);
         Ok(())
     }
 
-    fn listing(&self, place: u16, head: u16) -> [Store; 2] {
-        [(self.slot(place), head.into()), (self.slot(place) + 4, mark(place))]
+    fn position(&self, head: u16) -> Option<usize> {
+        self.owed.iter().position(|owed| owed.head == head)
+    }
+
+    fn listing(&self, place: u16, owed: Owed) -> [Store; 2] {
+        [(self.slot(place), owed.word()), (self.slot(place) + 4, mark(place))]
     }
 
     /// The steps that return the request which is listed so many slots beyond the index.
     fn returning(&self, ahead: usize, written: u32) -> [Store; 5] {
-        let (head, first) = (self.owed[ahead], self.slot(self.index));
+        let (head, first) = (self.owed[ahead].head, self.slot(self.index));
         [
             self.header(RETURNING | head << 1, self.index),
-            (self.slot(self.index.wrapping_add(ahead.exact::<u16>())), self.owed[0].into()),
+            (self.slot(self.index.wrapping_add(ahead.exact::<u16>())), self.owed[0].word()),
             (first, head.into()),
             (first + 4, written),
             self.header(0, self.index.wrapping_add(1)),
@@ -167,7 +206,7 @@ mod tests {
                 let mut expected = heads.to_vec();
                 expected.retain(|&head| steps < 5 || head != heads[ahead]);
                 for _life in 0..2 {
-                    let mut owed = Vec::from_iter(recover(&memory).owed());
+                    let mut owed = Vec::from_iter(recover(&memory).owed().map(|it| it.head));
                     owed.sort_unstable();
                     assert_eq!(owed, expected, "{steps} steps of returning {}", heads[ahead]);
                 }
@@ -176,9 +215,25 @@ mod tests {
     }
 
     #[test]
+    fn no_other_request_gains_or_loses_the_mark_of_one_that_is_done_whenever_the_gateway_dies() {
+        let heads = [0, 1, 2, 3];
+        for (done, returned) in heads.into_iter().flat_map(|it| heads.map(|other| (it, other))) {
+            for steps in 0..=5 {
+                let (mut ring, memory) = owing(&heads);
+                ring.note_done(done, &memory).unwrap();
+                apply(&ring.returning(returned.into(), 1)[..steps], &memory).unwrap();
+                for Owed { head, is_done } in recover(&memory).owed() {
+                    let is_half_returned = head == returned && !is_done;
+                    assert!(is_done == (head == done) || is_half_returned, "{steps} steps");
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_request_that_is_half_recorded_is_still_in_the_available_ring() {
         let (ring, memory) = owing(&[2]);
-        apply(&ring.listing(ring.taken(), 3)[..1], &memory).unwrap();
+        apply(&ring.listing(ring.taken(), Owed::new(3))[..1], &memory).unwrap();
         assert_eq!(recover(&memory).taken(), ring.taken());
     }
 }

@@ -5,7 +5,7 @@
 //! that we have filled may stay stale on the target, until we have seen its mark cleared.
 //!
 //! Until then the request stays owed in the used ring, which QEMU sends again of its own accord.
-//! Whoever serves that ring next does the request again, so nothing depends on our staying alive.
+//! Whoever serves that ring next reads again, or answers the write, so nothing depends on our staying alive.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 
 use ballast_cast::Cast;
-use ballast_gateway::{Answer, Command, Segment};
+use ballast_gateway::{Answer, Command, CommandError, Segment};
 use ballast_vhost::front_end::{
     AVAILABLE, FEATURES, FrontEnd, MEMORY_SIZE, MIGRATING, RING_SIZE, USED, message, request, tell,
 };
@@ -226,7 +226,7 @@ fn a_write_waits_only_if_its_status_has_changed_the_guests_memory() {
 
     // The next gateway finds the status in place, but the mark has gone with the old log.
     let mut source = Migrating::new(source.guest);
-    source.serve();
+    assert!(matches!(source.device.take(|_| true), Taken::Answered));
     assert_eq!(source.answers(), 0);
     source.collect(u8::MAX);
     assert_eq!(source.answers(), 1);
@@ -234,4 +234,39 @@ fn a_write_waits_only_if_its_status_has_changed_the_guests_memory() {
     source.guest.offer(0);
     source.serve();
     assert_eq!(source.answers(), 2);
+}
+
+/// On a shared volume another client may have read that write, and overwritten it.
+#[test]
+fn a_write_whose_answer_is_withheld_is_not_done_again() {
+    let mut source = Migrating::new(FrontEnd::default());
+    [0, 3, 6].into_iter().for_each(|head| offer(&source.guest, head));
+    source.guest.write(FrontEnd::status_at(6), &[0]);
+    let taken = take_all(&mut source.device);
+    source.device.complete(taken[1].1, Err(CommandError::NoSpace));
+    // The last is answered at once, which moves the first's place in the used ring.
+    [0, 2].into_iter().for_each(|it| source.device.complete(taken[it].1, Ok(Answer::Done)));
+    assert_eq!(source.answers(), 1);
+
+    let steps = source.device.save().unwrap();
+    (source.socket, source.device) = connect(|_| ());
+    source.device.restore(steps).unwrap();
+    let is_repeated = |taken| match taken {
+        Taken::Command(tag, Command::Write { offset, .. }) => Some((tag, offset / 512)),
+        _ => None,
+    };
+    let repeated = Vec::from_iter((0..2).filter_map(|_| is_repeated(source.device.take(|_| true))));
+    let [(tag, 3)] = repeated[..] else { panic!("only the failed write is due: {repeated:?}") };
+    source.device.complete(tag, Ok(Answer::Done));
+    source.tell(message::GET_VRING_BASE, 0);
+    assert_eq!(source.answers(), 1);
+
+    let target = migrate(&source.guest);
+    [0, 3].into_iter().for_each(|head| target.write(FrontEnd::status_at(head), &[0xff]));
+    let (_socket, mut device) = connect(|socket| target.introduce(socket));
+    (0..2).for_each(|_| assert!(matches!(device.take(|_| true), Taken::Answered)));
+    assert_eq!((target.index(USED), target.status(0), target.status(3)), (3, Some(0), Some(0)));
+
+    offer(&target, 0);
+    assert_eq!(take_all(&mut device).len(), 1, "a new write was taken for done");
 }
