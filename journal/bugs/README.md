@@ -50,6 +50,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [vms-8, vms-4, vms-9](vms-8-qemu-saw-its-socket-close.md): QEMU saw its socket close, and lost pages, repeated writes or hung
 - [vms-9](vms-9-a-source-repeated-its-writes.md): a source that was left running repeated its writes, even with no keeper
 - [keeper-1](keeper-1-a-keeper-can-be-killed.md): a migration left stale pages if the guest's keeper was killed
+- [pages-1](pages-1-a-withheld-write-was-done-twice.md): a write whose answer was withheld was done twice
+- [pages-2](pages-2-a-stalled-migration-stalls-reads.md): open: a migration that stalls holds up its guest's reads
 - [vhost3-1](vhost3-1-idle-front-ends-blocked-a-socket.md): four idle front ends kept every other from their socket
 - [keeper-2](keeper-2-qemu-7-2-loses-its-socket.md): open: QEMU 7.2 loses track of its socket if a stopped guest's keeper is killed
 - [vhost2-1](vhost2-1-a-late-write-passed-an-open-target.md): a source's late write landed on that of a migration's target

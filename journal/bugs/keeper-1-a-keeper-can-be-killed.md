@@ -19,7 +19,10 @@ The older tests that read during a pass required the answer within that pass. Th
 **Afterwards** the reproducer of vms-2 could no longer set itself up, since it waits for a read during a pass that it has slowed to 8 KiB/s. Changed to wait on the target, and with [a size of memory](../../crates/ballast/tests/guests/machine.rs) at which the emulator loses no pages itself,
 it found no page that differed in four runs of four.
 
-**Not tested.** QEMU handles a close in two steps, one turn of its loop apart. By our reading, a migration that ends just between them marks no used ring and keeps an old index, which should make the target refuse the device.
-
 **Cost.** It is large. **During a migration, each read of a vhost guest waits for the end of the current pass over its memory.** The first pass takes the guest's memory divided by the migration's bandwidth: about 15 s for 16 GiB at 10 Gbit/s.
-Writes wait too if the guest's driver resets their status, and one that is owed when the guest moves is done again on the target. NBD is not affected.
+Writes wait too if the guest's driver resets their status. NBD is not affected.
+
+**Attacked.** A withheld write was done twice, which is [pages-1](pages-1-a-withheld-write-was-done-twice.md) and is mended. A migration that stalls holds reads up with it, which is [pages-2](pages-2-a-stalled-migration-stalls-reads.md), where the cost is measured.
+QEMU handles a close in two steps, one turn of its loop apart. Held between them with `strace`, a busy guest's migration was refused by the target for its old index, and the guest went on unharmed at the source.
+A guest with two busy disks, which share one log, lost its gateway and one or both keepers at a random moment of a late pass, and its files and blocks were right on the target in eight runs of eight.
+The changed reproducer of vms-2 still finds 256 stale pages with a build from before that was mended.

@@ -16,3 +16,5 @@ which it is only while the device runs. QEMU has since mended that ("vhost-user:
 So only something that makes QEMU restart the device helps, as a pause does. The gateway logs `reconnected with no handshake` after the first close, before any harm, and says what to do.
 
 **Test.** `such_a_guest_needs_no_help_when_its_keeper_is_killed_again` is expected to fail.
+
+**Attacked.** The cause was checked against QEMU's source and the patch that mends it, and the argument was read for a gap. None was found. Descriptors that are left in a message do not outlive the last process that could take them back.

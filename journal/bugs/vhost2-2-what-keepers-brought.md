@@ -15,3 +15,4 @@ Each was seen to fail without its fix.
 The count of keepers begins again at each restart or reload.
 
 **Attacked.** The claims on rings were read against a boot, a reset, a reload, a keeper's return and two disks of one volume, and no way to a hang or a refusal was found. Nothing new was run for them.
+Later, for vhost2-5, a gateway that could start no thread was twice ordered to renew its credential. It did so, and went on serving.

@@ -12,3 +12,5 @@ Four paused VMs that had reconnected to one snapshot's socket would have kept a 
 **Afterwards** the reproducer ended in 3 s: the gateway refused all but 11 regions, and served three other volumes.
 
 **Cost.** None.
+
+**Attacked.** With the gateway limited to 2,400 descriptors, 1,400 front ends connected to one socket and said nothing. Those beyond the volume's share were refused, the gateway held 62 descriptors, and NBD clients were still greeted.

@@ -14,6 +14,7 @@ use crate::keeper::kill_keepers;
 use crate::machine::{AWAIT_REQUEST, Machine, NO_ERRORS, runs_after};
 use crate::qemu::vhost_device;
 use crate::raw::Raw;
+use crate::restart::await_log;
 use crate::vhost::export;
 use crate::{MIB, eventually, options, path_of};
 
@@ -254,9 +255,24 @@ fn and_so_do_those_that_the_guest_had_been_given_by_then() {
 
 #[test]
 fn a_reader_goes_on_when_its_migration_is_cancelled() {
-    let (_cluster, mut source, mut migration) = read_during_a_migration();
+    let (cluster, mut source, mut migration) = read_during_a_migration();
+    await_log(&cluster, "if the migration stalls, cancel it");
     writeln!(migration.monitor, "migrate_cancel").unwrap();
     check_cache(&mut source);
+}
+
+#[test]
+fn or_fails() {
+    let (_cluster, mut source, migration) = read_during_a_migration();
+    drop(migration.socket);
+    check_cache(&mut source);
+}
+
+#[test]
+#[should_panic = "known issue pages-2"]
+fn or_stalls() {
+    let (_cluster, mut source, _migration) = read_during_a_migration();
+    assert!(source.succeeds(AWAIT_READER), "known issue pages-2: the reader waits for the pass");
 }
 
 #[test]

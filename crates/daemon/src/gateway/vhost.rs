@@ -47,11 +47,13 @@ pub struct Connection {
     /// There may be control messages.
     readable: bool,
     succession: Succession,
+    was_migrating: bool,
 }
 
 impl Connection {
     pub fn new(device: Device) -> io::Result<Self> {
-        Ok(Self { note: Note::of(&device)?, device, readable: true, succession: Succession::Due })
+        let (note, succession) = (Note::of(&device)?, Succession::Due);
+        Ok(Self { note, device, readable: true, succession, was_migrating: false })
     }
 
     pub fn restore(guest: SavedGuest, size: u64) -> anyhow::Result<Self> {
@@ -81,6 +83,15 @@ impl Connection {
         for _ in 0..TURN_MESSAGES {
             self.readable = self.readable && handle_message(&mut self.device)?;
         }
+        let is_migrating = self.device.is_migrating();
+        if is_migrating && !self.was_migrating {
+            tracing::warn!(
+                volume = self.device.name(),
+                "a vhost-user-blk guest is migrating, so its reads wait for each pass over its \
+                 memory to end: if the migration stalls, cancel it"
+            );
+        }
+        self.was_migrating = is_migrating;
         Ok(())
     }
 }
