@@ -17,7 +17,7 @@ Deleted snapshots were first kept as the latest 4,096 runs of numbers, and then 
 snapshots that stayed outran the second. But the map already had the exact set, whose size follows the snapshots that stay and not the number of deletions. So the bitmap is deleted, and a backup's age no longer matters.
 
 A checkpoint has 8 MiB for the set on a disk of 32 GiB or more, which holds any deletions among 1.8 million snapshots that stay. The smallest disks have 120 KiB, or up to 60,000 runs.
-A checkpoint that lacks room says so, and the restore then refuses as before, and offers `--forget-snapshots`.
+A checkpoint that lacks room keeps [the latest](monitor-R4-a-small-disk-refused-a-restore.md).
 
 **Tests.** One in `daemon/src/monitor/credential.rs`, one in `tests/quorum/restores.rs`, and two in `state/restore.rs`. Each failed with its part of the fix taken out.
 The expected failure for monitor-R4 went with the bitmap. Its case, and half of 1.8 million, are now in the store's `and_deletions_however_they_are_scattered`.
@@ -31,6 +31,4 @@ The store always opened, and either had every deletion or said that it had not. 
 What a checkpoint writes of the set follows the snapshots that stay, and is capped, so it does not grow with age. That it fits beside full tails and request ids was only worked out.
 An old backup did fail for another reason, which is [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md).
 
-**Still open (monitor-R4).** One disk that is too small has the restore refused, even if the others know everything, and a newer backup no longer helps. `they_fit_a_disk_of_any_size` is expected to fail.
-If each disk kept the epoch of its last deletion, a backup or a larger disk that was as late could speak for it. That has not been tried.
-A restore also holds every inventory's set at once, at 16 bytes for each run, which is 1.6 GB for a thousand nodes and 100,000 runs.
+One disk that was too small still had the restore refused, which has [its own page](monitor-R4-a-small-disk-refused-a-restore.md).

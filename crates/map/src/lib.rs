@@ -9,6 +9,7 @@ mod layers;
 mod map;
 pub mod placement;
 mod rewrites;
+mod tally;
 mod time;
 mod version;
 mod volume_set;
@@ -28,6 +29,7 @@ pub use map::{
 };
 pub use placement::FailureDomain;
 pub use rewrites::{MAX_REWRITES, Rewrite, Rewrites};
+pub use tally::{LEAP, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};
 pub use volume_set::{Run, Runs, VolumeSet};

@@ -23,11 +23,11 @@ impl Node {
         self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
         match news {
             MapNews::Everything => {
-                self.cx.store.keep_all_deletions(&self.cx.feed.map().deleted);
+                self.cx.store.keep_all_deletions(self.cx.feed.map());
                 self.review_everything();
             }
             MapNews::Delta(delta) => {
-                self.cx.store.keep_deletions(&delta.deleted());
+                self.cx.store.keep_deletions(&delta.deleted(), self.cx.feed.map());
                 delta.changes.iter().for_each(|change| self.review(change));
                 self.note_trouble(delta);
             }

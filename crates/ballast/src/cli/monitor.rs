@@ -90,7 +90,7 @@ impl Restore {
             serde_json::from_str(&files::read(path)?)
                 .with_context(|| format!("{} is not an inventory", path.display()))
         };
-        let inventories: Vec<_> = self.inventories.iter().map(read).collect::<Result<_, _>>()?;
+        let inventories = ballast_monitor::Inventory::gather(self.inventories.iter().map(read))?;
         let backup = fs::read(&self.backup).context("cannot read the backup")?;
         let Self { forget_missing, risk_wrong_data, forget_snapshots, .. } = *self;
         let options =

@@ -50,6 +50,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     };
     let copies = sound.map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
+    let (deleted, recall) = store.deletions();
     Ok(Inventory {
         cluster,
         node,
@@ -58,7 +59,8 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         group_bits,
         copies,
         rewrites,
-        deleted: store.deletions().map(|all| all.runs().collect()),
+        deleted: deleted.runs().collect(),
+        recall,
         last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
     })
 }

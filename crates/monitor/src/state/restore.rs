@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballast_map::{
-    Change, ClusterId, Epoch, Format, Group, GroupId, MAX_REWRITES, Members, NodeId, Rewrite,
-    Rewrites, Runs, VolumeId, VolumeSet,
+    Change, ClusterId, Epoch, Format, Group, GroupId, LEAP, MAX_REWRITES, Members, NodeId, Recall,
+    Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
 };
 use ballast_wire::control::Boot;
 use ballast_wire::{Mark, Position};
@@ -21,8 +21,6 @@ use serde::{Deserialize, Serialize};
 use super::{Command, Doubts, GatewayCommand, Proposal, State, Step, replay};
 use crate::{Config, StoredError};
 
-/// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
-const LEAP: u64 = 1 << 32;
 const MAX_GROUP_BITS: u8 = 20;
 
 /// What a stopped node's disk holds.
@@ -42,10 +40,29 @@ pub struct Inventory {
     pub copies: Vec<(GroupId, Position)>,
     /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
     pub rewrites: Rewrites,
-    /// Every volume and snapshot that it has heard is gone, unless its disk had no room for them all.
-    pub deleted: Option<Runs>,
+    /// The volumes and snapshots that it knows are gone.
+    pub deleted: Runs,
+    /// A small disk has room only for the latest of those.
+    pub recall: Recall,
     /// The last number that it has heard was given to a volume or a snapshot.
     pub last_volume: VolumeId,
+}
+
+impl Inventory {
+    /// Collects them for a restore. Their deletions are many and mostly the same, so the first is given
+    /// them all.
+    pub fn gather<E>(each: impl Iterator<Item = Result<Self, E>>) -> Result<Vec<Self>, E> {
+        let (mut all, mut deleted) = (Vec::new(), VolumeSet::default());
+        for inventory in each {
+            let mut inventory = inventory?;
+            deleted.extend(std::mem::take(&mut inventory.deleted).iter());
+            all.push(inventory);
+        }
+        if let Some(first) = all.first_mut() {
+            first.deleted = deleted.runs().collect();
+        }
+        Ok(all)
+    }
 }
 
 /// What an operator allows a restore to do.
@@ -83,8 +100,8 @@ pub enum RestoreError {
     TooOld,
     /// The nodes have forgotten which snapshots have been deleted since the backup.
     #[error(
-        "a node's disk is too small to remember which snapshots have been deleted; restore with \
-         --forget-snapshots, which keeps only the volumes"
+        "every node's disk is too small to remember which snapshots have been deleted since this \
+         backup; use a later backup, or else --forget-snapshots, which keeps only the volumes"
     )]
     SnapshotsUnknown,
     /// The cluster has run without knowing of this backup's snapshots, and may have written to them.
@@ -109,9 +126,10 @@ impl State {
         if !missing.is_empty() && !options.forget_missing {
             return Err(RestoreError::Missing(missing.into_iter().map(|it| it.1.name).collect()));
         }
+        let are_snapshots_known =
+            self.map.tally().is_completed_by(inventories.iter().map(|it| it.recall));
         let (backup, rewrites) = (self.map.epoch, &mut Arc::make_mut(&mut self.map).rewrites);
         inventories.iter().for_each(|inventory| rewrites.merge(&inventory.rewrites));
-        let are_snapshots_known = inventories.iter().all(|it| it.deleted.is_some());
         if !options.risk_wrong_data {
             replay::check_reach(rewrites, backup)?;
             if !are_snapshots_known && !options.forget_snapshots {
@@ -123,7 +141,7 @@ impl State {
         self.replay(&missed);
         let forgets_all = options.forget_snapshots && !are_snapshots_known;
         let mut deleted = VolumeSet::default();
-        deleted.extend(inventories.iter().flat_map(|it| &it.deleted).flat_map(Runs::iter));
+        deleted.extend(inventories.iter().flat_map(|it| it.deleted.iter()));
         self.delete_snapshots(|id| forgets_all || deleted.contains(id));
         let renamed = self.set_renamed_aside(&missed);
         let formats = inventories.iter().map(|it| it.format);
@@ -306,7 +324,8 @@ mod tests {
             group_bits: last.map.group_bits(),
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             rewrites: last.map.rewrites.clone(),
-            deleted: Some(last.map.deleted.runs().collect()),
+            deleted: last.map.deleted.runs().collect(),
+            recall: Recall { after: Default::default(), until: last.map.tally() },
             last_volume: last.reach().volume,
         };
         last.nodes.keys().map(inventory).collect()
@@ -325,7 +344,8 @@ mod tests {
             unix_ms_at_zero: 0,
             founding: Default::default(),
         };
-        backup.restored(&config, inventories, options)
+        let inventories = Inventory::gather(inventories.iter().cloned().map(Ok::<_, ()>)).unwrap();
+        backup.restored(&config, &inventories, options)
     }
 
     #[test]
@@ -413,11 +433,52 @@ mod tests {
         assert!(restored.find_snapshot("v0", "tuesday").is_ok());
     }
 
+    fn forget_until(inventory: &mut Inventory, then: &State) {
+        let ids = inventory.deleted.iter().flatten().map(VolumeId);
+        let later: VolumeSet = ids.filter(|id| !then.map.deleted.contains(*id)).collect();
+        (inventory.deleted, inventory.recall.after) = (later.runs().collect(), then.map.tally());
+    }
+
+    /// Each of three disks has heard of so many deletions, and has forgotten so many of those.
     #[test]
-    fn the_volumes_outlast_deletions_that_a_disk_is_too_small_to_remember() {
+    fn the_backup_or_another_disk_speaks_for_one_that_has_forgotten() {
+        let (mut state, names) = (cluster(), ["s0", "s1", "s2", "s3"]);
+        give(&mut state, names.map(|name| snapshot("a", name, SnapshotOrder::Create)));
+        let mut states = vec![state.clone()];
+        for name in &names[..3] {
+            give(&mut state, [snapshot("a", name, SnapshotOrder::Delete)]);
+            states.push(state.clone());
+        }
+        let disks: Vec<_> = (0..4).flat_map(|heard| (0..=heard).map(move |it| it..heard)).collect();
+        for case in 0..4000 {
+            let (backup, knows) = (case / 1000, [1, 10, 100].map(|it| &disks[case / it % 10]));
+            let inventories = [0, 1, 2].map(|node| {
+                let mut inventory = inventories(&states[knows[node].end]).swap_remove(node);
+                forget_until(&mut inventory, &states[knows[node].start]);
+                inventory
+            });
+            let gone = knows.iter().map(|it| it.end).fold(backup, Ord::max);
+            let is_known = (backup..gone).all(|one| knows.iter().any(|it| it.contains(&one)));
+            let restored = restore_from(states[backup].clone(), &inventories, Default::default());
+            let left = restored.map(|it| names.map(|name| it.0.find_snapshot("a", name).is_ok()));
+            let expected = is_known.then(|| [0, 1, 2, 3].map(|it| it >= gone));
+            assert_eq!(left.ok(), expected, "a backup after {backup}, and disks with {knows:?}");
+        }
+    }
+
+    #[test]
+    fn a_restore_raises_the_tally_though_it_forgets_some_deletions() {
+        let (backup, mut state) = (cluster(), cluster());
+        let orders = [SnapshotOrder::Create, SnapshotOrder::Delete];
+        orders.into_iter().for_each(|order| give(&mut state, [snapshot("a", "brief", order)]));
+        assert!(restore(backup, &state).unwrap().0.map.tally() > state.map.tally());
+    }
+
+    #[test]
+    fn the_volumes_outlast_deletions_that_every_disk_is_too_small_to_remember() {
         let (backup, state) = after_rotation(2);
         let mut inventories = inventories(&state);
-        inventories[1].deleted = None;
+        inventories.iter_mut().for_each(|it| forget_until(it, &state));
         let refusal = restore_from(backup.clone(), &inventories, RestoreOptions::default());
         assert!(matches!(refusal, Err(RestoreError::SnapshotsUnknown)));
         let options = RestoreOptions { forget_snapshots: true, ..RestoreOptions::default() };

@@ -46,7 +46,7 @@ pub struct LogWriter {
     claims: Claims,
     /// How many records of the last log are written.
     records: usize,
-    /// Written before any more of the logs. At first, what the disk keeps of the map.
+    /// Written before any more of the logs, from the last. At first, what the disk keeps of the map.
     next: Vec<Record>,
 }
 
@@ -59,7 +59,7 @@ impl LogWriter {
         let rewrites = rewrites.map(|it| Record::Rewrites(Box::new(Arc::unwrap_or_clone(it))));
         let of_map = boundary.signature.take().map(Record::Signature).into_iter().chain(rewrites);
         let deletions = std::mem::take(&mut boundary.deletions).checkpoint(shape.deletion_bytes());
-        let of_map = of_map.chain(deletions.into_iter().map(Record::Deletions));
+        let of_map = of_map.chain(deletions.into_iter().rev().map(Record::Deletions));
         Self { root: LogsRoot::default(), logs, claims, records: 0, next: of_map.collect() }
     }
 

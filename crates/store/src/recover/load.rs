@@ -58,6 +58,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     state.checksum_key = root.point.checksum_key;
     let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
     if !is_intact {
+        std::sync::Arc::make_mut(&mut state.deletions).note_damage();
         // Which entries the chunks have had is unknown, so no position means anything.
         for group in state.logs.keys().copied().collect::<Vec<_>>() {
             let (commit, requests) = Default::default();

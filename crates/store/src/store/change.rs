@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ballast_map::{
-    CHUNK_BLOCKS, ChunkKey, GatewayId, GroupId, Incarnation, Rewrites, Span, VolumeSet,
+    CHUNK_BLOCKS, ChunkKey, GatewayId, GroupId, Incarnation, Map, Recall, Rewrites, Span, VolumeSet,
 };
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::Gaps;
@@ -57,24 +57,28 @@ impl Store {
         &self.core.state.rewrites
     }
 
-    /// Notes that these volumes or snapshots are gone, as durably as [`Self::keep_rewrites`].
-    pub fn keep_deletions(&mut self, news: &VolumeSet) {
-        for note in self.core.state.deletions.additions(news) {
+    /// Notes the volumes or snapshots that the step to `map` has deleted, as durably as
+    /// [`Self::keep_rewrites`].
+    pub fn keep_deletions(&mut self, news: &VolumeSet, map: &Map) {
+        if news.is_empty() {
+            return;
+        }
+        for note in self.core.state.deletions.additions(news, map) {
             self.record(Record::Deletions(note));
         }
     }
 
     /// The same for all that have ever gone, which makes up for any that a checkpoint had no room for.
-    pub fn keep_all_deletions(&mut self, all: &VolumeSet) {
-        self.keep_deletions(all);
+    pub fn keep_all_deletions(&mut self, map: &Map) {
+        self.keep_deletions(&map.deleted, map);
         if let Some(note) = self.core.state.deletions.completion() {
             self.record(Record::Deletions(note));
         }
     }
 
-    /// All that it has been told are gone, unless it has had to forget some.
-    pub fn deletions(&self) -> Option<&VolumeSet> {
-        self.core.state.deletions.all()
+    /// Those that it knows are gone, and how much it has had to forget.
+    pub fn deletions(&self) -> (&VolumeSet, Recall) {
+        (self.core.state.deletions.known(), self.core.state.deletions.recall())
     }
 
     /// Keeps the signature of the latest map, if any change follows. It is durable no later than that.

@@ -1,6 +1,6 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{Epoch, Span, VolumeId, VolumeSet, mix};
+use ballast_map::{Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Gaps, Restart};
@@ -77,16 +77,26 @@ fn scattered(every: u64) -> VolumeSet {
     (0..30 * 60_000).filter(|it| mix(*it).is_multiple_of(every)).map(VolumeId).collect()
 }
 
+fn map_without(deleted: &VolumeSet) -> Map {
+    Map { deleted: deleted.clone(), ..Map::default() }
+}
+
+/// Nothing if it has forgotten some.
+fn all_deletions(rig: &Rig) -> Option<VolumeSet> {
+    let (known, recall) = rig.store.deletions();
+    (recall.after == Tally::default()).then(|| known.clone())
+}
+
 #[test]
 fn and_deletions_however_they_are_scattered() {
     for deleted in [30, 2].map(scattered) {
         let config = Config { journal_bytes: 64 << 20, ..Config::tiny() };
         let mut rig = Rig::format(config.disk_bytes_for(16), config);
-        rig.store.keep_deletions(&deleted);
+        rig.store.keep_deletions(&deleted, &map_without(&deleted));
         rig.settle();
         for seed in 0..2 {
             rig = rig.after_power_cut(seed);
-            assert!(rig.store.deletions() == Some(&deleted));
+            assert!(all_deletions(&rig).as_ref() == Some(&deleted));
             rig.checkpoint();
         }
     }
@@ -95,26 +105,41 @@ fn and_deletions_however_they_are_scattered() {
 #[test]
 fn a_disk_that_is_too_small_for_them_says_so_until_they_fit_again() {
     let mut rig = Rig::tiny();
-    rig.store.keep_deletions(&scattered(2));
+    rig.store.keep_all_deletions(&map_without(&scattered(2)));
     rig.settle();
     rig.checkpoint();
     rig = rig.after_power_cut(0);
-    assert!(rig.store.deletions().is_none());
-    rig.store.keep_all_deletions(&scattered(1));
+    assert!(all_deletions(&rig).is_none());
+    rig.store.keep_all_deletions(&map_without(&scattered(1)));
     rig.settle();
     rig.checkpoint();
-    assert_eq!(rig.after_power_cut(1).store.deletions(), Some(&scattered(1)));
+    assert_eq!(all_deletions(&rig.after_power_cut(1)), Some(scattered(1)));
 }
 
-/// While they do not, the monitors can be restored only without their snapshots.
+/// The disk starts again now and then, and is told everything again.
 #[test]
-#[should_panic = "known issue monitor-R4"]
-fn they_fit_a_disk_of_any_size() {
-    let mut rig = Rig::tiny();
-    rig.store.keep_deletions(&scattered(2));
-    rig.settle();
-    rig.checkpoint();
-    assert!(rig.after_power_cut(0).store.deletions().is_some(), "known issue monitor-R4");
+fn meanwhile_it_keeps_the_latest_and_says_how_far_back_they_go() {
+    let (mut rig, mut map) = (Rig::tiny(), map_without(&scattered(2)));
+    let mut steps = Vec::new();
+    for step in 0..80 {
+        if step % 10 == 0 {
+            rig.store.keep_all_deletions(&map);
+        }
+        let news: VolumeSet = (0..1000).map(|it| VolumeId((step + 1) << 32 | it << 8)).collect();
+        steps.push((map.tally(), news.clone()));
+        map.deleted.extend(news.runs());
+        rig.store.keep_deletions(&news, &map);
+        rig.settle();
+        if step % 10 == 9 {
+            rig.checkpoint();
+            rig = rig.after_power_cut(step);
+            let (known, recall) = rig.store.deletions();
+            let claimed: Vec<_> = steps.iter().filter(|it| it.0 >= recall.after).collect();
+            assert!(claimed.iter().flat_map(|it| it.1.runs()).all(|run| known.covers(&run)));
+            assert!(claimed.len() >= steps.len().min(35), "it has only {}", claimed.len());
+            assert!(recall.after > Tally::default() && recall.until == map.tally());
+        }
+    }
 }
 
 /// The set outgrows the disk and then shrinks, as its runs join up. It is told as a node tells it.
@@ -128,12 +153,12 @@ fn no_power_cut_leaves_a_disk_that_lacks_some_and_does_not_say_so() {
         let news: VolumeSet = numbers.map(|it| VolumeId(VolumeId::LAST.0 - it)).collect();
         let durable = all.clone();
         all.extend(news.runs());
-        rig.store.keep_all_deletions(&all);
+        rig.store.keep_all_deletions(&map_without(&all));
         loop {
             rig.submit();
             let Some(id) = rig.disk.in_flight().next() else { break };
             rig.complete(id);
-            match rig.after_power_cut(round).store.deletions() {
+            match all_deletions(&rig.after_power_cut(round)) {
                 Some(kept) => assert!(durable.runs().all(|run| kept.covers(&run))),
                 None => has_fallen_short = true,
             }
@@ -141,5 +166,5 @@ fn no_power_cut_leaves_a_disk_that_lacks_some_and_does_not_say_so() {
         rig.checkpoint();
         rig = rig.after_power_cut(round);
     }
-    assert!(has_fallen_short && rig.store.deletions() == Some(&all));
+    assert!(has_fallen_short && all_deletions(&rig) == Some(all));
 }
