@@ -43,7 +43,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [monitor-3, monitor3-1, monitor4-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [consensus3-1](consensus3-1-a-large-backup-timed-out.md): a backup that took over 7 s failed
-- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map; narrowed to a step that every archivist has missed
+- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map; narrowed to a step that no archivist can be given before the monitors stop
 - [monitor2-4, monitor3-3, monitor4-2](monitor2-4-a-copy-founded-a-cluster.md): an unused copy of a cluster's directory founded a second cluster, and an old cluster's refusal made no sense
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2
@@ -80,7 +80,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
 - [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory
 - [quorum-4, quorum-6, quorum-R](quorum-4-replacing-monitors.md): replacing monitors, and the wall clock
-- [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit; monitor-R4 is narrowed to small disks
+- [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit
+- [monitor-R4](monitor-R4-a-small-disk-refused-a-restore.md): one small disk had a restore refused, however new the backup
 - [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md): a cluster that was restored from an old backup served nothing
 - [quorum-2](quorum-2-retired-gateways.md): gateways that had gone were never forgotten
 - [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage

@@ -28,5 +28,21 @@ That bound is 131,072 changes, or some 26,000 small epochs. A step that has reac
 **Attacked.** With summaries, a primary missed a split and a sidelining, and was taken across both by an archivist (`and_across_a_split_and_changes_of_role`). By reading, a node takes steps to keep only from a monitor, and from another
 node only steps that are signed and lead on from its map, so a lying archivist can only withhold them. The sabotage patch `nodes-pass-on-the-map` still makes its scenario fail.
 
-**Still open.** A step is sent to the archivists once, by the monitor that leads when it is applied. If all three miss it, and so does a primary, the nodes that have it from a summary cannot help.
-`and_though_every_archivist_has_missed_the_step_too` is expected to fail. To send it again until it is acknowledged would narrow this, and has not been tried.
+**Sent until acknowledged** (`monitor/src/archive.rs`). A step was sent to the archivists once, by the monitor that led when it was applied. Now they answer, and the leader repeats it every 250 ms
+until they have, or until every live node has its epoch. Every monitor keeps its last 32 steps, and a new leader sends those. `a_step_that_the_archivists_have_missed_is_sent_again` and `even_by_the_next_leader` fail without that.
+It costs the leader three small messages more for each epoch in a large fleet, and an election up to 96.
+
+**Still open.** Writes wait for a monitor if a gateway names an epoch that their primary lacks, every monitor has stopped, and no archivist that is up and in reach holds a step on the way there. The last means that each of the three
+
+- was cut off from the leader from that step until the monitors stopped, or lost its copy in their last 250 ms; or
+- has died or restarted since it answered, for steps are kept in memory; or
+- became an archivist after every live monitor had dropped the step.
+
+`and_though_every_archivist_has_missed_the_step_too` shows the first, and is expected to fail.
+
+**What cannot be done.** Take a step that reached no live process in any form. Then no gateway names its epoch, and no request waits for it by name. Suppose that one needs what it says, such as that a dead member is dropped.
+To the live processes this run is the same as one in which the monitors made another step instead, and told it to nodes that are only cut off. So whatever they do in the first run they also do in the second, where to act
+on a guess would give a group two primaries. They must wait.
+
+That proof does **not** cover the expected failure, where the gateway and the backups have the step in a summary. A summary is not signed as such, so the primary cannot believe it from them. Two things could close that case, and neither has been built.
+The monitors could sign what a summary says of each group. Or they could name no epoch to a gateway until an archivist has answered, which would make every opening and failover depend on three particular nodes.

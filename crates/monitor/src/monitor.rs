@@ -10,6 +10,7 @@ use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
+use crate::archive::Archive;
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::{decode_record, encode_record};
 use crate::forward::{AdminMessage, Forwarder};
@@ -35,6 +36,7 @@ pub struct Monitor {
     state: State,
     shadow: Shadow,
     history: History,
+    archive: Archive,
     leader: Option<Leader>,
     forwarder: Forwarder,
     seekers: Seekers,
@@ -89,6 +91,7 @@ impl Monitor {
             state: State::default(),
             shadow: Shadow::default(),
             history: History::new(&State::default()),
+            archive: Archive::default(),
             leader: None,
             forwarder: Forwarder::default(),
             seekers: Seekers::default(),
@@ -227,7 +230,7 @@ impl Monitor {
                     let proposal =
                         decode_record(&bytes).expect("an entry is checked as it arrives");
                     if let Some(delta) = self.state.apply(proposal) {
-                        self.handle_delta(delta);
+                        self.handle_delta(now, delta);
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);
                 }
@@ -298,16 +301,16 @@ impl Monitor {
     }
 
     /// The archivists are sent it first, before any answer that names its epoch.
-    fn handle_delta(&mut self, delta: Delta) {
+    fn handle_delta(&mut self, now: Time, delta: Delta) {
         self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, &delta));
-        let archivists = self.leader.iter().flat_map(|it| it.archivists(&self.state));
-        let archivists: Vec<_> = archivists.collect();
-        let step = (!archivists.is_empty()).then(|| Arc::new(delta.clone()));
+        let step = Arc::new(delta.clone());
         self.history.push(delta, &self.state);
-        let Some(step) = step else { return };
-        let message = MapMessage::Archive(step, self.history.signature(self.state.map.epoch));
-        let copy_for = |node: NodeId| (node.into(), Message::Map(message.clone()));
-        self.outbox.extend(archivists.into_iter().map(copy_for));
+        let step = (step, self.history.signature(self.state.map.epoch));
+        self.archive.push(now, step, &self.archivists(), &mut self.outbox);
+    }
+
+    fn archivists(&self) -> Vec<NodeId> {
+        self.leader.iter().flat_map(|it| it.archivists(&self.state)).collect()
     }
 
     fn redirect(&self) -> Message {
@@ -327,6 +330,9 @@ impl Monitor {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
+        if let Some(leader) = self.leader.as_ref().filter(|it| !it.is_stopped()) {
+            self.archive.tick(now, &self.archivists(), leader.common_epoch(), &mut self.outbox);
+        }
         self.claim_name(now);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
@@ -402,6 +408,9 @@ impl Machine for Monitor {
                 }
             }
             (Peer::Monitor(_), _) => {}
+            (Peer::Node(node), Message::Map(MapMessage::Archived(epoch))) => {
+                self.archive.handle_kept(node, epoch);
+            }
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
             }

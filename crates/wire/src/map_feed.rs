@@ -96,6 +96,8 @@ pub enum MapMessage {
     Roles(Vec<Roles>),
     /// From the leader to one of the [`archivists`]: a step to keep for other nodes.
     Archive(Arc<Delta>, Arc<Signature>),
+    /// The answer to that.
+    Archived(Epoch),
 }
 
 /// What changed in a step of the map.
@@ -305,7 +307,8 @@ impl MapFeed {
                 return self.take_in(now, from, news);
             }
             (Peer::Monitor(_), MapMessage::Archive(delta, signature)) => {
-                self.keep(delta, signature)
+                out.push_back((from, Message::Map(MapMessage::Archived(delta.epoch))));
+                self.keep(delta, signature);
             }
             (Peer::Monitor(_), MapMessage::Referral(referral)) => {
                 self.shelf.begin_fetch(now, referral);

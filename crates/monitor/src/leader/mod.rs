@@ -376,6 +376,11 @@ impl Leader {
         self.publisher.archivists(&state.map)
     }
 
+    /// What every live node has.
+    pub fn common_epoch(&self) -> Epoch {
+        self.publisher.common_epoch
+    }
+
     pub fn handle_delta(&mut self, state: &State, delta: &Delta) {
         self.publisher.announce(self.clock.1, state, delta);
         self.calm.handle_delta(self.clock.1, delta);

@@ -99,6 +99,47 @@ fn and_though_every_archivist_has_missed_the_step_too() {
     assert!(writes_after_a_primary_has_missed(s, 1), "known issue monitor4-3");
 }
 
+/// The archivists miss a step, and the primary hears nothing from the monitors at all.
+fn writes_after_the_archivists_have_missed(meanwhile: impl Fn(&mut Script)) -> bool {
+    let mut s = Script::with_summaries();
+    let [primary, .., outsider] = s.cast;
+    s.lag(outsider);
+    s.take_back(outsider);
+    s.run_for(seconds(1));
+    let (monitors, archive) = (s.monitors().collect::<Vec<_>>(), Route::default().only("Archive"));
+    for (monitor, kind) in
+        monitors.iter().flat_map(|it| ["Summary", "Archive"].map(|kind| (*it, kind)))
+    {
+        s.lose(Route::between(monitor, primary).only(kind));
+    }
+    s.lose(archive);
+    s.create_volume("new", 1 << 30, false);
+    s.guest = s.open(gateway(0), "new");
+    s.run_for(millis(20));
+    meanwhile(&mut s);
+    s.mend(archive);
+    s.run_for(seconds(2));
+    let behind = s.node(primary).expect("it is up").map().epoch;
+    assert!(s.map().settings.summaries && behind < s.map().epoch);
+    monitors.into_iter().for_each(|id| s.kill(id));
+    let writes: Vec<_> = (0..32).map(|chunk| s.begin_write(block(chunk, 0))).collect();
+    s.run_for(seconds(10));
+    writes.into_iter().all(|write| s.is_answered(write))
+}
+
+#[test]
+fn a_step_that_the_archivists_have_missed_is_sent_again() {
+    assert!(writes_after_the_archivists_have_missed(|_| {}));
+}
+
+#[test]
+fn even_by_the_next_leader() {
+    assert!(writes_after_the_archivists_have_missed(|s| {
+        let leader = s.leader().expect("there is one");
+        s.kill(leader);
+    }));
+}
+
 /// Most groups have no archivist among their members, and some have new roles.
 #[test]
 fn even_if_only_one_archivist_has_heard() {
