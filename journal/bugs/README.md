@@ -8,6 +8,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
 - [layers-6](layers-6-a-stream-that-shrank-its-volume.md): an export wrote a stream that no import could take
 - [reader-1, reader-2](reader-1-imports-met-each-other.md): two imports mixed their streams, and one that had hung undid its successor
+- [streams-1, streams-4](streams-1-another-base-of-the-same-name.md): an increment was applied to any snapshot of the right name, as Ceph's still are
+- [streams-2, streams-3](streams-2-an-import-had-company.md): a guest wrote into an import, and an import that had waited deleted its successor
 - [reader-3](reader-3-cinder-cut-off-a-host-that-was-arriving.md): one instance's detachment cut its host off from the next
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts

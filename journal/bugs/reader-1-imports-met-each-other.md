@@ -19,4 +19,7 @@ The script that first showed them now has one winner in eight runs of eight, and
 **Cost.** An import whose gateway dies is no longer undone by itself. One that is killed while it has the lock leaves that snapshot, and the next says to delete it.
 An increment needs room for two snapshots, not one, so it is refused by a volume that has 1,023.
 
-**What is as before.** A guest that opens the volume on the import's own gateway is not kept out, and snapshots are matched only by name. The pages for operators say both.
+**Attacked.** The gateway was frozen, not restarted, while its volumes were tidied up and imported again through another. Imports that had opened their volumes left their successors alone.
+One that had not yet opened its own deleted its successor, which is [streams-3](streams-2-an-import-had-company.md). Fourteen imports were killed at moments spread over their run. Three left the lock and one its probe too,
+and each that had not finished was taken up again by a rollback and, where the error said so, by deleting the lock. The advice to roll back to the *last* snapshot could have meant the lock, and now names the base.
+Two things that this fix had left are [streams-1](streams-1-another-base-of-the-same-name.md) and streams-2.

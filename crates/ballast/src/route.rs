@@ -3,7 +3,7 @@
 
 use anyhow::{Context, ensure};
 use ballast_daemon::api::Client;
-use ballast_daemon::gateway::export_description;
+use ballast_daemon::gateway::{exclusive_name, export_description};
 use ballast_map::{ClusterId, VolumeId};
 use ballast_monitor::admin::{SnapshotSummary, VolumeDetail};
 use ballast_verify::nbd::{Connection, export_uri};
@@ -19,8 +19,18 @@ pub struct Route<'a> {
 impl Route<'_> {
     /// Opens a volume or a snapshot, and fails unless it is the one that the monitors know by that name.
     pub fn open<T>(&self, export: &str) -> anyhow::Result<Connection<T>> {
+        self.open_as(export, export)
+    }
+
+    /// The same for a volume, which the gateway then gives to no client that lacks the `token`.
+    pub fn open_exclusively<T>(&self, volume: &str, token: u64) -> anyhow::Result<Connection<T>> {
+        self.open_as(volume, &exclusive_name(volume, token))
+    }
+
+    fn open_as<T>(&self, export: &str, name: &str) -> anyhow::Result<Connection<T>> {
+        let connection = Connection::open(&export_uri(self.gateway, name));
         let uri = export_uri(self.gateway, export);
-        let connection = Connection::open(&uri).with_context(|| format!("cannot open {uri}"))?;
+        let connection = connection.with_context(|| format!("cannot open {uri}"))?;
         let expected = self.id_if_open(export)?.map(|id| export_description(self.cluster, id));
         ensure!(
             expected.is_some() && connection.description() == expected.as_deref(),

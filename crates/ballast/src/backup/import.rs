@@ -4,7 +4,7 @@
 //! back: a new volume is deleted again, and one that exists is known to read as a snapshot, to which
 //! it is rolled back.
 //!
-//! An import keeps its volume open from first to last, which keeps other imports out. One that has
+//! An import keeps its volume open from first to last, which keeps everybody else out. One that has
 //! lost its connection undoes nothing, since what the volume holds may by now be somebody else's.
 
 use std::io::Read;
@@ -14,12 +14,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::ClientError;
 use ballast_monitor::admin::{
-    NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name,
+    NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name, with_number,
 };
 use ballast_verify::nbd::{Command, Connection};
 
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
-use super::{Change, Section, Source, WINDOW, pump, stream, take_array};
+use super::{Change, Match, Section, Source, WINDOW, contents, pump, stream, take_array};
 use crate::cli::{SnapshotName, patiently};
 use crate::route::Route;
 
@@ -44,6 +44,10 @@ pub enum Format {
 struct Import<'a> {
     route: Route<'a>,
     volume: &'a str,
+    /// The volume's number. Its name could come to mean another while a gateway keeps the import waiting.
+    id: u64,
+    /// What the gateway knows its connections by.
+    token: u64,
     /// Nothing until the volume has been opened.
     connection: Option<Connection<()>>,
     /// The snapshots that it has taken.
@@ -56,27 +60,31 @@ pub fn import(
     (volume, name): (&str, Option<&str>),
     input: impl Read,
     format: Format,
+    matching: Match,
 ) -> anyhow::Result<Vec<String>> {
     let client = route.client;
-    let mut import = Import { route, volume, connection: None, taken: Vec::new() };
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
+    if first.from.is_none() {
+        let size = first.size.saturating_add(first.size.wrapping_neg() % SECTOR);
+        client.order(&["volumes"], &[NewVolume { name: volume.into(), size, shared: false }])?;
+    }
+    let id = client.get::<VolumeDetail>(&["volumes", volume])?.id;
+    let mut import =
+        Import { route, volume, id, token: rand::random(), connection: None, taken: Vec::new() };
     let from = first.from.as_deref().map(|name| import.snapshot(name));
-    match &from {
-        None => {
-            let size = first.size.saturating_add(first.size.wrapping_neg() % SECTOR);
-            client
-                .order(&["volumes"], &[NewVolume { name: volume.into(), size, shared: false }])?;
-        }
-        Some(from) => {
-            // The lock is a snapshot, which a volume that is in use should be spared.
+    if let Some(from) = &from {
+        // The lock is a snapshot, which a volume that is in use should be spared.
+        import.wait_until_closed()?;
+        import.locked(|import| {
             import.wait_until_closed()?;
-            import.locked(|import| {
-                import.check_builds_on(from, name.or(first.to.as_deref()))?;
-                import.connection = Some(route.open(volume)?);
-                Ok(())
-            })?;
+            // Opened first, so that what is checked stays true.
+            import.connection = Some(import.open()?);
+            import.check_builds_on(from, name.or(first.to.as_deref()))
+        })?;
+        if let Some(base) = first.base.as_deref().filter(|_| matching == Match::Contents) {
+            import.check_digest(from, base)?;
         }
     }
     let Err(error) = import.apply_all(&mut *source, first, name) else { return Ok(import.taken) };
@@ -110,8 +118,19 @@ impl Import<'_> {
         SnapshotName { volume: self.volume.into(), name: name.into() }
     }
 
-    /// No other import does the same meanwhile. Two could otherwise both find the volume closed, and
-    /// a gateway would let both open it.
+    fn order(&self, order: &VolumeOrder) -> Result<(), ClientError> {
+        self.route.client.order(&["volumes", &with_number(self.volume, self.id)], order)
+    }
+
+    fn open(&self) -> anyhow::Result<Connection<()>> {
+        let connection = self.route.open_exclusively(self.volume, self.token)?;
+        let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
+        ensure!(detail.id == self.id, "{} is now another volume", self.volume);
+        Ok(connection)
+    }
+
+    /// No other import does the same meanwhile. One could otherwise take the volume from another that
+    /// has closed it only to roll it back.
     fn locked(&mut self, act: impl FnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let (client, lock) = (self.route.client, self.snapshot(LOCK));
         let remedy = format!("`ballast snapshot delete {lock}`");
@@ -128,13 +147,13 @@ impl Import<'_> {
 
     /// Deletes a new volume, or rolls back to the snapshot that the stream builds on.
     fn undo(&mut self, from: Option<&SnapshotName>) -> anyhow::Result<()> {
-        let (client, path) = (self.route.client, ["volumes", self.volume]);
+        let client = self.route.client;
         if let Some(connection) = &mut self.connection {
             check_held(connection).context("it has lost hold of the volume")?;
         }
         let Some(from) = from else {
             self.connection = None;
-            return Ok(patiently(|| client.order(&path, &VolumeOrder::Delete))?);
+            return Ok(patiently(|| self.order(&VolumeOrder::Delete))?);
         };
         self.locked(|import| {
             import.connection = None;
@@ -142,7 +161,7 @@ impl Import<'_> {
         })
     }
 
-    /// The volume must be closed, and read as `from` does.
+    /// The volume must read as `from` does, and open on no other gateway.
     fn check_builds_on(&self, from: &SnapshotName, to: Option<&str>) -> anyhow::Result<()> {
         let (client, volume) = (self.route.client, self.volume);
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", volume])?;
@@ -153,7 +172,12 @@ impl Import<'_> {
         if let Some(to) = to.filter(|to| find(to).is_some()) {
             bail!("snapshot {volume}@{to} already exists");
         }
-        let detail = self.wait_until_closed()?;
+        let detail: VolumeDetail = client.get(&["volumes", volume])?;
+        ensure!(
+            !detail.shared,
+            "{volume} is shared, so others could write to it during the import. First run \
+             `ballast volume unshare {volume}`"
+        );
         let probe = self.snapshot(&format!("import-{:08x}", rand::random::<u32>()));
         probe.order(client, &SnapshotOrder::Create)?;
         let changes = probe.diff(client, from);
@@ -166,11 +190,21 @@ impl Import<'_> {
         Ok(())
     }
 
-    fn wait_until_closed(&self) -> anyhow::Result<VolumeDetail> {
+    fn check_digest(&self, from: &SnapshotName, base: &str) -> anyhow::Result<()> {
+        let connection = self.route.open(&from.to_string())?;
+        ensure!(
+            contents::digest(self.route.client, from, connection)? == base,
+            "{from} holds other data than the snapshot of that name on which the stream builds. \
+             Import into the right volume, or export the snapshot whole"
+        );
+        Ok(())
+    }
+
+    fn wait_until_closed(&self) -> anyhow::Result<()> {
         Ok(patiently(|| {
             let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
             let open = format!("{} is open on {}", self.volume, detail.open_on.join(" and "));
-            if detail.open_on.is_empty() { Ok(detail) } else { Err(ClientError::Conflict(open)) }
+            if detail.open_on.is_empty() { Ok(()) } else { Err(ClientError::Conflict(open)) }
         })?)
     }
 
@@ -204,11 +238,11 @@ impl Import<'_> {
         let has_size =
             |import: &Self| import.connection.as_ref().map(Connection::size) == Some(size);
         if !has_size(self) {
-            self.route.client.order(&["volumes", self.volume], &VolumeOrder::Resize(size))?;
+            self.order(&VolumeOrder::Resize(size))?;
         }
         while !has_size(self) {
             ensure!(Instant::now() < deadline, "the gateway has another size for {}", self.volume);
-            let next = self.route.open(self.volume)?;
+            let next = self.open()?;
             if let Some(former) = &mut self.connection {
                 check_held(former)?;
                 thread::sleep(POLL);

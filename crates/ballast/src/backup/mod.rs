@@ -3,6 +3,7 @@
 //! A stream is one or more [`Section`]s, each followed by its [`Change`]s. Ours is in `stream`, and
 //! `foreign` reads Ceph's and raw images. The data goes through a gateway, as a guest's would.
 
+mod contents;
 mod export;
 mod foreign;
 mod import;
@@ -22,11 +23,23 @@ const MAX_DATA: u32 = 1 << 20;
 /// How many requests are under way at once.
 const WINDOW: usize = 16;
 
+/// How an increment's base is told from other snapshots.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Match {
+    /// By its name and all that it holds, which has to be read.
+    Contents,
+    /// By its name alone.
+    Name,
+}
+
 /// What takes a volume from one snapshot to another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Section {
     /// The snapshot that it builds on. Without one it begins from zeroes.
     from: Option<String>,
+    /// The [`contents::digest`] of that snapshot. Ceph's streams have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    base: Option<String>,
     /// The snapshot that it makes.
     to: Option<String>,
     /// Of the volume, afterwards.

@@ -16,7 +16,7 @@ use ballast_verify::cluster::Cluster;
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
-use crate::backup::{self, Format};
+use crate::backup::{self, Format, Match};
 use crate::output::note;
 
 const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
@@ -70,6 +70,9 @@ pub struct Export {
     /// Only what has changed since this snapshot
     #[arg(long, value_name = "VOLUME@OLD")]
     from: Option<SnapshotName>,
+    /// Do not read all of OLD for its digest, so that no import can tell it from another of its name
+    #[arg(long, requires = "from")]
+    by_name: bool,
     #[command(flatten)]
     gateway: Gateway,
 }
@@ -87,6 +90,9 @@ pub struct Import {
     /// The size of a raw image that comes through a pipe
     #[arg(long, requires = "raw", value_parser = parse_size)]
     size: Option<u64>,
+    /// Do not read all of the snapshot that an increment builds on, to check that it is the right one
+    #[arg(long, conflicts_with = "raw")]
+    by_name: bool,
     #[command(flatten)]
     gateway: Gateway,
 }
@@ -206,7 +212,7 @@ impl Export {
         let snapshot =
             SnapshotName { volume, name: format!("export-{:08x}", rand::random::<u32>()) };
         snapshot.order(client, &SnapshotOrder::Create)?;
-        let export = Self { snapshot, file, from: None, gateway };
+        let export = Self { snapshot, file, from: None, by_name: false, gateway };
         let outcome = export.run(options, client);
         let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));
         outcome.and(deleted.with_context(|| format!("cannot delete {}", export.snapshot)))
@@ -218,7 +224,7 @@ impl Export {
         let route = options.route(client, &gateway)?;
         let export = |output: &mut dyn io::Write| {
             let (from, output) = (self.from.as_ref(), BufWriter::new(output));
-            let bytes = backup::export(route, snapshot, from, output, &bar);
+            let bytes = backup::export(route, snapshot, from, matching(self.by_name), output, &bar);
             bar.finish_and_clear();
             bytes.map(|bytes| format!("Exported {snapshot}, with {} of data.", show_size(bytes)))
         };
@@ -259,7 +265,8 @@ impl Import {
             "this is a qcow2 image. Convert it first, with `qemu-img convert -O raw`. To import its \
              bytes as they are, pass --raw and --size"
         );
-        let taken = backup::import(options.route(client, &gateway)?, target, input, format);
+        let route = options.route(client, &gateway)?;
+        let taken = backup::import(route, target, input, format, matching(self.by_name));
         bar.finish_and_clear();
         options.done(match &taken?[..] {
             [] => format!("Imported {}.", target.0),
@@ -277,6 +284,10 @@ impl Import {
         let length = file.seek(SeekFrom::End(0)).and_then(|end| file.rewind().map(|()| end)).ok();
         Ok((Box::new(file), length))
     }
+}
+
+fn matching(by_name: bool) -> Match {
+    if by_name { Match::Name } else { Match::Contents }
 }
 
 fn list(snapshots: &[SnapshotSummary]) -> String {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::TcpListener;
 use std::process::Stdio;
 
 use ballast_cast::Cast;
@@ -53,6 +54,10 @@ fn two_snapshots(cluster: &Cluster) {
         &["write -P 5 1000 3000", "write -z -u 4M 4M", "write -P 6 20M 4k"],
     );
     run(cluster, "snapshot create disk@2");
+}
+
+fn open_on(cluster: &Cluster, volume: &str) -> Option<Value> {
+    Some(cluster.json::<Value>(&format!("volume info {volume}")).ok()?["open_on"].take())
 }
 
 fn used_bytes(cluster: &Cluster) -> u64 {
@@ -218,7 +223,8 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
     let cluster = start();
     two_snapshots(&cluster);
     run(&cluster, "snapshot export disk@1 1.stream");
-    run(&cluster, "snapshot export disk@2 2.stream --from disk@1");
+    // With a digest to check, the import would notice its gateway's death at once.
+    run(&cluster, "snapshot export disk@2 2.stream --from disk@1 --by-name");
     for (name, tidy) in [("1", "volume delete copy --yes"), ("2", "snapshot rollback copy@1 --yes")]
     {
         // Its pipe falls silent, and then its gateway restarts.
@@ -246,6 +252,94 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
             (cluster.json::<Value>("volume info copy").ok()?["open_on"] == json!([])).then_some(())
         });
     }
+}
+
+#[test]
+fn an_increment_is_refused_by_another_base_of_the_same_name() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "snapshot export disk@2 change --from disk@1");
+    run(&cluster, "snapshot import 1 other --raw");
+    sh(&cluster, "cp 1 other");
+    change(&cluster, "other", "other", &["write -P 9 25M 1"]);
+    run(&cluster, "snapshot create other@1");
+    refused(&mut here(&cluster, "snapshot import change other"), "other@1 holds other data");
+    assert_reads_as(&cluster, "other", "other");
+
+    // The same bytes will do, however they came there: here by a write, its undoing and a clone.
+    change(&cluster, "other", "other", &["write -P 0 25M 1"]);
+    run(&cluster, "snapshot create other@mended");
+    run(&cluster, "volume clone other@mended clone");
+    run(&cluster, "snapshot create clone@1");
+    run(&cluster, "snapshot import change clone");
+    assert_reads_as(&cluster, "clone@2", "2");
+
+    run(&cluster, "snapshot export disk@2 unchecked --from disk@1 --by-name");
+    run(&cluster, "snapshot rollback other@1 --yes");
+    run(&cluster, "snapshot import unchecked other@a");
+    run(&cluster, "snapshot rollback other@1 --yes");
+    run(&cluster, "snapshot import change other@b --by-name");
+}
+
+#[test]
+#[should_panic = "known issue streams-4"]
+fn a_diff_of_cephs_is_refused_by_another_base_of_the_same_name() {
+    let cluster = start();
+    run(&cluster, "volume create other --size 1M");
+    sh(&cluster, &format!("qemu-io -f raw -c 'write 0 4k' {}", cluster.uri(0, "other")));
+    run(&cluster, "snapshot create other@1");
+    // What `rbd export-diff` says of an empty image that has not changed between its snapshots 1 and 2.
+    let names = b"rbd diff v1\nf\x01\0\0\x001t\x01\0\0\x002s";
+    fs::write(cluster.scratch("diff"), [&names[..], &MIB.to_le_bytes(), b"e"].concat()).unwrap();
+    let status = here(&cluster, "snapshot import diff other").status().unwrap();
+    assert!(!status.success(), "known issue streams-4: it was applied to another image's snapshot");
+}
+
+#[test]
+fn no_guest_opens_a_volume_while_an_import_writes_to_it() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "snapshot export disk@1 1.stream");
+    run(&cluster, "snapshot export disk@2 2.stream --from disk@1");
+    let guest = format!("qemu-io -f raw -c 'write 25M 4k' {}", cluster.uri(0, "copy"));
+    for name in ["1", "2"] {
+        let mut import = here(&cluster, "snapshot import - copy");
+        let mut import = import.stdin(Stdio::piped()).spawn().unwrap();
+        let stream = fs::read(cluster.scratch(&format!("{name}.stream"))).unwrap();
+        let (most, end) = stream.split_at(stream.len() - 1);
+        import.stdin.as_ref().unwrap().write_all(most).unwrap();
+        eventually("the import", || (open_on(&cluster, "copy")? != json!([])).then_some(()));
+        refused(&mut command(&cluster, &guest), "an import is writing to it");
+
+        import.stdin.take().unwrap().write_all(end).unwrap();
+        assert!(import.wait().unwrap().success());
+        assert_reads_as(&cluster, "copy", name);
+        assert_reads_as(&cluster, &format!("copy@{name}"), name);
+        eventually("its end", || (open_on(&cluster, "copy")? == json!([])).then_some(()));
+    }
+
+    // No gateway could keep out the guests of another.
+    run(&cluster, "snapshot rollback copy@1 --yes");
+    run(&cluster, "volume share copy");
+    refused(&mut here(&cluster, "snapshot import 2.stream copy@3"), "volume unshare copy");
+}
+
+#[test]
+fn an_import_that_waits_for_its_gateway_spares_the_next_volume_of_that_name() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "snapshot export disk@1 whole");
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line =
+        format!("snapshot import whole copy --gateway nbd://{}", silent.local_addr().unwrap());
+    let mut hung = here(&cluster, &line).spawn().unwrap();
+    let connection = silent.accept().unwrap();
+    run(&cluster, "volume delete copy --yes");
+    run(&cluster, "snapshot import whole copy");
+
+    drop(connection);
+    assert!(!hung.wait().unwrap().success());
+    assert_reads_as(&cluster, "copy", "1");
 }
 
 #[test]

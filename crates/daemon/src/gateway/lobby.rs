@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{fs, future, io};
 
 use anyhow::{Context, bail, ensure};
+use ballast_gateway::Opener;
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
 use ballast_wire::control::AttachError;
 use rustls::pki_types::pem::PemObject;
@@ -30,7 +31,7 @@ use super::probe::Route;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
-use super::{Start, export_description};
+use super::{Start, export_description, split_token};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -295,8 +296,10 @@ async fn negotiate(
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
-                let size = lanes.open(name.clone()).await.map(|it| claim.insert(it).size);
-                let mut size = size.map_err(|error| refusal(&name, error));
+                let (volume, token) = split_token(&name);
+                let opened = lanes.open_for(volume.into(), Opener::Newcomer, token).await;
+                let size = opened.map(|it| claim.insert(it).size);
+                let mut size = size.map_err(|error| refusal(volume, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
                     handshake.set_description(export_description(lanes.identity.cluster, volume));
                 }

@@ -239,7 +239,7 @@ async fn open(
 ) -> anyhow::Result<Claim> {
     let opened = match resumed {
         Some(standing) => lanes.resume(volume.to_owned(), standing).await,
-        None => lanes.open_for(volume.to_owned(), opener).await,
+        None => lanes.open_for(volume.to_owned(), opener, None).await,
     };
     opened.map_err(refusal)
 }
@@ -256,7 +256,9 @@ fn refusal(error: OpenError) -> anyhow::Error {
     let status = match error {
         OpenError::Attach(Unknown | Forbidden | HostNotAllowed) => Status::InvalidHost,
         OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum)
-        | OpenError::Crowded => Status::Busy,
+        | OpenError::Crowded
+        | OpenError::Importing
+        | OpenError::NotAlone => Status::Busy,
     };
     anyhow::Error::new(error).context(status)
 }
