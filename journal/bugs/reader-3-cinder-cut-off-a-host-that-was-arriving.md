@@ -12,3 +12,6 @@ so the second instance could not use its disk. With the two begun within 80 ms o
 **Test.** A step in `packaging/cinder/tests/life.py` records the connector late, and was seen to fail without the fix. The race now cuts the host off in none of 30 tries.
 
 **Cost.** A detachment takes 5 s longer while the volume has an attachment that is only reserved, as when an instance is shelved. A database that takes longer than that to record a connector would bring the fault back.
+
+**Attacked.** Under Cinder's own API and manager, one or two instances detached while another attached, on the same host or another, all within 100 ms. The volume allowed exactly the arriving host in all 16 tries.
+The cost is wider than is said above: the wait is under the lock that the attachment needs, so in 14 of them the race took 5 s longer for each detachment.
