@@ -34,6 +34,15 @@ It costs one write to shared memory in each turn that ends a guest's write, whic
 
 **Any 32 restarts pushed the gap out.** Gaps that follow a proved restart, or a split, now go first. `the_proof_counts_though_its_gateway_is_unheard_…` failed before.
 
+**A lane that reached no member was not heard,** though it reached the monitors or another node. After 1.5 s it now sends its proofs by way of the leader and of the node that it last heard. Nobody is trusted for that: a proof needs the primary's key, and a relay ends no wait.
+And an idle lane that reached no monitor never learned of the restart, so a lane that has had no leader for 1.2 s now asks nodes for the map. The first three stories in `relays` failed before.
+It costs three kinds of message, and one more question with each poll of a lane that has no leader. A carrier passes on at most 2,500 relays a second, and 500 for one credential, and beyond that it hears from each lane once in two seconds.
+In a cold start of 48 nodes and 24 gateways nothing was relayed. With every reminder lost, the leader was sent 3,655 relays in 10 s. Forged and replayed ones changed nothing, and one gateway's flood kept no proof out. No fleet of full size was tried.
+The stories that lose reminders now lose relays too, so that the proof comes as late as it did.
+
+**Wall clocks chose who was waited for.** A lane that booted was told of the waiting nodes by the wall clock, so after a step they waited the full 10 s for it (`even_if_the_leaders_wall_clock_…` failed before). The leader now goes by its own running time, and for its first 30 s names every node.
+A step also made the monitors forget a volume that a lane had just given back, so that nobody waited for that lane. No gap between two such times now counts for more than 10 s of the 60 (`a_step_of_the_clock_…`, a unit test).
+
 **Still open: the gateway is not heard.** A silent gateway cannot be told from a dead one, so to wait for it without a limit would let any dead gateway stop its volumes for ever. After the wait others are served until it is heard.
 `nor_once_the_members_have_given_up_…` shows that, and `no_old_data_is_read_once_…` shows it after a takeover. Both are expected to fail.
 Nor can any limit on the gaps be done without, which `and_through_as_many_power_cuts` shows, and is expected to fail.
@@ -42,7 +51,8 @@ So an exact answer takes room for each power cut, in every checkpoint. To believ
 
 We built a wait that lasts until the monitors end the gateway, and it failed. They end a lane that holds a volume only when another wants that volume, so a dead gateway stopped the readers of a shared one for good, and the takeover read old data as before.
 To end silent lanes sooner would only move the limit. Take a gateway that is cut off from everybody after an acknowledgement, and one that dies just before it sends that write: once the disks have forgotten, nobody else can tell the two apart, and the second must not be waited for.
-That argument does not cover a lane that reaches the monitors and none of the members. To wait for it without a limit would let a liar stop volumes that it has given back. The leader could pass its proofs on instead, which has not been built, since a large fleet's cold start would send them all through the leader.
+The same holds for any proof that takes longer than the wait: because few nodes of many can be reached and the lane has yet to find one, or because the rations are spent, by five hostile gateways or by a whole fleet that reaches no member.
+No carrier can pass on without limit, and until a proof arrives the members cannot tell its lane from one that has none and keeps silent. To wait without a limit for a lane that renews its lease would let a liar stop volumes that it has given back. More routes or larger rations would only move the limit.
 
 **Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible for a gateway whose host ends with the members. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
 and every member's disk forgets it. In the other, it is never sent. Only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.

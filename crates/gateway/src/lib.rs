@@ -361,6 +361,9 @@ impl Machine for Gateway {
             (Peer::Node(node), Message::Reminded(incarnation)) => {
                 self.in_flight.reminders.handle_answer(self.lane.feed.map(), node, incarnation)
             }
+            (Peer::Monitor(_) | Peer::Node(_), Message::Carried(to)) => {
+                self.in_flight.reminders.relays.handle_carried(&mut self.lane, now, from, to)
+            }
             (Peer::Monitor(_), Message::ToGateway(message)) => self.handle_monitor(now, message),
             (_, Message::Map(message)) => self.handle_map(now, from, message),
             _ => {}

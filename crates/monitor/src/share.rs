@@ -39,6 +39,8 @@ enum Kind {
     Request,
     /// A boot, which sends a new epoch to the whole fleet, or a call for the map to be sent again.
     Start,
+    /// Proofs for a node, of which the leader has a ration besides.
+    Relay,
 }
 
 impl Kind {
@@ -60,6 +62,7 @@ impl Kind {
                 | FromGateway::Diff { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,
+            Message::FromGateway(FromGateway::Relay(_)) => Self::Relay,
             _ => Self::Upkeep,
         }
     }
@@ -67,7 +70,7 @@ impl Kind {
     fn price(self) -> Duration {
         match self {
             Self::Upkeep => Duration::from_micros(100),
-            Self::Request => Duration::from_micros(200),
+            Self::Request | Self::Relay => Duration::from_micros(200),
             Self::Start => Duration::from_millis(10),
         }
     }

@@ -44,6 +44,8 @@ use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::client::{Refusal, Reminder, Request};
 use ballast_wire::control::Rejection;
 use ballast_wire::layers::is_barred;
+use ballast_wire::old_disks::Proof;
+use ballast_wire::relay::Carrier;
 use ballast_wire::replica::{Body, Envelope, Follow, Lead};
 use ballast_wire::{Machine, MapMessage, Marker, Message, Tempo};
 
@@ -72,6 +74,7 @@ pub struct Node {
     groups: Groups,
     senders: Senders,
     held: Held,
+    carrier: Carrier,
     next_tick: Time,
 }
 
@@ -86,6 +89,7 @@ impl Node {
             groups: Groups::default(),
             senders: Senders::default(),
             held: Held::default(),
+            carrier: Carrier::default(),
             next_tick: Time(0),
         }
     }
@@ -202,6 +206,11 @@ impl Node {
         match (from, message) {
             (Peer::Gateway(gateway), Message::Request(request)) => self.request(gateway, request),
             (Peer::Gateway(lane), Message::Reminder(reminder)) => self.reminder(lane, reminder),
+            (Peer::Gateway(lane), Message::Relay(relay)) if relay.to != self.cx.id => {
+                let cx = &mut self.cx;
+                self.carrier.carry(cx.now, cx.feed.map(), lane, relay, &mut cx.out)
+            }
+            (_, Message::Relay(relay)) => self.heed_proofs(&relay.proofs),
             (Peer::Node(node), Message::Replica(envelope)) => self.envelope(node, envelope),
             (Peer::Monitor(_), Message::ToNode(message)) => {
                 self.session.handle(&mut self.cx, &mut self.groups, message)
@@ -291,15 +300,24 @@ impl Node {
         if cx.store.is_faulty() {
             return;
         }
-        for proof in reminder.proofs.iter().take(Reminder::MAX_PROOFS) {
-            if let Some(group) = self.groups.stir(proof.group) {
-                group.replica.heed_gateway(cx, proof.acknowledged, proof.pass);
-            }
-        }
+        self.heed_proofs(&reminder.proofs);
+        let cx = &mut self.cx;
         // One from before the node's start, or before a split, may have left some out.
         if (reminder.incarnation, reminder.group_bits) == (cx.incarnation, cx.map().group_bits()) {
             cx.writers.handle_reminder(lane);
             cx.out.push_back((from, Message::Reminded(cx.incarnation)));
+        }
+    }
+
+    /// A relay is never held, since it would be at its carrier's expense. Its lane sends it again.
+    fn heed_proofs(&mut self, proofs: &[Proof]) {
+        if !self.session.is_serving() || self.cx.store.is_faulty() {
+            return;
+        }
+        for proof in proofs.iter().take(Reminder::MAX_PROOFS) {
+            if let Some(group) = self.groups.stir(proof.group) {
+                group.replica.heed_gateway(&mut self.cx, proof.acknowledged, proof.pass);
+            }
         }
     }
 

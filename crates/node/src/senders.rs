@@ -38,7 +38,8 @@ impl Senders {
             // Its pass is checked next, so that it can be refused.
             (Peer::Gateway(_), Message::Request(_)) => true,
             // Each position counts only with the primary's proof.
-            (Peer::Gateway(_), Message::Reminder(_)) => true,
+            (Peer::Gateway(_), Message::Reminder(_) | Message::Relay(_)) => true,
+            (_, Message::Relay(relay)) => relay.to == cx.id,
             (Peer::Node(_), Message::Pong { .. }) => true,
             (Peer::Node(node), Message::Replica(envelope)) => {
                 self.admit_envelope(cx, node, envelope)

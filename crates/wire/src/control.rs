@@ -530,12 +530,14 @@ pub enum FromGateway {
     /// One for each group in which a request has waited for seconds, the longest first. Repeated
     /// while that lasts, and sent empty at the end.
     Waits(Vec<Wait>),
+    /// To be passed on. Answered with [`Message::Carried`](crate::Message::Carried).
+    Relay(crate::relay::Relay),
 }
 
 impl FromGateway {
     /// Whether a monitor that does not lead passes it on. Open volumes depend on nothing else.
     pub fn is_relayed(&self) -> bool {
-        matches!(self, Self::Complaints(_) | Self::Waits(_))
+        matches!(self, Self::Complaints(_) | Self::Waits(_) | Self::Relay(_))
     }
 }
 

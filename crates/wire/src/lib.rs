@@ -18,6 +18,7 @@ mod log;
 mod machine;
 mod map_feed;
 pub mod old_disks;
+pub mod relay;
 pub mod replica;
 mod requests;
 pub mod send_queue;
@@ -85,6 +86,10 @@ pub enum Message {
     Reminder(client::Reminder),
     /// Answers [`Message::Reminder`], with the node's life.
     Reminded(ballast_map::Incarnation),
+    /// Gateway to a node that is to pass it on, and that node or the leader to the one that it is for.
+    Relay(relay::Relay),
+    /// Tells a gateway that its relay for this node has been passed on, or that the node is down.
+    Carried(ballast_map::NodeId),
 }
 
 impl Message {

@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_millis(600);
 const OVERDUE: Duration = Duration::from_millis(100);
 /// After so long with no leader, the map's monitors may all have been replaced.
 const ADRIFT: Duration = Duration::from_secs(5);
-/// After so long with no leader, the few archivists are asked too. An election is over sooner.
+/// After so long with no leader, nodes are asked too. An election is over sooner.
 const BEREFT: Duration = Duration::from_millis(1200);
 /// After passing on the whole map, so that a node spends little of its time on that.
 const REST_FOR_EACH_GROUP: Duration = Duration::from_micros(10);
@@ -389,7 +389,7 @@ impl MapFeed {
         (self.named, self.must_ask) = (Epoch(0), false);
         self.shelf.expire(now);
         let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
-        for node in [self.stand_in(), self.archivist(now)].into_iter().flatten() {
+        for node in [self.stand_in(), self.informant(now)].into_iter().flatten() {
             self.stand_ins.retain(|asked| *asked != node);
             self.stand_ins.truncate(2 * COPIES - 1);
             self.stand_ins.push_front(node);
@@ -470,12 +470,20 @@ impl MapFeed {
         self.wanted.1.filter(|_| self.is_behind() && (self.term.is_none() || self.asked.is_some()))
     }
 
-    /// One that a node may ask besides, and not always the same.
-    fn archivist(&self, now: Time) -> Option<Peer> {
+    /// A node to ask besides, and not always the same. A lane asks though it knows of no later map,
+    /// since nobody would tell it of a node that has restarted and waits for its proofs.
+    fn informant(&self, now: Time) -> Option<Peer> {
         let is_bereft = self.unled_since.is_some_and(|since| now - since >= BEREFT);
-        let own = self.node.filter(|_| is_bereft && self.is_behind())?;
-        let others = archivists(&self.map).filter(|node| *node != own);
-        others.min_by_key(|node| mix(now.0 ^ u64::from(node.0))).map(Peer::Node)
+        let draw = |node: &NodeId| mix(now.0 ^ u64::from(node.0));
+        let node = match self.node {
+            _ if !is_bereft => None,
+            None => {
+                self.map.nodes.keys().copied().filter(|it| self.map.is_alive(*it)).min_by_key(draw)
+            }
+            Some(_) if !self.is_behind() => None,
+            Some(own) => archivists(&self.map).filter(|node| *node != own).min_by_key(draw),
+        };
+        node.map(Peer::Node)
     }
 
     /// What can be believed of the news from a node. Checking takes time, so a node that has not been

@@ -13,6 +13,7 @@ mod groups;
 mod hedge;
 mod liveness;
 mod overdue;
+mod relays;
 mod reminders;
 mod retry;
 mod steer;
@@ -371,6 +372,7 @@ impl InFlight {
 
     pub fn handle_heard(&mut self, now: Time, node: NodeId) {
         self.liveness.handle_heard(now, node);
+        self.reminders.relays.last_heard = Some(node);
     }
 
     pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) {

@@ -14,6 +14,7 @@ use ballast_wire::old_disks::{KeptProof, KeptProofs, Proof};
 
 use super::InFlight;
 use super::groups::Groups;
+use super::relays::Relays;
 use crate::lane::Lane;
 
 /// The first and longest waits for an answer.
@@ -36,6 +37,7 @@ pub struct Reminders {
     is_awaited: bool,
     /// When to send next, and how long to wait after that.
     due: Option<(Time, Duration)>,
+    pub relays: Relays,
 }
 
 impl Reminders {
@@ -74,6 +76,7 @@ impl Reminders {
     pub fn handle_answer(&mut self, map: &Map, node: NodeId, incarnation: Incarnation) {
         if map.nodes.get(&node).is_some_and(|info| info.incarnation == incarnation) {
             self.owed.remove(&node);
+            self.relays.handle_answer(node);
         }
         if self.owed.is_empty() {
             (self.inherited, self.due) = Default::default();
@@ -129,9 +132,10 @@ impl Reminders {
             }
         }
         let (epoch, group_bits) = (map.epoch, map.group_bits());
-        for (node, mut proofs) in lists {
-            proofs.truncate(Reminder::MAX_PROOFS);
-            let incarnation = map.nodes[&node].incarnation;
+        lists.values_mut().for_each(|proofs| proofs.truncate(Reminder::MAX_PROOFS));
+        self.relays.handle_round(lane, now, &lists);
+        for (node, proofs) in lists {
+            let incarnation = lane.feed.map().nodes[&node].incarnation;
             let reminder = Reminder { incarnation, epoch, group_bits, proofs };
             lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
         }

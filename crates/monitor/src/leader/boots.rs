@@ -19,12 +19,16 @@ use crate::state::Command;
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
 /// interval instead of three; but not once the leader is this old.
 const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(30));
+/// Several times as long as a node waits for writers after its start.
+const LATELY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Boots {
     challenges: BTreeMap<NodeId, u64>,
     believed: BTreeMap<NodeId, Boot>,
     proposed: Vec<(NodeId, u64)>,
+    /// When this leader last proposed each node's boot.
+    started: BTreeMap<NodeId, Time>,
     /// Found once for all the welcomes of an epoch, since it takes a look at every open volume.
     writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
     /// When a node last booted.
@@ -74,9 +78,15 @@ impl Boots {
             boot.behind_marker &= world.consensus.was_vouched_for()
                 || progress.heartbeat(world.state, node).is_some();
             self.proposed.push((node, boot.nonce));
+            self.started.insert(node, world.now);
             commands.extend(progress.unsaved(world.state, node));
             commands.push(Command::Boot(node, Box::new(boot)));
         }
+    }
+
+    /// Whether the node may still be waiting for writers. Any may have started just before the election.
+    pub fn may_have_just_started(&self, now: Time, node: NodeId) -> bool {
+        now - self.started.get(&node).copied().unwrap_or_default() < LATELY
     }
 
     pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {

@@ -15,6 +15,7 @@ use ballast_wire::control::{
 };
 
 use super::World;
+use super::boots::Boots;
 use super::reminders::{REMIND_EVERY, Reminders};
 use crate::admin::MAX_NAME;
 use crate::state::{Command, GatewayCommand, State, Volume};
@@ -211,7 +212,7 @@ impl Gateways {
         !state.is_current(life.0, life.1) || self.ending.contains(&life)
     }
 
-    pub fn decide(&mut self, world: &mut World, commands: &mut Vec<Command>) {
+    pub fn decide(&mut self, world: &mut World, nodes: &Boots, commands: &mut Vec<Command>) {
         let state = world.state;
         self.ending.clear();
         self.boots.retain(|&gateway, (nonce, name, replaces, version)| {
@@ -219,7 +220,8 @@ impl Gateways {
             let reply = match state.map.gateways.get(&gateway).copied() {
                 _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
-                    let past = state.past_of(gateway, world.unix_ms);
+                    let past =
+                        state.past_of(gateway, |it| nodes.may_have_just_started(world.now, it));
                     ToGateway::Welcome {
                         nonce,
                         incarnation,

@@ -45,6 +45,7 @@ use ballast_map::{Change, Delta, Epoch, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{
     Complaint, FromGateway, FromNode, Rejection, ToGateway, ToNode, Trouble,
 };
+use ballast_wire::relay::Carrier;
 use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
 
 use crate::admin::{Key, Request};
@@ -112,6 +113,7 @@ pub struct Leader {
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
     calm: calm::Calm,
+    carrier: Carrier,
     cuts: cuts::Cuts,
     gateways: gateways::Gateways,
     migrations: migrations::Migrations,
@@ -148,6 +150,7 @@ impl Leader {
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
             calm: calm::Calm::new(state),
+            carrier: Default::default(),
             cuts: Default::default(),
             gateways: Default::default(),
             migrations: Default::default(),
@@ -224,6 +227,9 @@ impl Leader {
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Flattening(progress))) => {
                 self.layers.hear_progress(world.state, gateway, progress);
+            }
+            (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Relay(relay))) => {
+                self.carrier.carry(world.now, &world.state.map, gateway, relay, world.outbox);
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
@@ -466,7 +472,7 @@ impl Leader {
         }
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
-        self.gateways.decide(world, &mut commands);
+        self.gateways.decide(world, &self.boots, &mut commands);
         if has_ticked {
             self.gateways.retire_idle(world, &mut commands);
         }

@@ -74,9 +74,16 @@ fn cause(world: &World, stalls: &Stalls, wait: &Wait) -> String {
         _ if !down.is_empty() => {
             format!("it is without {}, which the monitors cannot reach", list(&down))
         }
-        _ if !wait.is_write && group.acting.iter().all(|it| state.has_just_started(*it, world.unix_ms)) => {
+        _ if !wait.is_write && group.acting.iter().all(|it| seems_new(world, *it)) => {
             "its members have just started, and may be waiting for another gateway that has had the volume".into()
         }
         _ => format!("{} is slow to answer", name(asked)),
     }
+}
+
+/// This goes by the wall clock, as the node's age in `status` does, so it is good only for a hint.
+fn seems_new(world: &World, node: NodeId) -> bool {
+    const LATELY_MS: u64 = 30_000;
+    let record = world.state.nodes.get(&node);
+    record.is_some_and(|it| world.unix_ms.saturating_sub(it.since_ms) < LATELY_MS)
 }

@@ -15,8 +15,8 @@ use super::State;
 /// Far longer than it takes to save the nodes' marks, which then vouch for the writes.
 const REMEMBERED_MS: u64 = 60_000;
 const MAX_REMEMBERED: usize = 1024;
-/// Several times as long as a node waits after its start.
-const LATELY_MS: u64 = 30_000;
+/// The times are by the wall clocks of any leaders, so a long gap between two may be only a step.
+const MAX_GAP_MS: u64 = 10_000;
 
 /// The last volumes that a lane has given back, each with the time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,11 +24,14 @@ pub struct GivenBack(VecDeque<(VolumeId, u64)>);
 
 impl GivenBack {
     pub fn note(&mut self, volume: VolumeId, unix_ms: u64) {
-        while self.0.pop_front_if(|(_, at)| unix_ms.saturating_sub(*at) > REMEMBERED_MS).is_some() {
-        }
-        if self.0.len() == MAX_REMEMBERED {
-            self.0.pop_front();
-        }
+        let (mut age, mut later) = (0, unix_ms);
+        let recent = self.0.iter().rev().take(MAX_REMEMBERED - 1).take_while(|(_, at)| {
+            age += later.saturating_sub(*at).min(MAX_GAP_MS);
+            later = *at;
+            age <= REMEMBERED_MS
+        });
+        let old = self.0.len() - recent.count();
+        self.0.drain(..old);
         self.0.push_back((volume, unix_ms));
     }
 }
@@ -40,19 +43,14 @@ impl State {
         all.filter(|(_, volumes): &(_, VolumeSet)| !volumes.is_empty()).collect()
     }
 
-    pub fn past_of(&self, lane: GatewayId, unix_ms: u64) -> LanePast {
+    pub fn past_of(&self, lane: GatewayId, has_just_started: impl Fn(NodeId) -> bool) -> LanePast {
         let is_writer = self.written_by(lane).next().is_some();
-        let is_waiting = |node: &NodeId| is_writer && self.has_just_started(*node, unix_ms);
+        let is_waiting = |node: &NodeId| is_writer && has_just_started(*node);
         LanePast {
             incarnation: self.gateways[&lane].previous,
             epoch: self.map.epoch,
             awaited_by: self.nodes.keys().copied().filter(is_waiting).collect(),
         }
-    }
-
-    /// Whether the node may still be waiting for writers.
-    pub fn has_just_started(&self, node: NodeId, unix_ms: u64) -> bool {
-        self.nodes.get(&node).is_some_and(|it| unix_ms.saturating_sub(it.since_ms) < LATELY_MS)
     }
 
     /// The volume that a holder of `export` can write, if there is one.
@@ -68,5 +66,20 @@ impl State {
             let held = gateway.volumes.iter().filter_map(|export| self.written_through(*export));
             held.chain(gateway.given_back.0.iter().map(|(volume, _)| *volume))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_clock_does_not_forget_a_volume_that_was_just_given_back() {
+        let mut given_back = GivenBack::default();
+        given_back.note(VolumeId(1), 0);
+        given_back.note(VolumeId(2), 3_600_000);
+        assert_eq!(given_back.0.len(), 2);
+        (1..=100).for_each(|second| given_back.note(VolumeId(3), 3_600_000 + second * 1000));
+        assert_eq!(given_back.0.len(), 61);
     }
 }

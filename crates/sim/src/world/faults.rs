@@ -1,8 +1,10 @@
 //! Starting processes, and everything that can befall one or its disk.
 
+use std::time::Duration;
+
 use ballast_cast::Cast;
 use ballast_gateway::Gateway;
-use ballast_map::{ClusterId, DiskId, NodeId, Peer, Time};
+use ballast_map::{ClusterId, DiskId, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::{Monitor, Stored};
 use ballast_node::Node;
 use ballast_store::testing::SimDisk;
@@ -146,6 +148,14 @@ impl Cluster {
         self.trace.note(now, format_args!("the clock of {peer} gains {parts} parts in a million"));
         self.process(peer).clock.drift(now, parts);
         self.wake(peer, now);
+    }
+
+    /// Until it restarts, the monitor's wall clock is this far ahead.
+    pub fn step_wall_clock(&mut self, monitor: MonitorId, ahead: Duration) {
+        self.trace.note(self.now, format_args!("the wall clock of {monitor} is {ahead:?} ahead"));
+        if let Role::Monitor { machine: Some(machine), .. } = &mut self.process(monitor).role {
+            machine.handle_wall_clock(ahead.as_secs() * 1000);
+        }
     }
 
     /// The process's processor, which can be made slower.

@@ -22,13 +22,14 @@ fn forget_a_write() -> (Script, [NodeId; 3]) {
 fn forget_a_write_and_start(members: usize) -> (Script, [NodeId; 3]) {
     let mut s = Script::exclusive();
     s.lose(Route::default().only("Reminder"));
+    s.lose(Route::default().only("Relay"));
     let all = lose_power_and_a_write(&mut s);
     all.into_iter().take(members).for_each(|node| s.start(node));
     s.run_for(seconds(5));
     (s, all)
 }
 
-fn lose_power_and_a_write(s: &mut Script) -> [NodeId; 3] {
+pub fn lose_power_and_a_write(s: &mut Script) -> [NodeId; 3] {
     let [a, b, c, ..] = s.cast;
     s.write(block(0, 0));
     s.run_for(seconds(2));
@@ -286,6 +287,14 @@ fn and_through_as_many_power_cuts() {
     assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
 }
 
+/// The first gateway's proofs go by no other way either.
+fn cut_reminders(s: &mut Script, cut: Cut) -> Route {
+    s.lose(Route::out_of(gateway(0)).only("Relay"));
+    let reminders = Route::out_of(gateway(0)).only("Reminder");
+    s.cut(reminders, cut);
+    reminders
+}
+
 /// The forgotten block is read, so the history shows any answer to be wrong.
 fn assert_is_not_read(s: &mut Script, reader: Connection, reminders: Route) {
     let request = s.attempt(reader, Intent::Read, block(0, 1));
@@ -302,8 +311,7 @@ fn another_gateways_read_waits_for_a_reminder_that_is_late_or_lost() {
     for cut in [Cut::Holds, Cut::Drops] {
         let mut s = Script::shared();
         let other = s.open(gateway(1), VOLUME);
-        let reminders = Route::out_of(gateway(0)).only("Reminder");
-        s.cut(reminders, cut);
+        let reminders = cut_reminders(&mut s, cut);
         lose_power_and_a_write(&mut s).into_iter().for_each(|node| s.start(node));
         assert_is_not_read(&mut s, other, reminders);
     }
@@ -313,7 +321,7 @@ fn another_gateways_read_waits_for_a_reminder_that_is_late_or_lost() {
 fn even_if_the_members_restart_again_meanwhile() {
     let mut s = Script::shared();
     let other = s.open(gateway(1), VOLUME);
-    let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+    let reminders = cut_reminders(&mut s, Cut::Drops);
     let members = lose_power_and_a_write(&mut s);
     members.into_iter().for_each(|node| s.start(node));
     s.until_active(&members);
@@ -324,7 +332,7 @@ fn even_if_the_members_restart_again_meanwhile() {
 #[test]
 fn or_if_the_writer_has_given_the_volume_back() {
     let mut s = Script::exclusive();
-    let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+    let reminders = cut_reminders(&mut s, Cut::Drops);
     let members = lose_power_and_a_write(&mut s);
     let writer = s.guest;
     s.hang_up(writer);
@@ -338,7 +346,7 @@ fn or_if_a_node_that_was_up_all_along_is_about_to_join() {
     for replaced in 1..=2 {
         let mut s = Script::shared();
         let other = s.open(gateway(1), VOLUME);
-        let reminders = s.lose(Route::out_of(gateway(0)).only("Reminder"));
+        let reminders = cut_reminders(&mut s, Cut::Drops);
         let members = lose_power_and_a_write(&mut s);
         members.into_iter().for_each(|node| s.start(node));
         s.until_active(&members);
@@ -464,6 +472,22 @@ fn one_that_has_lost_power_too_delays_nothing_once_it_is_back() {
     s.power_off(gateway(0));
     [a, b, c].into_iter().for_each(|node| s.restart(node));
     s.until_active(&[a, b, c]);
+    let request = s.attempt(other, Intent::Read, block(0, 0));
+    s.start(gateway(0));
+    s.run_for(seconds(1));
+    assert!(s.is_answered(request));
+}
+
+#[test]
+fn even_if_the_leaders_wall_clock_is_stepped_meanwhile() {
+    let mut s = Script::shared();
+    let [a, b, c, ..] = s.cast;
+    let other = s.open(gateway(1), VOLUME);
+    s.power_off(gateway(0));
+    [a, b, c].into_iter().for_each(|node| s.restart(node));
+    s.until_active(&[a, b, c]);
+    let leader = s.leader().expect("there is a quorum");
+    s.step_wall_clock(leader, seconds(3600));
     let request = s.attempt(other, Intent::Read, block(0, 0));
     s.start(gateway(0));
     s.run_for(seconds(1));

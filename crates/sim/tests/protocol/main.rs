@@ -20,6 +20,7 @@ mod membership;
 mod monitors;
 mod peering;
 mod reads;
+mod relays;
 mod repair;
 mod reserve;
 mod returns;
