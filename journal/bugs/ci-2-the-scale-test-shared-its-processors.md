@@ -22,3 +22,7 @@ Nodes report both for operations that had nothing ahead of them. A disk that is 
 **Test.** `a_slow_disk_is_sidelined_though_the_fleet_is_starved` failed before. Over twelve seeds on six kinds of hardware the verdict came after 9 to 21 s, no other node was sidelined, and none was readmitted in the minute after.
 
 **Cost.** A few more bytes in a heartbeat, once a second. A disk that is only sometimes slow, or that never runs empty, is still not judged until the shortage is over.
+
+**Attacked.** Real clusters of 24 nodes were starved in five ways. With every node starved, no healthy one was sidelined, and a slow disk was within 9 s. With ten starved, eight were, which is [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md).
+In the simulator this rule blamed nobody where every disk took 15 ms longer for 10 to 70% of its reads or writes, nor for a hot chunk. With 30% of reads slow on an idle fleet, the older rule of lags sidelined four of 24 in two minutes, and that was not looked into.
+A disk that turned slow just as a deep overload began was sidelined within 16 s in only 1 run of 12. No healthy node was.

@@ -11,6 +11,9 @@ Offered only 3,000 a second, the same disks kept up 2,548 to 2,795 on eight seed
 
 **Fix.** The overload is the same, and must be served at 95% of what the disks keep up at 3,000. On the test's own seed that is 2,655 a second, where the old limit was 2,530.
 
+**Attacked.** The new limit was looser in one way: 3,000 a second is an overload too, so a fault that lowered both figures would have passed down to 2,280. The test now also keeps the old limit of 2,530 as a floor.
+Every test of `saturation.rs` passed on 50 other seeds, and the disks never served less than that floor.
+
 ## health3-2: a pause of the leader passed for an overload
 
 **How it showed.** On noisy hardware, 1 seed of 112 took 315 ms to drop a slow disk, where 50 ms are allowed.

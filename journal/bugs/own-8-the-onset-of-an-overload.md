@@ -46,3 +46,7 @@ Leaving out every request that a crowd had joined was simpler, but when all disk
 
 **What sharing does not promise.** Where disks are the limit, the whole cluster serves under half its usual rate for a second or so, as the journals' first checkpoints fall due. The modest volume then asks for more than its share, and falls behind with the rest.
 Three seconds after such an onset its median wait was 435 ms in the median seed, and is now about 130 ms, with 525 ms in the worst of 48.
+
+**The rest, attacked.** An overload of processors, disks or links began together with a slow disk, on four seeds each, and no healthy node was sidelined.
+A gateway that always claimed to have a window changed nothing for others. One that claimed a huge queue on its way held another gateway's busy volume to a tenth of its rate, and one that claimed a huge use to under a third. A quiet volume felt neither.
+Both fields are older than this fix, and [security.md](../../docs/operating/security.md#what-is-not-defended) now says that nodes believe them.

@@ -47,3 +47,5 @@ The test is `a_node_that_wants_many_keys_waits_for_a_busy_monitor`.
 Other work took an unknown part of those cores, so the times say little. **The whole shape has not been run since,** and own-11 stays open until it has.
 
 **Cost.** If every monitor hangs just as a node starts, that node reaches its peers after up to 10 s, where it took under one.
+
+**Attacked.** The longer wait for tickets was only read, and not run. No longer wait than that cost was found, since a change of leader, a lost link or any answer ends it.

@@ -87,7 +87,8 @@ fn when_disks_are_the_limit() {
     load.run(&mut cluster, seconds(4));
     let sustained = load.run(&mut cluster, OVERLOAD).0.len() as f64 / OVERLOAD.as_secs_f64();
     assert!((2400.0..2900.0).contains(&sustained), "{sustained} a second is not what they can do");
-    overload(6000.0, limit, |_| 0.95 * sustained);
+    // That is an overload too, so a fault of overloads would lower both figures. The floor is 80% of a usual peak.
+    overload(6000.0, limit, |_| (0.95 * sustained).max(2530.0));
 }
 
 #[test]

@@ -134,3 +134,22 @@ fn a_slow_disk_is_sidelined_though_the_fleet_is_starved() {
     assert!(rig.is_sidelined(rig.patient), "no verdict in 55 s");
     assert_eq!(verdicts(&mut rig.cluster), 1);
 }
+
+/// On a real host an operation is done by a thread, which waits for a processor as its node does. So
+/// the node sees it unfinished for long, though the disk is well.
+#[test]
+fn starved_hosts_are_not_taken_for_slow_disks() {
+    let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+    let mut rig = Rig::new(Hardware::Fast, 0, 24, profile);
+    let mut processors = Processors::new(&rig.cluster, seconds(1));
+    processors.next_turns.retain(|node, _| node.0 < 10);
+    for slice in 0..2000 {
+        if slice == 250 {
+            let waits = Some(DiskFault::Slow(millis(50)));
+            processors.next_turns.keys().for_each(|node| rig.cluster.afflict(*node, waits));
+        }
+        processors.deal(&mut rig.cluster);
+        rig.run(SLICE, |_, _| {});
+    }
+    assert_eq!(rig.verdicts(), []);
+}

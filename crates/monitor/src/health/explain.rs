@@ -52,11 +52,11 @@ fn micros(time: Duration) -> u64 {
 }
 
 impl Record {
-    /// Why it is sidelined, where the median node has lagged for `usual`.
-    pub(super) fn describe(&self, now: Time, usual: Duration) -> String {
-        if let Some(quickest) = self.trials.slowness(now) {
+    /// Why it is sidelined, where the median node has lagged for `usual`. Its trials may have shown a `slowness`.
+    pub(super) fn describe(&self, slowness: Option<Duration>, usual: Duration) -> String {
+        if let Some(quickest) = slowness {
             return format!(
-                "its disk takes {quickest:.1?} with nothing else to do, far longer than the others'"
+                "its disk takes {quickest:.1?} with nothing else to do, far longer than the others': the disk is slow, or its host is short of processors"
             );
         }
         let ((took, past), disk) = (self.reflex.timing(), self.timings.figures());

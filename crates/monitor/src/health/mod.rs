@@ -381,6 +381,7 @@ impl Health {
             self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
         self.standard = Standard::of(peers().map(|(_, record)| &record.proof));
         self.limits = Limits::of(now, self.norms.past, peers().map(|(_, record)| &record.trials));
+        let trials_tell = trials::are_telling(now, peers().map(|(_, record)| &record.trials));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
@@ -406,7 +407,8 @@ impl Health {
                 Circumstance::Plain
             };
             record.conduct.count(elapsed, circumstance);
-            let is_slow = record.trials.slowness(now).is_some();
+            let slowness = record.trials.slowness(now).filter(|_| trials_tell);
+            let is_slow = slowness.is_some();
             let verdict =
                 match record.conduct.judge(now, node, usual_lag, &mut record.proof, is_slow) {
                     Some(Verdict::Sideline)
@@ -414,7 +416,7 @@ impl Health {
                             && node.may_be_sidelined()
                             && self.ration.take(now, &node.host, state.nodes.len()) =>
                     {
-                        NodeCommand::Sideline { reason: record.describe(now, usual_lag) }
+                        NodeCommand::Sideline { reason: record.describe(slowness, usual_lag) }
                     }
                     Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {
                         NodeCommand::Readmit

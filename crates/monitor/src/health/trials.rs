@@ -1,9 +1,12 @@
-//! A verdict on a disk that no shortage of processors can excuse, or bring about.
+//! A verdict on a disk that no shortage of processors can excuse.
 //!
 //! Where every node waits for a processor, probes say nothing and lags are excused. But a node can bound
 //! the time of an operation that had nothing ahead of it. Waiting for a processor only lengthens the
 //! time until it is seen to be done, and only shortens the time for which it is seen not to be. So a
 //! disk is slow if it is never seen to be quick, and is again and again seen to be slow.
+//!
+//! But the operation may itself be done by a thread that waits for a processor, and a node cannot tell
+//! that from a slow disk. A shortage is excused only if it strikes many, so only a few may be judged here.
 
 use std::time::Duration;
 
@@ -21,6 +24,10 @@ const REPORTS: u32 = 8;
 const FRESH: Duration = Duration::from_secs(5);
 /// With fewer fresh reports than this, there is nothing to compare with.
 const QUORUM: usize = 3;
+/// So many slow reports in a row make a node a suspect, for so long.
+const SUSPICION: (u32, Duration) = (2, Duration::from_secs(30));
+/// There may be so many suspects, or one for each so many nodes: half of what makes a fleet starved.
+const MOST_SUSPECTS: (usize, usize) = (3, 20);
 
 /// The longest that a healthy disk's quickest read takes, and its quickest append.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +50,13 @@ impl Limits {
     }
 }
 
+/// Whether so few disks seem slow that each may be blamed for it.
+pub fn are_telling<'a>(now: Time, nodes: impl Iterator<Item = &'a Trials> + Clone) -> bool {
+    let is_suspect = |node: &&Trials| node.0.iter().any(|series| now < series.suspect_until);
+    let most = MOST_SUSPECTS.0.max(nodes.clone().count() / MOST_SUSPECTS.1);
+    nodes.filter(is_suspect).count() <= most
+}
+
 /// One node's reads, and its appends.
 #[derive(Default)]
 pub struct Trials([Series; 2]);
@@ -53,6 +67,7 @@ struct Series {
     latest: Option<(Time, Duration)>,
     /// How many reports have shown a slow one since any showed a quick one.
     slow: u32,
+    suspect_until: Time,
 }
 
 impl Trials {
@@ -66,6 +81,9 @@ impl Trials {
                 Some(limit) => series.slow.saturating_add((slowest > limit / 2).into()),
                 None => 0,
             };
+            if series.slow >= SUSPICION.0 {
+                series.suspect_until = now + SUSPICION.1;
+            }
         }
     }
 
