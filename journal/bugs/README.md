@@ -110,7 +110,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [own-6](own-6-room-without-the-monitors.md): the same with the monitors down or far away, or after a power cut. Open: both members restart just as one is overfilled
 - [promises-11a](promises-11a-room-for-a-second-copy.md): tenants took the room of a second copy
 - [promises-11a](promises-11a-a-reserve-for-two-deaths.md): disks that were full before two nodes died had no room for second copies. Open: three deaths, or disks that were too full when nodes came or went
-- [space-1, space-2, space-3](space-1-the-reserve-and-odd-shapes.md): a drain or a rebuild could leave a cluster full for tenants, and `status` did not explain the reserve's limits. Open: very unequal groups can outgrow an absent node
+- [space-1, space-2](space-1-the-reserve-and-odd-shapes.md): a drain or a rebuild could leave a cluster full for tenants, and `status` did not explain the reserve's limits
+- [space-3, space-4](space-3-unequal-groups-outgrew-an-absent-node.md): unequal groups outgrew an absent node while the monitors were down, and as it came back. Open: one huge group still can
 - [store-5](store-5-trims-filled-the-index.md): trims filled the index, while the disks showed as empty
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy

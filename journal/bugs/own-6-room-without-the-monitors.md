@@ -19,8 +19,13 @@ The map has one more number for each node, and three messages have changed.
 **What is left.** If the primary has restarted too, no process remembers whether the write was acknowledged. Its commit point is not durable, and the backup's disk may have gone back.
 To withdraw it could then lose an acknowledged write, and to keep it takes room that does not exist, so no cure is possible. `and_though_the_primary_has_restarted_too` shows this, and is expected to fail.
 
-It takes more writes on their way to one disk, as it fills, than the 32nd that is held back: 30 GiB of segments on a disk of 1 TB, and four segments in the test. Two ways to prevent it were worked out, and neither was built.
-A durable commit point would cost every first write a second flush. Room for all that every group may have in flight would take a third of a small disk.
+It takes more writes on their way to one disk, as it fills, than the 32nd that is held back: 30 GiB of segments on a disk of 1 TB, and four segments in the test. Two ways to prevent it were worked out.
+Neither was built, so this is not a failed attempt. These are the reasons.
+
+- **A durable commit point** would let the restarted primary tell. Every first write in a group of two would wait for a second flush. It would help only where the primary's own disk is proved, so not after a power cut of both.
+  And it adds a rule by which entries are discarded. A mistake in that rule loses an acknowledged write, whereas this bug loses nothing and ends when space is freed.
+- **Room for all that may be in flight** would take a third of a small disk, or else smaller allowances, which cost first writes there a round trip. Neither closes the bug. A reservation lapses after a second and is forgotten
+  in a restart, repair may use most of what is held back, and an entry can come later than both. With 100 groups on a disk of over 50 GiB the 32nd already covers every allowance.
 
 **Attacked.** No way was found to withdraw a committed write. In `but_it_keeps_a_write_that_another_primary_has_committed` the other member commits one and forgets that, and its author is then told that there is no room.
-The write stays, and is lost if the rule is removed (`followed-is-not-withdrawn.patch`). The shares do fail when groups are very unequal, which is [space-3](space-1-the-reserve-and-odd-shapes.md).
+The write stays, and is lost if the rule is removed (`followed-is-not-withdrawn.patch`). The shares did fail when groups were very unequal, which was [space-3](space-3-unequal-groups-outgrew-an-absent-node.md).

@@ -1,4 +1,4 @@
-# space-1, space-2, space-3: the reserve and the quotas in clusters of odd shapes
+# space-1, space-2: the reserve in clusters of odd shapes
 
 **space-1: a drain or a rebuild filled the cluster for tenants.** Five nodes were 70% full, and one left. The other four were then 88% full, which a drain allows, but still kept 17% of each disk.
 So every first write got ENOSPC. `status` said only that the disks were too full to keep 27%, since that warning hid the one that names the limit and `keep-room`.
@@ -12,8 +12,3 @@ It now says how much would have to be free, once less is. `status_says_when_the_
 
 Lifting the limit was tried, and no group then waited. But the reserve was 70%, and the four nodes held 340 chunks, where the three large ones alone hold 990. No less would do, since the small disk must hold everything if two large ones die.
 Adding a node must not take two thirds of a cluster away, so the limit stays, as a part of promises-11a. `no_group_waits_though_the_disks_are_that_unequal` is expected to fail.
-
-**space-3: shares assume that groups are alike. Open.** With no answer from the monitors, a primary fills seven eighths of its even share of an absent node. If another primary's groups have taken well over theirs, the sum is too much:
-100 segments and 60 on a disk of 124, which then could not catch up. Nothing is lost. Hashing keeps real groups much closer than that, unless the disk is tiny. `and_however_unequal_its_groups_are` chooses its chunks, and is expected to fail.
-
-No fix has been tried. The leader could tell every primary of an absent node's groups its part of what is left, whenever that falls below its even share.

@@ -65,8 +65,9 @@ pub struct NodeInfo {
     pub incarnation: Incarnation,
     /// Whether it is up, and whether it is waited for.
     pub state: NodeState,
-    /// How much data its disk has room for.
-    pub capacity_segments: u32,
+    /// How much of its disk primaries may share out evenly while it is away and no monitor answers.
+    /// That is all of it, unless some of them have taken much more than their part.
+    pub shareable_segments: u32,
 }
 
 /// The monitors' verdict on a node.

@@ -3,20 +3,22 @@
 //! Such a node is not asked for room, and may be down. Its groups have many primaries, so the leading
 //! monitor adds up their sizes and gives each primary a *quota* of new segments. A primary that has no
 //! answer lets its groups grow to most of their even share of that node's disk, which needs nobody's
-//! word. Only beyond that do first writes wait for the monitors.
+//! word. Only beyond that do first writes wait for the monitors. The map says how much of the disk is
+//! to be shared, which is less than all if some primaries have taken much more than their part.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GroupId, Map, NodeId, Time};
+use ballast_map::{Epoch, GroupId, Map, NodeId, Time};
+use ballast_store::Store;
 use ballast_wire::control::{QuotaWanted, unasked_share};
 
 /// A quota that is older, or half spent, is asked for again, and used meanwhile.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 /// How long a question may go unanswered before the primary goes by its share, and asks again.
 const PATIENCE: Duration = Duration::from_millis(20);
-/// What may be spent before the first answer, so that only a flood waits for it.
+/// How much of its share a primary may spend before the first answer, so that only a flood waits for it.
 const ADVANCE: u32 = 32;
 /// By then other primaries' heartbeats have told of what was trimmed before the first refusal.
 const SURELY_FULL: Duration = Duration::from_millis(300);
@@ -27,6 +29,8 @@ const REFUSAL_LASTS: Duration = Duration::from_millis(100);
 pub(crate) struct Quotas {
     all: BTreeMap<NodeId, Quota>,
     to_ask: BTreeSet<NodeId>,
+    /// The nodes that are not acting in all their home groups, as of that epoch.
+    behind: (Epoch, BTreeSet<NodeId>),
 }
 
 #[derive(Default)]
@@ -60,12 +64,26 @@ pub(crate) enum Verdict {
 }
 
 impl Quotas {
-    /// Whether a group of which `node` lacks a copy may grow.
-    pub fn check(&mut self, now: Time, node: NodeId) -> Verdict {
+    /// Whether `node` has yet to catch up with some group. Those that it has caught up with must then
+    /// leave room for it. A map that travels in summaries does not tell.
+    pub fn is_behind(&mut self, map: &Map, node: NodeId) -> bool {
+        if map.settings.summaries {
+            return false;
+        }
+        if self.behind.0 != map.epoch {
+            let groups = map.groups.iter();
+            let absent = groups.flat_map(|it| it.home.iter().filter(|n| !it.acting.contains(n)));
+            self.behind = (map.epoch, absent.copied().collect());
+        }
+        self.behind.1.contains(&node)
+    }
+
+    /// Whether a group at home on `node` may grow. `share` is [`left_of_stored_share`].
+    pub fn check(&mut self, now: Time, node: NodeId, share: impl FnOnce() -> u32) -> Verdict {
         let quota = self.all.entry(node).or_insert_with(Quota::advance);
         // While it lay unused, the node may have come back, filled up and left again.
-        if now - quota.used >= RENEW_AFTER {
-            (quota.left, quota.asked) = (quota.left.min(ADVANCE), None);
+        if now - quota.used.max(quota.told) >= RENEW_AFTER {
+            (quota.left, quota.asked) = (quota.left.min(ADVANCE).min(share()), None);
         }
         quota.used = now;
         let is_full = quota.full_since.is_some_and(|since| quota.told - since >= SURELY_FULL);
@@ -126,12 +144,19 @@ impl Quotas {
     }
 }
 
+/// As [`left_of_share`], for a `primary` that has no first writes in flight to the groups of `node`.
+pub(crate) fn left_of_stored_share(map: &Map, store: &Store, primary: NodeId, node: NodeId) -> u32 {
+    let led = map.all_groups().filter(|(_, group)| group.primary() == primary);
+    let sizes: Vec<_> = led.map(|(id, _)| (id, store.size_of(id))).collect();
+    left_of_share(map, node, &sizes)
+}
+
 /// How much the groups with these `sizes` may grow, of those that are at home on `node`.
 fn left_of_share(map: &Map, node: NodeId, sizes: &[(GroupId, u32)]) -> u32 {
-    let capacity = map.nodes.get(&node).map_or(0, |info| info.capacity_segments);
+    let shareable = map.nodes.get(&node).map_or(0, |info| info.shareable_segments);
     let all = map.groups.iter().filter(|group| group.home.contains(&node)).count();
     let ours =
         sizes.iter().filter(|(id, _)| map.group(*id).is_some_and(|it| it.home.contains(&node)));
-    let share = unasked_share(capacity, ours.clone().count(), all);
+    let share = unasked_share(shareable, ours.clone().count(), all);
     ours.fold(share, |left, (_, size)| left.saturating_sub(*size))
 }

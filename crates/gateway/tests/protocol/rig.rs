@@ -77,7 +77,7 @@ impl Rig {
             address,
             incarnation: Incarnation(1),
             state: NodeState::Up,
-            capacity_segments: 0,
+            shareable_segments: 0,
         };
         let nodes = (0..3).map(|id| (NodeId(id), node.clone())).collect();
         let map =

@@ -503,6 +503,7 @@ impl Leader {
             commands.extend(self.long_lags.decide(world.now, world.state));
             commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
             self.groups.decide(commands);
+            self.quotas.decide(world.state, commands);
             self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);
         }
         self.health.decide_verdicts(commands);

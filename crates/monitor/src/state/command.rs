@@ -99,6 +99,8 @@ pub enum NodeCommand {
     Readmit,
     /// It has been down or sidelined for too long, and its copies are to be rebuilt elsewhere.
     Rebuild,
+    /// See [`NodeInfo::shareable_segments`](ballast_map::NodeInfo::shareable_segments).
+    Shareable(u32),
 }
 
 /// What is worth keeping of a node's heartbeats.

@@ -215,6 +215,7 @@ impl State {
             node.offences = 0;
             node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);
         }
+        let is_resized = node.capacity_segments != boot.capacity_segments;
         self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_segments)
             != (&boot.host, &boot.rack, boot.capacity_segments);
         (node.host, node.rack, node.capacity_segments) =
@@ -229,8 +230,10 @@ impl State {
             DiskAge::Old => "with an old or damaged disk",
             DiskAge::Blank => "with a blank disk",
         };
-        let Boot { address, capacity_segments, .. } = boot;
-        let info = NodeInfo { address, incarnation, state: node.state(), capacity_segments };
+        let (address, state) = (boot.address, node.state());
+        let before = self.map.nodes.get(&id).filter(|_| !is_resized);
+        let shareable_segments = before.map_or(boot.capacity_segments, |it| it.shareable_segments);
+        let info = NodeInfo { address, incarnation, state, shareable_segments };
         self.change(Change::Node(id, Some(info)));
         self.set_lagging(id, false);
         let worst = self.step.booted.entry(id).or_insert(continuity);
@@ -282,6 +285,12 @@ impl State {
             }
             NodeCommand::Rebuild if node.state() != NodeState::Up && !node.in_maintenance => {
                 self.rebuild(id)
+            }
+            NodeCommand::Shareable(shareable_segments) => {
+                let info = NodeInfo { shareable_segments, ..self.map.nodes[&id].clone() };
+                if info != self.map.nodes[&id] {
+                    self.change(Change::Node(id, Some(info)));
+                }
             }
             _ => {}
         }

@@ -75,7 +75,7 @@ mod tests {
         let (mut stamps, mut epoch) = (Stamps::default(), Epoch(0));
         for (state, is_kept) in [(NodeState::Down, true), (NodeState::Up, false)] {
             let (address, incarnation) = (([0; 4], 1).into(), Default::default());
-            let info = NodeInfo { address, incarnation, state, capacity_segments: 0 };
+            let info = NodeInfo { address, incarnation, state, shareable_segments: 0 };
             let mut changes = vec![Change::Node(NodeId(1), Some(info))];
             for _ in 0..2 * MARGIN {
                 epoch = epoch.next();

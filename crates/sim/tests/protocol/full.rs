@@ -225,26 +225,85 @@ fn a_node_can_catch_up_however_much_was_written_while_the_monitors_were_down_too
     }
 }
 
-/// One primary's groups have four fifths of the disk, and the other primary counts on half of it.
+/// The chunks in the groups that node 1 leads while the small node is away, and the others.
+fn chunks_by_primary() -> (Vec<u64>, Vec<u64>) {
+    let (mut cluster, _) = with_a_small_node(16);
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(6));
+    let group_of = |at: u64| cluster.map().group_of(ChunkKey::at(VolumeId(1), at * CHUNK_SIZE));
+    (0..CHUNKS).partition(|at| cluster.map().group(group_of(*at)).unwrap().primary() == NodeId(1))
+}
+
+/// Writes the `chunks` while the monitors are down, and starts them again. Some writes then still wait.
+fn write_without_monitors(cluster: &mut Cluster, guest: Connection, chunks: &[u64]) {
+    let monitors: Vec<_> = cluster.monitors().collect();
+    monitors.iter().for_each(|it| cluster.kill(*it));
+    for at in chunks {
+        cluster.submit(guest, Intent::Write, block(*at, 0));
+        cluster.run_for(millis(50));
+    }
+    monitors.iter().for_each(|it| cluster.start(*it));
+}
+
+/// One primary's groups have four fifths of the disk, so the other cannot count on half of it.
 #[test]
-#[should_panic = "known issue space-3"]
 fn and_however_unequal_its_groups_are() {
     let (mut cluster, guest) = with_a_small_node(16);
     cluster.kill(SMALL);
     cluster.run_for(seconds(6));
-    let group_of = |at: u64| cluster.map().group_of(ChunkKey::at(VolumeId(1), at * CHUNK_SIZE));
-    let is_first = |at: &u64| cluster.map().group(group_of(*at)).unwrap().primary() == NodeId(1);
-    let (first, second): (Vec<_>, Vec<_>) = (0..CHUNKS).partition(is_first);
+    let (first, second) = chunks_by_primary();
     assert_eq!(fill(&mut cluster, guest, first[..100].iter().copied()).len(), 100);
-    let monitors: Vec<_> = cluster.monitors().collect();
-    monitors.iter().for_each(|it| cluster.kill(*it));
-    for at in second {
-        cluster.submit(guest, Intent::Write, block(at, 0));
-        cluster.run_for(millis(50));
-    }
-    monitors.iter().for_each(|it| cluster.start(*it));
+    write_without_monitors(&mut cluster, guest, &second);
     cluster.start(SMALL);
-    assert!(cluster.becomes_clean(seconds(60)), "known issue space-3: it cannot catch up");
+    assert!(cluster.becomes_clean(seconds(60)), "it cannot catch up");
+}
+
+/// The writes that wait meet a new leader, which hears one primary's sizes before the other's.
+#[test]
+fn or_were_before_it_left() {
+    let (first, second) = chunks_by_primary();
+    for far in [1, 2].map(NodeId) {
+        let (mut cluster, guest) = with_a_small_node(16);
+        assert_eq!(fill(&mut cluster, guest, first[..100].iter().copied()).len(), 100);
+        cluster.kill(SMALL);
+        cluster.run_for(seconds(6));
+        write_without_monitors(&mut cluster, guest, &second);
+        for monitor in cluster.monitors().collect::<Vec<_>>() {
+            cluster.network.path(monitor, far).delay = millis(30);
+        }
+        assert!(cluster.run_until(seconds(30), is_idle));
+        cluster.start(SMALL);
+        let is_back = |it: &Cluster| it.map().groups.iter().all(|it| it.acting.contains(&SMALL));
+        assert!(cluster.run_until(seconds(60), is_back), "it cannot catch up; {far:?} is far away");
+    }
+}
+
+#[test]
+fn shares_are_whole_again_once_the_large_groups_have_been_trimmed() {
+    let (first, second) = chunks_by_primary();
+    let (mut cluster, guest) = with_a_small_node(16);
+    cluster.kill(SMALL);
+    fill(&mut cluster, guest, first[..100].iter().copied());
+    cluster.perform(guest, Intent::Zero, 0..CHUNKS * CHUNK_SECTORS);
+    cluster.run_for(seconds(2));
+    cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|it| cluster.kill(it));
+    flood(&mut cluster, guest, &second[..45]);
+}
+
+/// The leader takes a primary that reports such a group for a liar, and counts only a part of it.
+#[test]
+#[should_panic = "known issue space-4"]
+fn a_node_can_catch_up_though_one_group_has_nearly_all_of_the_data() {
+    let (mut cluster, _) = with_a_small_node(16);
+    cluster.create_volume("wide", 4096 * CHUNK_SIZE, false);
+    let guest = cluster.open(gateway(0), "wide");
+    cluster.kill(SMALL);
+    cluster.run_for(seconds(6));
+    let group_of = |at: u64| cluster.map().group_of(ChunkKey::at(VolumeId(2), at * CHUNK_SIZE));
+    let chunks: Vec<_> = (0..4096).filter(|at| group_of(*at) == GroupId(0)).take(150).collect();
+    fill(&mut cluster, guest, chunks.into_iter());
+    cluster.start(SMALL);
+    assert!(cluster.becomes_clean(seconds(60)), "known issue space-4: it cannot catch up");
 }
 
 /// The disks fail every write, as sparse ones do whose file system is full.

@@ -13,7 +13,7 @@ use super::Primary;
 use super::admit::Obstacle;
 use crate::context::Context;
 use crate::group::Replica;
-use crate::quotas::Verdict;
+use crate::quotas::{Verdict, left_of_stored_share};
 use crate::space::RESERVATION;
 
 /// By chunk and segment.
@@ -81,13 +81,15 @@ impl Primary {
         op: &Op,
     ) -> Result<(), Obstacle> {
         let mut absent = cx.layout(replica.id).home.clone();
-        absent
-            .retain(|it| !replica.acting.contains(it) && cx.map().state_of(*it) != NodeState::Lost);
+        let map = cx.feed.map();
+        absent.retain(|it| !replica.acting.contains(it) || cx.quotas.is_behind(map, *it));
+        absent.retain(|it| map.state_of(*it) != NodeState::Lost);
         let segments = if absent.is_empty() { 0 } else { new_segments(cx, replica, key, op).len() };
         if segments == 0 {
             return self.find_room(cx, replica, key, op);
         }
-        match absent.iter().map(|node| cx.quotas.check(cx.now, *node)).max() {
+        let share = |node| left_of_stored_share(map, &cx.store, cx.id, node);
+        match absent.iter().map(|node| cx.quotas.check(cx.now, *node, || share(*node))).max() {
             Some(Verdict::Full) => return Err(Obstacle::NoSpace),
             Some(Verdict::Wait) => return Err(Obstacle::Wait),
             Some(Verdict::Room) | None => self.find_room(cx, replica, key, op)?,
