@@ -11,3 +11,6 @@ The restore said that it was done. The first node to start then proved to the mo
 the restored cluster served nothing if the inventories' numbers were zeroed, and with them it was healthy and read rightly.
 
 **Cost.** An inventory has one more field.
+
+**Attacked,** by reading, and its test was run again. A disk's signature is journalled before any change that follows it, so no disk has a chunk or a deletion whose number its signature lacks.
+A restore still skips a fixed 2^20 layers of each volume, which one snapshot a second would spend in twelve days, and 2^20 numbers of members.

@@ -22,3 +22,7 @@ A checkpoint may write as much again as the set, within the same room, and a nod
 
 **The limit.** If *every* disk is too small for the whole set, the backup must be recent. The smallest disk keeps some 35,000 scattered deletions. A disk that is too small also begins afresh if something was deleted while its node was stopped,
 since it cannot tell that from what it has forgotten. A backup that is older than every disk's memory is refused, as is one from before the last 4,096 rollbacks, and the refusal names a later backup and `--forget-snapshots`.
+
+**Attacked.** In `it_never_claims_a_deletion_that_it_has_lost`, the smallest disk loses power at random among its writes, misses steps, and follows restores. In 60 runs it never claimed a deletion that it lacked, nor had one that the map lacked.
+The test keeps six of them, and fails if a checkpoint's notes are written in the other order. Damaged checkpoints, old disks and the joining of tallies across two restores were only read, and nothing was found.
+The limit above can still refuse a new backup, so it is listed as [recall-1](recall-1-small-disks-forget-at-a-restart.md).

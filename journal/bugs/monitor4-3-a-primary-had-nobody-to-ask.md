@@ -36,6 +36,7 @@ It costs the leader three small messages more for each epoch in a large fleet, a
 
 - was cut off from the leader from that step until the monitors stopped, or lost its copy in their last 250 ms; or
 - has died or restarted since it answered, for steps are kept in memory; or
+- missed the step until its leader had gone, by when 32 more had followed it; or
 - became an archivist after every live monitor had dropped the step.
 
 `and_though_every_archivist_has_missed_the_step_too` shows the first, and is expected to fail.
@@ -46,3 +47,6 @@ on a guess would give a group two primaries. They must wait.
 
 That proof does **not** cover the expected failure, where the gateway and the backups have the step in a summary. A summary is not signed as such, so the primary cannot believe it from them. Two things could close that case, and neither has been built.
 The monitors could sign what a summary says of each group. Or they could name no epoch to a gateway until an archivist has answered, which would make every opening and failover depend on three particular nodes.
+
+**The resending was attacked.** The archivists still got a missed step when all their answers were lost, when 100 more steps had been missed, when every monitor restarted, and when the leader died after 20 more.
+They did not when it died after 100 more, and that case has been added to the list above.

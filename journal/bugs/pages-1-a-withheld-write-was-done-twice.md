@@ -13,3 +13,6 @@ A write that has failed is still tried again, and so is one that was under way w
 `no_other_request_gains_or_loses_the_mark_of_one_that_is_done_whenever_the_gateway_dies` covers each step of moving a slot.
 
 **Cost.** None. An older gateway ignores the bit.
+
+**Attacked.** In `nor_over_many_laps_and_deaths`, four heads are used again and again, and the gateway dies 200,000 times, at any step of an answer. No request was ever taken for done that was not.
+One can lose its mark if the gateway dies within the five stores that answer it, and is then done again, like one that was under way. The changed line of `a_write_waits_only_if_its_status…` was checked, and is as strict. No real guest was tried.

@@ -13,3 +13,6 @@ And while a dead gateway still held a shared volume, an orderly restart of the t
 
 **Cost.** If a primary has crashed or lost power while a gateway with any volume is dead or silent, its groups get no new member for up to 10 s after its start. Their copies go on meanwhile.
 A group that is down to that one member takes no writes for as long. No format changes.
+
+**Attacked.** In `no_change_of_members_cuts_the_wait_for_a_writer_short`, every member forgets a write, and then nodes are killed, stopped, drained, sidelined and added at random, with and without summaries.
+The old block was not read within the wait in any of 300 runs. The test keeps 100, and fails in the first if a waiting primary may promote a learner.

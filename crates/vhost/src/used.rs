@@ -230,6 +230,31 @@ mod tests {
         }
     }
 
+    /// Heads are used again and again, so a mark that was left in a slot would pass to a new request.
+    #[test]
+    fn nor_over_many_laps_and_deaths() {
+        let ((mut ring, memory), mut done) = (owing(&[]), [false; 4]);
+        for turn in 0..200_000_u64 {
+            let dice = (turn * turn).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+            let (head, steps) = ((dice % 4).exact::<u16>(), (dice / 4 % 8).exact::<usize>());
+            let (mut offered, is_done) = (ring.taken(), &mut done[usize::from(head)]);
+            match ring.position(head) {
+                None => {
+                    ring.take(head, &memory).unwrap();
+                    (offered, *is_done) = (ring.taken(), false);
+                }
+                Some(_) if steps > 5 => {
+                    ring.note_done(head, &memory).unwrap();
+                    *is_done = true;
+                }
+                Some(ahead) => apply(&ring.returning(ahead, 1)[..steps], &memory).unwrap(),
+            }
+            ring = UsedRing::recover(0, 4, offered, &memory).unwrap();
+            assert_eq!(ring.taken(), offered);
+            assert!(ring.owed().all(|it| !it.is_done || done[usize::from(it.head)]), "turn {turn}");
+        }
+    }
+
     #[test]
     fn a_request_that_is_half_recorded_is_still_in_the_available_ring() {
         let (ring, memory) = owing(&[2]);

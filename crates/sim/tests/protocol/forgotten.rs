@@ -5,9 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ballast_map::{Epoch, GroupId, NodeId};
-use ballast_monitor::admin::NodeOrder;
+use ballast_monitor::admin::{self, NodeOrder, Order};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Connection, Cut, Line, Route, Trace, gateway, millis, seconds};
+use ballast_sim::world::{
+    Connection, Cut, Dice, Line, Route, Trace, gateway, millis, name_of, seconds,
+};
 use ballast_wire::client::{Reminder, Request};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::{Message, Position};
@@ -562,5 +564,37 @@ fn requests_that_cross_an_order_to_give_writes_up_are_answered_and_stop_nobody()
         s.read(block(0, 1));
         s.settle();
         s.end();
+    }
+}
+
+/// Nodes die, stop, return, drain and arrive at random, all within the members' wait.
+#[test]
+fn no_change_of_members_cuts_the_wait_for_a_writer_short() {
+    for seed in 0..100 {
+        let mut dice = Dice::new(seed);
+        let mut s = dice.pick(&[Script::shared as fn() -> _, Script::shared_with_summaries])();
+        let other = s.open(gateway(1), VOLUME);
+        cut_reminders(&mut s, Cut::Drops);
+        let members = lose_power_and_a_write(&mut s);
+        s.run_for(dice.up_to(seconds(3)));
+        let end = s.now() + seconds(9);
+        members.into_iter().filter(|_| dice.below(4) > 0).for_each(|node| s.start(node));
+        let (read, mut story) = (s.attempt(other, Intent::Read, block(0, 1)), Vec::new());
+        while s.now() < end {
+            assert!(!s.is_answered(read), "seed {seed}: {story:?}");
+            let (node, act) = (dice.pick(&s.cast), dice.below(12));
+            story.push((node, act));
+            let order = |order| admin::Request::Order(Order::Node { name: name_of(node), order });
+            match act {
+                _ if !s.is_up(node) => s.start(node),
+                0 => s.kill(node),
+                1 => s.terminate(node),
+                2 => _ = s.ask(order(NodeOrder::Drain)),
+                3 => _ = s.ask(order(NodeOrder::Sideline)),
+                4 if s.map().nodes.len() < 7 => _ = s.add_node(),
+                _ => {}
+            }
+            s.run_for(dice.any_scale(millis(5), millis(900)));
+        }
     }
 }

@@ -164,3 +164,18 @@ fn no_group_waits_though_the_disks_are_that_unequal() {
     let stalled = stalled_after_two_deaths(&mut filled_beside_a_small_node());
     assert!(stalled == 0, "known issue promises-11a: {stalled} groups take no writes");
 }
+
+#[test]
+fn the_reserve_comes_back_with_a_node_that_was_being_rebuilt() {
+    let (mut cluster, guest) = serving(5, 0);
+    assert_eq!(write(&mut cluster, guest, 0..1190), 0);
+    let reserve = |it: &Cluster| it.map().settings.reserve_percent;
+    let before = reserve(&cluster);
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    cluster.kill(NodeId(4));
+    cluster.run_for(seconds(5));
+    assert!(cluster.becomes_clean(seconds(120)) && reserve(&cluster) < before);
+    cluster.start(NodeId(4));
+    let is_back = cluster.run_until(seconds(600), |it| reserve(it) == before);
+    assert!(is_back, "{}% is kept, and {before}% was", reserve(&cluster));
+}

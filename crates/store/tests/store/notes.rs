@@ -1,6 +1,6 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
+use ballast_map::{Epoch, LEAP, Map, Span, Tally, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Gaps, Restart};
@@ -167,4 +167,80 @@ fn no_power_cut_leaves_a_disk_that_lacks_some_and_does_not_say_so() {
         rig = rig.after_power_cut(round);
     }
     assert!(has_fallen_short && all_deletions(&rig) == Some(all));
+}
+
+/// Deletes so many numbers, none of them beside another.
+fn delete(map: &mut Map, step: u64, count: u64) -> VolumeSet {
+    let news: VolumeSet = (0..count).map(|it| VolumeId((step + 1) << 32 | it << 16)).collect();
+    map.deleted.extend(news.runs());
+    news
+}
+
+/// The power fails between any two writes, the node misses steps, and the monitors are restored.
+#[test]
+fn it_never_claims_a_deletion_that_it_has_lost() {
+    let mut has_forgotten = false;
+    for seed in 0..6 {
+        let (mut rig, mut map, mut steps) = (Rig::tiny(), Map::default(), Vec::new());
+        let mut is_told = true;
+        for step in 0..60 {
+            let roll = |what: u64, sides: u64| mix(seed << 32 | step << 8 | what) % sides;
+            if roll(0, 16) == 0 {
+                (map.epoch.0, is_told) = (map.epoch.0 + LEAP, false);
+            }
+            if roll(1, 4) > 0 {
+                let news = delete(&mut map, step, 1 << roll(2, 14));
+                steps.push((map.tally(), news.clone()));
+                if is_told {
+                    rig.store.keep_deletions(&news, &map);
+                }
+            }
+            if !is_told && roll(3, 4) > 0 || roll(4, 8) == 0 {
+                rig.store.keep_all_deletions(&map);
+                is_told = true;
+            }
+            if roll(5, 4) == 0 {
+                rig.checkpoint();
+            }
+            for turn in 0..roll(6, 12) {
+                rig.submit();
+                let due: Vec<_> = rig.disk.in_flight().collect();
+                let at = roll(8 + turn, due.len().max(1) as u64);
+                due.into_iter().zip(0..).filter(|it| it.1 == at).for_each(|it| rig.complete(it.0));
+            }
+            let restarted = rig.after_power_cut(step);
+            let (known, recall) = restarted.store.deletions();
+            has_forgotten |= recall.after > Tally::default();
+            assert!(known.runs().all(|run| map.deleted.covers(&run)));
+            for (_, news) in steps.iter().filter(|it| recall.after < it.0 && it.0 <= recall.until) {
+                assert!(news.runs().all(|run| known.covers(&run)), "seed {seed}, step {step}");
+            }
+            if roll(7, 5) == 0 {
+                (rig, is_told) = (restarted, false);
+            }
+        }
+    }
+    assert!(has_forgotten);
+}
+
+/// If every disk does this, as in a rolling upgrade, a backup from just before it is refused.
+#[test]
+#[should_panic = "known issue recall-1"]
+fn it_still_speaks_for_the_latest_after_one_deletion_while_its_node_was_stopped() {
+    let (mut rig, mut map) = (Rig::tiny(), map_without(&scattered(2)));
+    rig.store.keep_all_deletions(&map);
+    let (backup, mut is_enough) = (map.tally(), Vec::new());
+    for step in 0..2 {
+        let news = delete(&mut map, step, 1);
+        match step {
+            0 => rig.store.keep_deletions(&news, &map),
+            _ => rig.store.keep_all_deletions(&map),
+        }
+        rig.settle();
+        rig.checkpoint();
+        rig = rig.after_power_cut(step);
+        is_enough.push(backup.is_completed_by([rig.store.deletions().1].into_iter()));
+    }
+    assert!(is_enough[0]);
+    assert!(is_enough[1], "known issue recall-1");
 }
