@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::arena::Arena;
-use crate::claims::SegmentKey;
 use crate::device::{Io, IoClass, IoId, IoOp};
-use crate::layout::{Extent, Page, Place};
+use crate::layout::{Page, Place};
+use crate::reclaim::Thinned;
 use crate::{Stats, Ticket};
 
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ pub enum Purpose {
     Checkpoint(usize),
     Scrub,
     /// The page of a segment that may have no bytes left.
-    Reclaim(SegmentKey, Extent),
+    Reclaim(Thinned),
     Discard,
 }
 

@@ -14,6 +14,7 @@ use crate::index::Mapping;
 use crate::layout::Extent;
 use crate::ops::Purpose;
 use crate::read::{Source, recall};
+use crate::sums::Digest;
 
 /// How many segments one call looks at, and how many of their pages may be being read.
 const MAX_SEGMENTS: usize = 64;
@@ -25,6 +26,16 @@ pub struct Reclaim {
     discarding: Option<Range<u32>>,
     /// The device has no use for discards, or has refused one.
     is_deaf: bool,
+}
+
+/// A segment that may have no bytes left, and which twin of its page is being read.
+#[derive(Clone, Copy, Debug)]
+pub struct Thinned {
+    segment: SegmentKey,
+    extent: Extent,
+    /// As it was when the first read began.
+    digest: Digest,
+    twin: u8,
 }
 
 impl Reclaim {
@@ -45,11 +56,8 @@ impl Store {
                 && let Some(segment) = self.core.state.thinned.pop_first()
                 && let Some(extent) = self.free_if_empty(segment)
             {
-                let (layout, side) = (&self.core.layout, self.core.sums.digest(extent).side());
-                let [offset, _] = layout.offsets_of_page(layout.page_of(extent), side);
-                let (purpose, len) = (Purpose::Reclaim(segment, extent), layout.shape.sector_size);
-                self.core.ops.read(purpose, IoClass::Background, offset, len);
-                self.reclaim.reading += 1;
+                let digest = self.core.sums.digest(extent);
+                self.read_thinned_page(Thinned { segment, extent, digest, twin: 0 });
             }
         }
         self.discard();
@@ -63,13 +71,18 @@ impl Store {
     }
 
     /// `page` is empty after an error.
-    pub(crate) fn handle_thinned_page(&mut self, segment: SegmentKey, extent: Extent, page: &[u8]) {
+    pub(crate) fn handle_thinned_page(&mut self, thinned: Thinned, page: &[u8]) {
         self.reclaim.reading -= 1;
-        let (digest, sums) =
-            (self.core.sums.digest(extent), self.core.layout.sums_in(page, extent));
-        if digest.matches(sums) {
+        let Thinned { segment, extent, digest, twin } = thinned;
+        let sums = self.core.layout.sums_in(page, extent);
+        if digest != self.core.sums.digest(extent) {
+            // No checkpoint waits for this read, and one has changed the page meanwhile.
+            self.core.state.thinned.insert(segment);
+        } else if digest.matches(sums) {
             self.core.cache.insert(extent, digest, sums);
             self.free_if_empty(segment);
+        } else if twin == 0 {
+            self.read_thinned_page(Thinned { twin: 1, ..thinned });
         }
     }
 
@@ -98,6 +111,15 @@ impl Store {
         }
         self.patch(key, Blocks::filled(Span::segment(segment), sum)).expect("it takes no space");
         None
+    }
+
+    fn read_thinned_page(&mut self, thinned: Thinned) {
+        let (layout, Thinned { extent, digest, twin, .. }) = (&self.core.layout, thinned);
+        let offset =
+            layout.offsets_of_page(layout.page_of(extent), digest.side())[usize::from(twin)];
+        let len = layout.shape.sector_size;
+        self.core.ops.read(Purpose::Reclaim(thinned), IoClass::Background, offset, len);
+        self.reclaim.reading += 1;
     }
 
     fn discard(&mut self) {

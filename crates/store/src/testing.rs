@@ -12,9 +12,9 @@ use std::ops::Range;
 use ballast_map::{BLOCK_SIZE, mix};
 use bytes::Bytes;
 
-use crate::Config;
 use crate::device::{Device, Io, IoClass, IoId, IoOp, IoResult, MIN_SECTOR_SIZE, aligned};
 use crate::layout::{Layout, Page, Place, Shape};
+use crate::{Config, Store};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 const SECTOR: u64 = MIN_SECTOR_SIZE as u64;
@@ -57,6 +57,14 @@ pub fn areas(disk_bytes: u64, config: &Config) -> Areas {
     let layout = Layout::new(shape.expect("the disk is large enough"));
     let [pages, twins] = layout.offsets_of_page(Page::default(), 0);
     Areas { image: layout.image().start, pages, twins, data: layout.offset_of(Place(0)) }
+}
+
+/// Where each side of every checksum page is, with its twin, however the store has grown.
+pub fn twins(store: &Store) -> Vec<[u64; 2]> {
+    let layout = &store.core.layout;
+    let pages: BTreeSet<_> = layout.extents().map(|extent| layout.page_of(extent)).collect();
+    let sides = |page| [0, 1].map(|side| layout.offsets_of_page(page, side));
+    pages.into_iter().flat_map(sides).collect()
 }
 
 /// What becomes of a write that the disk reports as done.

@@ -86,7 +86,7 @@ impl Store {
             Purpose::Voucher => core.journal.handle_vouched(),
             Purpose::Place(ticket) => self.placing.handle_written(ticket, core),
             Purpose::Direct(first) => self.direct.handle_written(first, core),
-            Purpose::Reclaim(segment, extent) => self.handle_thinned_page(segment, extent, &bytes),
+            Purpose::Reclaim(thinned) => self.handle_thinned_page(thinned, &bytes),
             Purpose::Scrub => {
                 self.scrub.as_mut().expect("it is reading").handle_read(&bytes, &self.checkpoints);
             }

@@ -5,13 +5,14 @@
 use std::io;
 
 use ballast_cast::Cast;
-use ballast_store::Store;
 use ballast_store::device::Device;
-use ballast_store::testing::{Areas, SimDisk, areas};
+use ballast_store::testing::{Areas, SimDisk, areas, twins};
+use ballast_store::{Store, Want};
 use bytes::Bytes;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
-use crate::model::Model;
+use crate::model::{Model, WINDOW};
 use crate::rig::Rig;
 use crate::workload::Workload;
 
@@ -66,6 +67,50 @@ fn while_one_twin_of_every_page_keeps_going_bad() {
             }
         }
     });
+}
+
+/// In each round one twin of each page is the bad one. A scrub ends the round, and must mend them.
+#[test]
+fn while_twins_take_turns_to_be_stale_or_misplaced_and_the_disk_grows() {
+    for_seeds(4, |seed| {
+        let (mut run, mut seen) = (Workload::new(seed), Vec::new());
+        for _ in 0..6 {
+            let pages = twins(&run.rig.store);
+            let bad: Vec<_> = pages.iter().map(|it| *it.choose(&mut run.rng).unwrap()).collect();
+            for _ in 0..20 {
+                bad.iter().for_each(|&at| harm(&mut run, at, &mut seen));
+                for _ in 0..20 {
+                    if run.step() {
+                        let mut rig = run.rig.after_power_cut(run.rng.random());
+                        check_recovered(&run, &mut rig, seed);
+                    }
+                }
+            }
+            if run.rng.random_bool(0.3) {
+                run.rig.disk.grow(3 << 20);
+            }
+            let mut rig = run.rig.after_power_cut(run.rng.random());
+            let found = check_recovered(&run, &mut rig, seed);
+            found.chunks.keys().for_each(|&key| drop(rig.read(key, WINDOW, Want::Verified)));
+            rig.checkpoint();
+            run.resume(rig, found);
+        }
+    });
+}
+
+/// Leaves a sector as a lost, misdirected or garbled write would. `seen` is what any has ever held.
+fn harm(run: &mut Workload, at: u64, seen: &mut Vec<(u64, Bytes)>) {
+    let (disk, rng) = (&mut run.rig.disk, &mut run.rng);
+    let Ok(bytes) = disk.read(at, disk.sector_size()) else { return };
+    seen.push((at, bytes));
+    let own: Vec<_> = seen.iter().filter(|it| it.0 == at).collect();
+    match rng.random_range(0..8) {
+        0 | 1 => disk.write(at, &own.choose(rng).unwrap().1).unwrap(),
+        2 => disk.write(at, &seen.choose(rng).unwrap().1).unwrap(),
+        3 => disk.write(at, &vec![rng.random(); disk.sector_size()]).unwrap(),
+        4 => disk.spoil_sector(at),
+        _ => {}
+    }
 }
 
 #[test]

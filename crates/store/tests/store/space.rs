@@ -3,7 +3,7 @@
 use ballast_cast::Cast;
 use ballast_map::{ChunkKey, SEGMENT_SIZE, Span, VolumeId, VolumeSet, mix};
 use ballast_store::device::Device;
-use ballast_store::testing::areas;
+use ballast_store::testing::{SimDisk, areas, twins};
 use ballast_store::{Config, Segment, Store, Want};
 use ballast_wire::{Checksum, Op};
 
@@ -61,6 +61,47 @@ fn a_segment_is_freed_and_discarded_however_it_was_trimmed() {
     }
     assert_eq!((rig.store.used_segments(), data_blocks(&rig)), (1, 64));
     assert_eq!(rig.read(KEY, Span::block(191), Want::Data), blocks(KEY, Span::block(191), 1));
+}
+
+/// Its last block has just been trimmed, and only its page says that the rest are holes.
+fn with_an_emptied_segment() -> Rig {
+    let mut rig =
+        Rig::format(DISK_SIZE, Config { loose_checksums: 0, ..Config::tiny() }).with_group();
+    rig.write(KEY, Span::block(5), 1);
+    rig.checkpoint();
+    rig = rig.after_power_cut(0);
+    rig.apply(KEY, Op::Zero(Span::block(5)));
+    assert_eq!(rig.store.used_segments(), 1);
+    rig
+}
+
+#[test]
+fn a_segment_is_freed_unless_both_twins_of_its_page_are_damaged() {
+    let harms: [fn(&mut SimDisk, u64); 2] =
+        [SimDisk::spoil_sector, |disk, at| disk.flip_bit(at, 0)];
+    for harm in harms {
+        for (damaged, used) in [(0..1, 0), (1..2, 0), (0..2, 1)] {
+            let mut rig = with_an_emptied_segment();
+            for page in twins(&rig.store) {
+                page[damaged.clone()].iter().for_each(|&at| harm(&mut rig.disk, at));
+            }
+            rig.reclaim();
+            assert_eq!(rig.store.used_segments(), used);
+        }
+    }
+}
+
+#[test]
+fn and_though_its_page_is_folded_while_it_is_being_read() {
+    let mut rig = with_an_emptied_segment();
+    rig.settle();
+    rig.store.reclaim();
+    let read = rig.store.poll_io().unwrap();
+    rig.checkpoint();
+    rig.disk.submit(read);
+    rig.settle();
+    rig.reclaim();
+    assert_eq!(rig.store.used_segments(), 0);
 }
 
 #[test]
