@@ -120,6 +120,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [repair3-1](repair3-1-a-mended-block-was-called-lost.md): a block that had been mended was still called lost
 - [repair3-2](repair3-2-a-rebuild-among-stalls.md): a rebuild among stalls could take twice as long
 - [twins-1](twins-1-a-page-was-folded-twice.md): a checkpoint that mended a twin could overwrite the checksums that still stood
+- [fold-1](fold-1-an-empty-segment-was-not-freed.md): a bad twin, or a checkpoint at the wrong moment, kept a trimmed segment from being freed
 - [twins-2](twins-2-a-paused-source-slowed-its-askers.md): a source that had paused slowed those who copied from it
 - [node2-3](node2-3-a-late-acknowledgement.md): an acknowledgement that came after a salvage had its gateway refused for ever
 - [node2-4](node2-4-a-scrub-and-a-lagging-node.md): a scrub waited without end for a node that lagged

@@ -92,7 +92,8 @@ fn while_twins_take_turns_to_be_stale_or_misplaced_and_the_disk_grows() {
             let mut rig = run.rig.after_power_cut(run.rng.random());
             let found = check_recovered(&run, &mut rig, seed);
             found.chunks.keys().for_each(|&key| drop(rig.read(key, WINDOW, Want::Verified)));
-            rig.checkpoint();
+            // The first may only finish one that had begun before the damage was found.
+            (0..2).for_each(|_| rig.checkpoint());
             run.resume(rig, found);
         }
     });
