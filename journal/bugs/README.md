@@ -85,6 +85,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit
 - [monitor-R4](monitor-R4-a-small-disk-refused-a-restore.md): one small disk had a restore refused, however new the backup
 - [recall-1](recall-1-small-disks-forget-at-a-restart.md): open: if every disk is small, restarts can have a new backup refused
+- [recall-2](recall-2-a-restore-adopted-too-few-layers.md): after a million snapshots of one volume, a restore lost its latest writes
 - [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md): a cluster that was restored from an old backup served nothing
 - [quorum-2](quorum-2-retired-gateways.md): gateways that had gone were never forgotten
 - [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage

@@ -13,4 +13,4 @@ the restored cluster served nothing if the inventories' numbers were zeroed, and
 **Cost.** An inventory has one more field.
 
 **Attacked,** by reading, and its test was run again. A disk's signature is journalled before any change that follows it, so no disk has a chunk or a deletion whose number its signature lacks.
-A restore still skips a fixed 2^20 layers of each volume, which one snapshot a second would spend in twelve days, and 2^20 numbers of members.
+A restore also skipped a fixed number of layers, which is [recall-2](recall-2-a-restore-adopted-too-few-layers.md). It still skips a fixed 2^20 numbers of members.

@@ -13,10 +13,4 @@ It now says how much would have to be free, once less is. `status_says_when_the_
 Lifting the limit was tried, and no group then waited. But the reserve was 70%, and the four nodes held 340 chunks, where the three large ones alone hold 990. No less would do, since the small disk must hold everything if two large ones die.
 Adding a node must not take two thirds of a cluster away, so the limit stays, as a part of promises-11a. `no_group_waits_though_the_disks_are_that_unequal` is expected to fail.
 
-
-**space-3: shares assume that groups are alike. Open.** With no answer from the monitors, a primary fills seven eighths of its even share of an absent node. If another primary's groups have taken well over theirs, the sum is too much:
-100 segments and 60 on a disk of 124, which then could not catch up. Nothing is lost. Hashing keeps real groups much closer than that, unless the disk is tiny. `and_however_unequal_its_groups_are` chooses its chunks, and is expected to fail.
-
-No fix has been tried. The leader could tell every primary of an absent node's groups its part of what is left, whenever that falls below its even share.
-
 **Attacked (space-1).** A reserve that has given way to a rebuild comes back once the node does (`the_reserve_comes_back_with_a_node_that_was_being_rebuilt`). By reading, only a drain or a rebuild lowers it in this way, and a short absence does not.

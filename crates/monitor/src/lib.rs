@@ -30,7 +30,7 @@ pub use backup::{BetterBackup, check_replacement};
 pub use durable::{Save, Stored, StoredError};
 pub use monitor::{Monitor, Restored};
 pub use shadow::{Finished, Job};
-pub use state::{Inventory, RestoreError, RestoreOptions};
+pub use state::{Inventory, RestoreError, RestoreOptions, TopLayers};
 
 /// What a monitor needs to know at its start.
 #[derive(Clone, Debug)]

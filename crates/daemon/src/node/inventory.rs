@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use ballast_map::{Lineage, NodeId, Version};
-use ballast_monitor::Inventory;
+use ballast_monitor::{Inventory, TopLayers};
 use ballast_runtime::MarkerFile;
 use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
@@ -51,6 +51,9 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let copies = sound.map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
     let (deleted, recall) = store.deletions();
+    let mut top_layers = TopLayers::default();
+    let chunks = store.groups().flat_map(|group| store.chunks(group, None));
+    top_layers.extend(chunks.map(|(key, _)| (key.volume, key.layer)));
     Ok(Inventory {
         cluster,
         node,
@@ -62,5 +65,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         deleted: deleted.runs().collect(),
         recall,
         last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
+        top_layers,
     })
 }

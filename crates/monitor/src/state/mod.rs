@@ -58,7 +58,7 @@ pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
 pub use nodes::{Node, Presence};
-pub use restore::{Inventory, RestoreError, RestoreOptions};
+pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
 
 const EVENTS_KEPT: usize = 4096;

@@ -7,7 +7,7 @@
 //! highest position therefore has them all.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ballast_map::{
@@ -46,20 +46,37 @@ pub struct Inventory {
     pub recall: Recall,
     /// The last number that it has heard was given to a volume or a snapshot.
     pub last_volume: VolumeId,
+    /// For each volume that has a chunk here, the highest layer that does.
+    pub top_layers: TopLayers,
+}
+
+/// The highest layer that each volume is known to have had.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TopLayers(BTreeMap<VolumeId, u32>);
+
+impl Extend<(VolumeId, u32)> for TopLayers {
+    fn extend<I: IntoIterator<Item = (VolumeId, u32)>>(&mut self, layers: I) {
+        for (volume, layer) in layers {
+            let top = self.0.entry(volume).or_default();
+            *top = layer.max(*top);
+        }
+    }
 }
 
 impl Inventory {
-    /// Collects them for a restore. Their deletions are many and mostly the same, so the first is given
-    /// them all.
+    /// Collects them for a restore. Their deletions and layers are many and mostly the same, so the
+    /// first is given them all.
     pub fn gather<E>(each: impl Iterator<Item = Result<Self, E>>) -> Result<Vec<Self>, E> {
         let (mut all, mut deleted) = (Vec::new(), VolumeSet::default());
+        let mut top_layers = TopLayers::default();
         for inventory in each {
             let mut inventory = inventory?;
             deleted.extend(std::mem::take(&mut inventory.deleted).iter());
+            top_layers.extend(std::mem::take(&mut inventory.top_layers).0);
             all.push(inventory);
         }
         if let Some(first) = all.first_mut() {
-            first.deleted = deleted.runs().collect();
+            (first.deleted, first.top_layers) = (deleted.runs().collect(), top_layers);
         }
         Ok(all)
     }
@@ -138,6 +155,7 @@ impl State {
         }
         let missed = rewrites.after(backup);
         self.leap(config, inventories);
+        self.adopt_layers_in_use(inventories, &missed);
         self.replay(&missed);
         let forgets_all = options.forget_snapshots && !are_snapshots_known;
         let mut deleted = VolumeSet::default();
@@ -198,6 +216,22 @@ impl State {
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());
+    }
+
+    /// A volume may have gained more layers since the backup than a leap allows for.
+    fn adopt_layers_in_use(&mut self, inventories: &[Inventory], missed: &Rewrites) {
+        let written = inventories.iter().flat_map(|it| it.top_layers.0.clone());
+        let begun = missed.iter().filter_map(|rewrite| match rewrite {
+            Rewrite::RolledBack { volume, layer, .. } => Some((volume, layer)),
+            _ => None,
+        });
+        for (volume, layer) in written.chain(begun) {
+            if let Some(tree) = self.forest.trees.get_mut(&volume)
+                && layer > tree.last_layer
+            {
+                tree.adopt_layers_past(layer);
+            }
+        }
     }
 
     /// The disk is judged by its copies' positions, and not by what the backup remembers of it.
@@ -327,6 +361,7 @@ mod tests {
             deleted: last.map.deleted.runs().collect(),
             recall: Recall { after: Default::default(), until: last.map.tally() },
             last_volume: last.reach().volume,
+            top_layers: TopLayers::default(),
         };
         last.nodes.keys().map(inventory).collect()
     }
@@ -512,6 +547,25 @@ mod tests {
         give(&mut restored, [snapshot("a", "new", SnapshotOrder::Create)]);
         let (again, _) = restore(restored, &state).unwrap();
         assert!(again.find_snapshot("a", "new").is_ok(), "it passed for the one that was deleted");
+    }
+
+    /// `a` has been written since, and `b` only rolled back. A snapshot a second does this in 25 days.
+    #[test]
+    fn a_volume_reads_its_latest_layer_however_many_it_has_gained_since_the_backup() {
+        let mut state = cluster();
+        give(&mut state, ["a", "b"].map(|name| snapshot(name, "old", SnapshotOrder::Create)));
+        let backup = state.clone();
+        (0..2).for_each(|_| state.adopt_lost_layers());
+        give(&mut state, [snapshot("b", "old", SnapshotOrder::Rollback)]);
+        let [a, b] = ["a", "b"].map(|name| state.catalogue.find(name).unwrap().0);
+        let top = |id| state.forest.trees[&id].last_layer;
+        let mut inventories = inventories(&state);
+        inventories[1].top_layers.extend([(a, top(a)), (a, 1)]);
+        inventories[2].top_layers.extend([(a, 1), (b, 1)]);
+        let (restored, _) = restore_from(backup, &inventories, Default::default()).unwrap();
+        let reads = |id, layer| restored.forest.trees[&id].head.as_ref().unwrap().contains(layer);
+        assert!(reads(a, top(a)) && reads(a, 1), "it has lost its latest writes");
+        assert!(reads(b, top(b)) && !reads(b, 1), "its rollback has been undone");
     }
 
     /// Restores are the quickest way to spend numbers, and years of snapshots are another.

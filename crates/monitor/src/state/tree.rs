@@ -19,7 +19,7 @@ use crate::admin::Key;
 
 /// A clone keeps this layer empty until it is flattened, and then has its parent's blocks in it.
 const PARENTS_COPY: u32 = 0;
-/// More layers than one volume can have gained between a backup of the monitors and its use.
+/// What a restore of the monitors allows for the layers that a volume has gained and not written.
 const LOST_LAYERS: u32 = 1 << 20;
 
 /// Every tree, and the work that is owed on them.
@@ -126,7 +126,12 @@ impl Tree {
 
     /// The volume goes on reading what it wrote after snapshots that a backup knows nothing of.
     pub(super) fn adopt_lost_layers(&mut self) {
-        let (first, last) = (self.last_layer + 1, self.last_layer.saturating_add(LOST_LAYERS));
+        self.adopt_layers_past(self.last_layer);
+    }
+
+    /// The same, when it is known to have come as far as `layer`.
+    pub(super) fn adopt_layers_past(&mut self, layer: u32) {
+        let (first, last) = (self.last_layer + 1, layer.saturating_add(LOST_LAYERS));
         if let Some(head) = self.head.as_mut().filter(|_| last < u32::MAX) {
             head.extend(first, last);
             self.last_layer = last;
