@@ -10,6 +10,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [reader-1, reader-2](reader-1-imports-met-each-other.md): two imports mixed their streams, and one that had hung undid its successor
 - [streams-1, streams-4](streams-1-another-base-of-the-same-name.md): an increment was applied to any snapshot of the right name, as Ceph's still are
 - [streams-2, streams-3](streams-2-an-import-had-company.md): a guest wrote into an import, and an import that had waited deleted its successor
+- [streams-5](streams-5-a-killed-import.md): a killed import leaves a half-written volume that can be opened; it is open
 - [reader-3](reader-3-cinder-cut-off-a-host-that-was-arriving.md): one instance's detachment cut its host off from the next
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
@@ -148,6 +149,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
 - [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md): starved hosts passed for slow disks
+- [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lies about its queues or its use holds back others' volumes; it is open
+- [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down; it is open
+- [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined; it is open
+- [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then; it is open
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors

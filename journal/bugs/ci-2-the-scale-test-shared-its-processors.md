@@ -24,6 +24,6 @@ Nodes report both for operations that had nothing ahead of them. A disk that is 
 **Cost.** A few more bytes in a heartbeat, once a second. A disk that is only sometimes slow, or that never runs empty, is still not judged until the shortage is over.
 
 **Attacked.** Real clusters of 24 nodes were starved in five ways. With every node starved, no healthy one was sidelined, and a slow disk was within 9 s. With ten starved, eight were, which is [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md).
-In the simulator this rule blamed nobody where every disk took 15 ms longer for 10 to 70% of its reads or writes, nor for a hot chunk. With 30% of reads slow on an idle fleet, the older rule of lags sidelined four of 24 in two minutes, and that was not looked into.
+In the simulator this rule blamed nobody where every disk took 15 ms longer for 10 to 70% of its reads or writes, nor for a hot chunk. With 30% of reads slow on an idle fleet, the older rule of lags sidelined four of 24 in two minutes, which is [verdicts-4](verdicts-4-disks-that-are-often-slow.md).
 A disk that turned slow just as a deep overload began was sidelined within 16 s in only 1 run of 12. No healthy node was.
-On 2 of 3 other seeds the test above also counts healthy nodes that are marked down, though none is sidelined. They are the same with no slow disk. Its shortage begins all at once, and a fleet is known to be starved only from breaks that have ended.
+On 2 of 3 other seeds the test above also counts healthy nodes that are marked down, though none is sidelined. They are the same with no slow disk. Its shortage begins all at once, and a fleet is known to be starved only from breaks that have ended. That is [verdicts-3](verdicts-3-a-sudden-shortage.md).

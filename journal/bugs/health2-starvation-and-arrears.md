@@ -54,4 +54,4 @@ Seven nodes of 60 kept stopping for half a minute, and then the whole fleet was 
 In the story of health2-2 a node was killed and restarted. Every write was answered and the groups became clean, but the longest wait was 37 s, against 60 s without the fix. No other cause than health2-3 was looked for.
 
 For health2-3, two deep floods of one chunk each ran beside quiet writers, with and without the windows that backups tell of. The quiet volumes' p99 was the same in all six runs.
-On 1 of 3 other seeds its test fails on the warnings alone, since `status` says that two writes have waited 2 s. The waits and the shares are within their limits.
+On 1 of 3 other seeds its test fails on the warnings alone, since `status` says that two writes have waited 2 s. The waits and the shares are within their limits. That is [verdicts-5](verdicts-5-floods-still-raise-a-warning.md).

@@ -8,7 +8,17 @@ const DEPTH: usize = 128;
 
 /// Nine equal disks of so many `operations` a second, and floods of so many `blocks`, yet to start.
 fn rig(operations: u64, profile: Profile, floods: u32, blocks: u64) -> (Cluster, Load) {
-    let spec = Spec { racks: 3, gateways: 2, ..Spec::as_shipped(9, 2 << 30) };
+    seeded_rig(0, operations, profile, floods, blocks)
+}
+
+fn seeded_rig(
+    seed: u64,
+    operations: u64,
+    profile: Profile,
+    floods: u32,
+    blocks: u64,
+) -> (Cluster, Load) {
+    let spec = Spec { seed, racks: 3, gateways: 2, ..Spec::as_shipped(9, 2 << 30) };
     let mut cluster = Cluster::serving(spec);
     let mut load = Load::attach(&mut cluster, profile);
     let (intent, sequential) = (Intent::Write, false);
@@ -59,4 +69,21 @@ fn no_write_waits_many_times_as_long_as_the_rest() {
     assert!(shares[15] * 2 < shares[0] * 3, "equal floods got {shares:?}");
     let warnings = cluster.status().unwrap().warnings;
     assert!(!warnings.iter().any(|it| it.contains("has waited")), "{warnings:?}");
+}
+
+/// The test above looks at `status` once, and on one seed. Not every seed shows this.
+#[test]
+#[should_panic = "known issue verdicts-5"]
+fn status_never_blames_a_node_for_the_floods() {
+    for seed in 1..32 {
+        let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
+        let (mut cluster, mut load) = seeded_rig(seed, 400, idle, 16, 8);
+        load.start_floods(&mut cluster);
+        for _ in 0..35 {
+            load.run(&mut cluster, seconds(1));
+            let mut warnings = cluster.status().unwrap().warnings;
+            warnings.retain(|it| it.contains("has waited"));
+            assert!(warnings.is_empty(), "known issue verdicts-5: seed {seed}: {warnings:?}");
+        }
+    }
 }

@@ -167,3 +167,19 @@ fn verdicts_are_rationed_and_those_that_wait_are_hidden_meanwhile() {
     rig.run(seconds(55), |_, _| {});
     assert_eq!(rig.verdicts().len(), 12);
 }
+
+#[test]
+#[should_panic = "known issue verdicts-4"]
+fn idle_disks_whose_reads_are_all_as_often_slow_get_no_verdict() {
+    for seed in 0..8 {
+        let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
+        let mut rig = Rig::new(Hardware::Fast, seed, 24, idle);
+        for node in rig.cluster.nodes().collect::<Vec<_>>() {
+            let model = &mut rig.cluster.disk_mut(node).model;
+            model.read = model.read.with_spikes(0.3, millis(15));
+        }
+        rig.cluster.run_for(seconds(120));
+        let verdicts = rig.verdicts();
+        assert!(verdicts.is_empty(), "known issue verdicts-4: seed {seed}: {verdicts:?}");
+    }
+}

@@ -153,3 +153,26 @@ fn starved_hosts_are_not_taken_for_slow_disks() {
     }
     assert_eq!(rig.verdicts(), []);
 }
+
+/// Not every seed shows it.
+#[test]
+#[should_panic = "known issue verdicts-3"]
+fn a_sudden_shortage_gets_nobody_marked_down() {
+    for seed in 0..32 {
+        let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+        let mut rig = Rig::new(Hardware::Fast, seed, 24, profile);
+        let mut processors = Processors::new(&rig.cluster, seconds(1));
+        processors.dice = Dice::new(seed).fork();
+        for slice in 1..=250 {
+            processors.deal(&mut rig.cluster);
+            rig.run(SLICE, |_, _| {});
+            let down = rig.cluster.nodes().find(|node| !rig.cluster.map().is_alive(*node));
+            assert_eq!(
+                down,
+                None,
+                "known issue verdicts-3: seed {seed}, after {:?}",
+                SLICE * slice
+            );
+        }
+    }
+}

@@ -7,9 +7,13 @@ use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, VolumeId};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::flood::{Kind, Trial};
-use ballast_sim::load::{Load, Profile, Samples};
+use ballast_sim::load::{Flood, Load, Profile, Samples};
 use ballast_sim::repair::Hardware;
-use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, micros, millis, seconds};
+use ballast_sim::world::{
+    Cluster, Cut, DiskFault, DiskModel, Route, Spec, gateway, micros, millis, seconds,
+};
+use ballast_wire::Message;
+use ballast_wire::share::Demand;
 use rayon::prelude::*;
 
 /// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
@@ -190,4 +194,47 @@ fn a_deep_queue_for_stalled_groups_does_not_use_up_the_opening() {
         assert!(beside.into_iter().all(is_done), "they wait behind {depth} of {blocks} blocks");
         assert_eq!(cluster.waiting().count() as u64, depth);
     }
+}
+
+/// How many of a busy volume's writes are answered in two seconds, beside a gateway that tells this `lie`.
+fn served_beside(lie: fn(&mut Demand)) -> usize {
+    let disk = DiskModel::around(millis(1));
+    let mut cluster =
+        Cluster::serving(Spec { gateways: 2, datagrams: None, disk, ..Spec::default() });
+    let profile =
+        Profile { volumes: 2, requests_per_second: 100.0, skewed: false, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.prefill(&mut cluster);
+    for (number, intent, depth) in [(0, Intent::Write, 16), (1, Intent::Read, 8)] {
+        let flood =
+            Flood { intent, blocks: 1, depth, sequential: false, chunks: 32, blocks_per_chunk: 4 };
+        load.add_flood(&mut cluster, gateway(number), flood);
+    }
+    load.start_floods(&mut cluster);
+    cluster.forger = Some(Box::new(move |from, _, message| match message.clone() {
+        Message::Request(mut request) if from == gateway(1).into() => {
+            lie(&mut request.demand);
+            Some((from, Message::Request(request)))
+        }
+        _ => None,
+    }));
+    load.run(&mut cluster, seconds(2));
+    load.run(&mut cluster, seconds(2)).filter(|it| it.volume == 2).0.len()
+}
+
+fn assert_is_harmless(lie: fn(&mut Demand)) {
+    let (usual, served) = (served_beside(|_| {}), served_beside(lie));
+    assert!(served * 3 > usual * 2, "known issue verdicts-2: it got {served} answers, not {usual}");
+}
+
+#[test]
+#[should_panic = "known issue verdicts-2"]
+fn a_gateway_that_lies_about_its_queues_does_not_hold_back_anothers_volume() {
+    assert_is_harmless(|demand| demand.queued_us = u32::MAX);
+}
+
+#[test]
+#[should_panic = "known issue verdicts-2"]
+fn nor_does_one_that_lies_about_its_use() {
+    assert_is_harmless(|demand| demand.long_used = u32::MAX);
 }

@@ -325,6 +325,28 @@ fn no_guest_opens_a_volume_while_an_import_writes_to_it() {
 }
 
 #[test]
+#[should_panic = "known issue streams-5"]
+fn nor_one_that_a_killed_import_has_left_half_written() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "snapshot export disk@1 whole");
+    let stream = fs::read(cluster.scratch("whole")).unwrap();
+    let mut import =
+        here(&cluster, "snapshot import - copy").stdin(Stdio::piped()).spawn().unwrap();
+    // This is more than a pipe holds, so it waits until the import is writing.
+    import.stdin.as_ref().unwrap().write_all(&stream[..stream.len() / 2]).unwrap();
+    import.kill().unwrap();
+    import.wait().unwrap();
+    eventually("its end", || (open_on(&cluster, "copy")? == json!([])).then_some(()));
+
+    let guest = format!("nbdcopy {} half", cluster.uri(0, "copy"));
+    if command(&cluster, &guest).status().unwrap().success() {
+        let [read, due] = ["half", "1"].map(|file| fs::read(cluster.scratch(file)).unwrap());
+        assert!(read == due, "known issue streams-5: a guest has read half of an image");
+    }
+}
+
+#[test]
 fn an_import_that_waits_for_its_gateway_spares_the_next_volume_of_that_name() {
     let cluster = start();
     two_snapshots(&cluster);
