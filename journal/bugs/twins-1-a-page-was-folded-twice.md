@@ -14,7 +14,7 @@ Both fail without the fix. With it the second passes 200 seeds.
 **Cost.** None.
 
 **Attacked.** `power_cuts::while_twins_take_turns_to_be_stale_or_misplaced_and_the_disk_grows` runs random changes on disks so small that extents keep changing owners, and cuts the power after each operation. One twin of each page keeps getting
-its own earlier bytes, another page's, noise or a read error. Between rounds the disk may grow, every block is verified, and the bad twins are chosen anew, so a twin that was not mended shows as a lost block. It passes 100 seeds.
+its own earlier bytes, another page's, noise or a read error. Between rounds the disk may grow, every block is verified, and the bad twins are chosen anew, so a twin that was not mended shows as a lost block. It passes 100 seeds. It fails if bad twins are not written again, but in 40 seeds it did not find this bug when that was put back.
 A disk that has shrunk is refused, so that was not run. The one reader of only one twin was [fold-1](fold-1-an-empty-segment-was-not-freed.md).
 
 Two limits were seen, neither of which loses anything while one twin is sound. A checkpoint that has already begun leaves a bad twin to the next. And, by the code, a scrub reads the second twin only for a block that has bytes, so not for a page of which only holes and zeroed blocks still count.
