@@ -9,7 +9,7 @@ with none to take away. If the page had been written before the next of those ex
 **Fix.** A checkpoint remembers every page that it has begun, and begins none again.
 
 **Tests.** `damage::a_checkpoint_that_mends_twins_leaves_the_standing_side_alone` plays that story. `power_cuts::while_one_twin_of_every_page_keeps_going_bad` runs random changes, and cuts the power after each operation.
-Both fail without the fix. With it the second passes 200 seeds.
+Both failed without the fix. With it the second passes 200 seeds. Only the first still guards it: the reads that [fold-1](fold-1-an-empty-segment-was-not-freed.md) adds have shifted the random runs, and 60 seeds of them no longer meet this bug.
 
 **Cost.** None.
 
