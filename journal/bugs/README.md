@@ -186,3 +186,14 @@ At a steady rate, p99 is about a fifth higher and the daemons use 3% more proces
 | requests of 1 MiB a second, with `--peak 4` | 1,485; 1,630; 1,377 | 1,759; 1,422; 1,417 |
 | writes' p99 at 20,000 requests a second, in ms | 0.87; 0.87; 0.92 | 1.10; 1.06; 0.91 |
 | cores used at that rate | 5.14; 5.11; 5.25 | 5.38; 5.33; 5.33 |
+
+These are the costs that an operator is most likely to meet.
+
+| fix | cost |
+| --- | --- |
+| [keeper-1](keeper-1-a-keeper-can-be-killed.md) | Each read of a migrating vhost guest waits for the pass over its memory: 16.7 s in a migration of 17 s, where it was 0.06 s. |
+| [promises-11a](promises-11a-a-reserve-for-two-deaths.md) | Small clusters are full sooner: at 73% with four nodes, 83% with five and 88% with six, unless `keep-room` is off. |
+| [own-7](own-7-the-floor-crept-up.md) | A rebuild on weak disks at 60% of their peak takes some 540 s. |
+| [streams-1](streams-1-another-base-of-the-same-name.md) | Exporting or importing an increment reads its whole base, unless the export says `--by-name`. |
+| [node2-5](node2-5-a-block-without-its-checksum.md) | Checksums are written twice, which takes 0.4% of each disk. |
+| [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. |

@@ -27,3 +27,6 @@ Nodes report both for operations that had nothing ahead of them. A disk that is 
 In the simulator this rule blamed nobody where every disk took 15 ms longer for 10 to 70% of its reads or writes, nor for a hot chunk. With 30% of reads slow on an idle fleet, the older rule of lags sidelined four of 24 in two minutes, which is [verdicts-4](verdicts-4-disks-that-are-often-slow.md).
 A disk that turned slow just as a deep overload began was sidelined within 16 s in only 1 run of 12. No healthy node was.
 On 2 of 3 other seeds the test above also counts healthy nodes that are marked down, though none is sidelined. They are the same with no slow disk. Its shortage begins all at once, and a fleet is known to be starved only from breaks that have ended. That is [verdicts-3](verdicts-3-a-sudden-shortage.md).
+
+**Seen since.** In a run of the suite beside other work, at a load average of about 140 on 32 cores, the test of 48 nodes sidelined one healthy node while its cluster grew.
+The verdict came from the rule of lags, with a probe of 12.6 ms where the node used to take 0.9. It was not traced, and may be a case of verdicts-4.
