@@ -33,3 +33,6 @@ A storm that never lets up went from 4.5 ms to 1.3, against baselines of 1.1 and
 
 **What is left.** Every first run on a new machine misses. We suspect the host's faults on memory that is touched for the first time, and have not shown it.
 What else is late falls in the moments when `fio` starts its hundred threads, and those alone, with no I/O, gave windows of 3.6 and 5.4 ms. So `bystander.py` stays, and may fail.
+
+**Attacked.** The line and the bypass were read for a wrong answer or a hang, and none was found. The bypass would strand readers if a volume became a flattening during a shared fetch, but a flattening has an export of its own from the start.
+It had no test, and now has `a_flattening_shares_no_fetch_and_passes_the_cache_by`. The test that was replaced allowed two answers in the first turn, and its successor allows one.

@@ -51,3 +51,27 @@ The last three had the new start, with margins of 1.0 and 2.5 where the finished
 
 **Weak disks at 80%.** The busiest are full with tenants' own work already at 60%. At 80%, in the simulator, a repair that never left its floor gave 2.34 and 2.46, and p99 was 2.03 and 2.73 times its baseline in the two seconds after it had ended.
 `on_slow_disks_at_four_fifths_of_their_peak` is still expected to fail.
+
+## Attacked
+
+**The finished code,** as of `5c6fd12a`, with three clusters at once on ten cores each. None had a failure, and nobody was sidelined. Promise 5 held in all six.
+The weak disks miss the scoreboard's own target of 1.5 for the worst volume. The thin disks' healthy p99 is two to three times that of earlier runs, which flatters their ratios.
+
+| incident | healthy p99, ms | worst volume | worst window | MiB/s | complete after, s |
+| --- | --- | --- | --- | --- | --- |
+| `rebuild-weak-20` | 3.3; 3.1; 3.2 | 1.58; 1.57; 1.63 | 1.66; 1.67; 1.64 | 8.9; 7.2; 8.5 | 73; 90; 77 |
+| `rebuild-thin-20` | 5.9; 7.4; 5.5 | 0.94; 0.82; 1.09 | 1.41; 1.10; 1.44 | 4.9; 5.1; 5.1 | 212; 207; 206 |
+
+**A load that rises after the failure.** Nine simulated weak disks held 768 MiB of volumes at 1,140 requests a second, and the rate changed half a second after the kill. Each pair is the old margin and then the new, on one seed.
+Every repair ended. A group on one copy got its second no later than before, but the rest took up to 2.2 times as long.
+
+| nodes killed | requests a second | no group on one copy after, s | clean after, s | p99 against its baseline |
+| --- | --- | --- | --- | --- |
+| 1 | 1,140 | | 38; 38 | 1.57; 1.57 |
+| 1 | 2,000 | | 101; 157 | 1.88; 1.69 |
+| 1 | 2,800 | | 105; 125 | 3.74; 3.59 |
+| 2 | 1,140 | 7; 7 | 101; 227 | 2.44; 1.54 |
+| 2 | 2,000 | 10; 10 | 177; 265 | 4.70; 3.40 |
+| 2 | 2,800 | 8; 8 | 146; 162 | 724; 678 |
+
+No run separated the share of the higher load in those ratios from repair's. The two restored tests have the limits that they had before they were loosened.

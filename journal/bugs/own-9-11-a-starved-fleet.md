@@ -44,8 +44,30 @@ The test is `a_node_that_wants_many_keys_waits_for_a_busy_monitor`.
 | one core, before | 3,700 | not in 110 s, though every group had been active |
 | one core, after, at another time | 1,140 in the first 58 s | not in 75 s, and the lead changed three times |
 
-Other work took an unknown part of those cores, so the times say little. **The whole shape has not been run since,** and own-11 stays open until it has.
+Other work took an unknown part of those cores, so the times say little.
 
 **Cost.** If every monitor hangs just as a node starts, that node reaches its peers after up to 10 s, where it took under one.
 
 **Attacked.** The longer wait for tickets was only read, and not run. No longer wait than that cost was found, since a change of leader, a lost link or any answer ends it.
+
+## The whole shape, after that fix
+
+**It did not cure own-11.** These are all the cold starts since, on a quiet machine of 32 cores, built without LTO. Nobody was sidelined or found down in the first three; the next two were cut short to take a profile.
+
+| build | stopped after | active groups, of 65,536 | nodes up |
+| --- | --- | --- | --- |
+| `5587c200` | 151 s | 58,388, having fallen from 61,446 | 1,489 |
+| the same | 151 s | 65,386, having fallen from 65,451 | 1,498 |
+| the same | 151 s | 7,576, and about three more each second | 1,500 |
+| `0564ab40` | 66 s | 58,151, and falling | 1,489 |
+| the same | 51 s | 59,985, and falling | 1,488 |
+| an attempt, described below | 71 s | 1,242 | 1,500 |
+
+Two of three had served before the fix. So few runs cannot show that it made things worse, but nor do they rule it out.
+
+**What the profiles show.** A third or more of the processors' time was idle, so the machine is not what is full. The leader's one thread is, and a follower's nearly so.
+Both spend it chiefly in the kernel, on TCP, and none of their own functions takes over 1.5%. Meanwhile 108 nodes had been named as slow in groups that made no progress, some of them in nearly 90 groups.
+The two such groups that we looked at were still gathering their members' reports.
+
+**An attempt that failed.** A late leader makes every lane and node ask again and ask the next monitor, which could keep it late. So we let the gap of their `Allowance` grow to 1 s, from 250 ms.
+The one start with that did no better, and the change was dropped. The next step is to count by kind the messages that the two monitors receive, and to see whether the slow nodes lack the map or tickets.

@@ -305,3 +305,25 @@ fn a_small_read_of_a_parent_does_not_wait_behind_large_ones() {
     rig.reply(node, &request, Outcome::Read(hole));
     assert_eq!(rig.results().len(), 2, "it shares a turn with the third large one");
 }
+
+#[test]
+fn a_flattening_shares_no_fetch_and_passes_the_cache_by() {
+    let mut rig = clone_reading(&[]);
+    rig.monitor_says(ToGateway::Flatten { name: "volume".into(), done: 0, gives_up_lost: false });
+    // The export stays a flattening's, and the test's reads take the place of its own.
+    rig.gateway.stop_flattening(rig.now);
+    rig.requests();
+    for _ in 0..2 {
+        (0..3).for_each(|_| rig.submit(read(1)));
+        let holes = Blocks::filled(Span { first: 0, count: 1 }, Checksum::HOLE);
+        for (node, request) in rig.requests() {
+            rig.reply(node, &request, Outcome::Read(holes.clone()));
+        }
+        let fetches = rig.requests();
+        assert_eq!(fetches.len(), 3, "each asks the parent, however often it has been read");
+        for (node, request) in fetches {
+            rig.reply(node, &request, answer(&request, &[Some(1)]));
+            assert!(matches!(rig.results()[..], [Ok(_)]));
+        }
+    }
+}

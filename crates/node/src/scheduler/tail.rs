@@ -114,6 +114,16 @@ mod tests {
     }
 
     #[test]
+    fn a_higher_figure_from_another_node_lasts_only_until_the_next_batch() {
+        let mut tail = Tail::default();
+        feed(&mut tail, 0, 10, MS);
+        tail.hear(Time(0) + Duration::from_secs(10), 5 * MS);
+        assert_eq!((tail.usual(), tail.own()), (Some(5 * MS), Some(MS)));
+        feed(&mut tail, 10, 1, MS);
+        assert_eq!(tail.usual(), Some(MS));
+    }
+
+    #[test]
     fn a_node_with_no_recent_tenants_forgets_its_own_and_borrows_anothers() {
         let (mut tail, at) = (Tail::default(), |seconds| Time(0) + Duration::from_secs(seconds));
         feed(&mut tail, 0, 10, 5 * MS);
