@@ -71,3 +71,5 @@ The two such groups that we looked at were still gathering their members' report
 
 **An attempt that failed.** A late leader makes every lane and node ask again and ask the next monitor, which could keep it late. So we let the gap of their `Allowance` grow to 1 s, from 250 ms.
 The one start with that did no better, and the change was dropped. The next step is to count by kind the messages that the two monitors receive, and to see whether the slow nodes lack the map or tickets.
+
+**With that fix taken out** of `fdd0dc5e`, one of three starts served, after 129 s. The other two stood at 48,617 and 55,156 active groups after 151 s, and both had fallen from a higher figure. So the fix is not what keeps the cluster from serving, and it stays.
