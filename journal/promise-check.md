@@ -5,6 +5,14 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The tenth check: `c164cf2c`
+
+The ninth check's 67 plays were run again, unchanged, with seed 79363, in a debug build and beside the whole suite. **65 passed.** The two that failed are known issues: a proxy that has not been declared (guests-8b: the late write landed),
+and a write that all members forget while the gateway's host loses power too (own-2: the read was stale). They break P28, P3 and P18. The plays for promises-11a, promises-11c and overload now pass.
+The rows that are broken by tests that are expected to fail were not judged again, and P104 is still not checked.
+
+Of the 98 reproducers, on `5c6fd12a`, only guests-8b showed its bug. Three were skipped, and three no longer fit the program: store-4, vms-2 and operator-11. Adapted copies of those three had passed on earlier commits.
+
 ## The ninth check: `a76e7248`, with the operator's procedures
 
 It was made by someone who wrote none of that code, in a debug build on a busy machine, with new seeds (70101, and 70201 to 70401). **39 of the 43 earlier plays passed, and none of their 4.6 million answers under load was wrong.** No limit or seed was changed.

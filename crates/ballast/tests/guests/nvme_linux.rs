@@ -43,6 +43,9 @@ fn boot_and_begin_work() -> (Cluster, Machine) {
         until("[ -e /dev/nvme0n1 ]")
     ));
     machine.run("[ $(cat /sys/class/nvme/nvme0/queue_count) = 3 ]");
+    // This kernel raises SIGPIPE in whichever process it was sending for when the connection broke.
+    // The request itself is sent again, so an error or a wrong byte must still fail the test.
+    machine.run("trap '' PIPE");
     machine.begin_writing();
     machine.begin_reading_directly();
     (cluster, machine)
@@ -63,8 +66,9 @@ fn and_so_does_one_that_reads_through_its_page_cache() {
     machine.begin_reading();
     qemu::cause_faults(&cluster, &mut machine);
     // The block layer's line has the flag of a read-ahead. The driver's says that the host aborted a read.
+    // Where the pages have buffers, those get a line too.
     let excused = "I/O error, .* op 0x0:.READ. flags 0x[0-9a-f]*[89a-f][0-9a-f]{4} |\
-        Cmd.0x2. @ .*sct 0x3 / sc 0x7[01]";
+        Cmd.0x2. @ .*sct 0x3 / sc 0x7[01]|Buffer I/O error .* async page read";
     let check_log = NO_ERRORS.replace("dmesg", &format!("dmesg | grep -v -E '{excused}'"));
     machine.stop_and_reboot_and_check_with(&check_log);
 }
