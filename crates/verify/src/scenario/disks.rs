@@ -34,12 +34,15 @@ fn no_monitors(trial: &Trial) -> Result {
     let monitors = trial.cluster.names("monitor");
     for node in &trial.probed()? {
         trial.probe_refuses_writes("past a stalled disk", || {
+            // A node that lags just now is no member, and writes rightly go on without it.
+            trial.hold_three_copies()?;
             trial.each(&monitors, Cluster::pause)?;
             Ok(trial.cluster.disk_fault(node, "stall")?)
         })?;
         trial.cluster.disk_fault(node, "heal")?;
         trial.serves("with the disk healed and the monitors still paused")?;
         trial.each(&monitors, Cluster::resume)?;
+        trial.allow_lagging()?;
         trial.heals("with the monitors back")?;
     }
     Ok(())
