@@ -141,7 +141,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-1](seeds3-1-a-copy-that-nobody-asked.md): a block was called lost while a node that had been let go still had it
 - [seeds3-2](seeds3-2-one-slow-answer-kept-a-learner-out.md): one slow answer kept a learner out for two minutes
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
-- [ci-3](ci-3-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
+- [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
 - [ci-4](ci-4-the-stalled-node-was-no-member.md): a test stalled a node that was lagging
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
@@ -157,7 +157,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then; it is open
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
-- [ci-4](ci-4-the-stalled-node-was-no-member.md): a test stalled a node that was lagging
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors
 - [final-1, consensus3-2](final-1-a-quota-from-an-earlier-absence.md): a flood spent a quota that was left from an earlier absence
 - [again-1](again-1-a-flood-outran-the-leaders-answer.md): a flood outran the quotas unless the leader answered at once

@@ -1,4 +1,4 @@
-# ci-3: Linux's NVMe host killed a reader with SIGPIPE
+# ci-5: Linux's NVMe host killed a reader with SIGPIPE
 
 **How it showed.** `nvme_linux::and_so_does_one_that_reads_through_its_page_cache` failed in one full run, and then in 2 runs of 14. One of the guest's jobs had failed, with no message.
 
