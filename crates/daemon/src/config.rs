@@ -98,12 +98,28 @@ pub struct NodeConfig {
     /// The [identity](crate::drive::identity) of the block device that it was given. It formats no other.
     pub drive: Option<String>,
     /// Lets it format another block device too, once it has read all of it and found only zeroes.
+    // Off by default, though `up` sets it. Gain: the node rejoins on a new, zeroed device with no
+    // command; that was not measured. It is off because a device's name can lead to another drive
+    // after a reboot, and a node once formatted the wrong one. Turn it on where a script puts new
+    // devices behind the same name. See journal/bugs/operator2-1-a-new-zeroed-device.md and
+    // journal/bugs/operator-7-disks-were-taken-by-name.md.
     #[serde(default)]
     pub any_zeroed_drive: bool,
     /// Leaves the holes in a disk file unallocated.
+    // Off by default. Gain: a file takes space only as it is written, and the first start allocates
+    // nothing. That was not measured, but the virtual machines of one trial took 45 s to touch 16
+    // GB of disks in memory (journal/relay.md). It is off because the file system can fill later,
+    // and writes then wait (journal/bugs/store-6-a-full-file-system.md). Turn it on for trials, and
+    // for disks in memory.
     #[serde(default)]
     pub sparse: bool,
     /// Gives up some latency at light load, so that waiting never keeps a core busy.
+    // Off by default. Gain: with it in nodes and gateway, a write at depth 1 took 537 µs of
+    // processor time instead of 697, and a read 253 instead of 264. It is off because that write
+    // then took 457 µs instead of 346, and the read 268 instead of 179 (each the worst of three
+    // runs, with disks in memory: docs/results/performance.md). Turn it on where cores are scarce
+    // or shared with batch jobs, which kept a polling daemon waiting for 6 ms
+    // (journal/snapshots.md). journal/speed.md says why polling was chosen.
     #[serde(default)]
     pub never_poll: bool,
     /// Memory for checksums. By default they all fit, up to 128 MiB, which covers 64 GiB of data.
@@ -113,8 +129,16 @@ pub struct NodeConfig {
     /// The rack that the machine is in, which matters if the failure domain is `rack`.
     pub rack: String,
     /// Turns on the fault injector beneath the store, which takes its orders from this path.
+    // Off by default. Gain: tests and demonstrations can make a healthy disk slow, stall or fail;
+    // there is no gain to measure. No reason for the default is recorded, but whoever can write to
+    // the socket can harm the disk. Turn it on only in a cluster whose data does not matter. No
+    // journal entry covers the switch; journal/scoreboard.md describes the FUSE disk that can stand
+    // in for it.
     pub faults: Option<PathBuf>,
     /// Where Prometheus metrics are served.
+    // Off if left out, though `join` and `up` set it. Gain: Prometheus can watch the daemon;
+    // neither that nor its cost was measured. No reason for the default is recorded. Set it
+    // wherever Prometheus runs. See journal/operating.md, "Metrics beyond loopback".
     pub metrics: Option<SocketAddr>,
     /// The monitors to ask at start. After that, the map names them.
     #[serde(deserialize_with = "at_least_one")]
@@ -136,16 +160,35 @@ pub struct MonitorConfig {
     /// The directory that holds all that the monitor stores.
     pub state: PathBuf,
     /// Where the dashboard is served without a credential. Must be a loopback address.
+    // Off if left out, though `init` and `up` set it. Gain: a browser needs no certificate; that
+    // was not measured. No reason for the default is recorded, but every user of the machine can
+    // then read the dashboard. Set it if they may. No journal entry covers the switch;
+    // journal/operating.md describes the dashboard.
     pub dashboard: Option<SocketAddr>,
     /// The cluster's signing key. Without it, this monitor cannot admit members or renew credentials.
+    // Off if left out, though `init` and `up` set it. Gain: joins and renewals through this
+    // monitor; there is nothing to measure. No reason for the default is recorded, but it names a
+    // secret file. Set it on every monitor that may hold the key. No journal entry covers the
+    // switch; journal/operating.md and journal/hosts.md cover joining and renewal.
     pub authority: Option<PathBuf>,
     /// What no two copies of a group may share. Counts only when the cluster is founded.
+    // Racks are off by default. Gain: the loss of a rack takes at most one copy of any group; that
+    // was not measured against `host`. No reason for the default is recorded, but `rack` needs
+    // three racks, and every node must name its own. Choose it when you have them. No journal entry
+    // covers the default; see journal/placement.md, and "Two copies in one rack" in
+    // journal/reflex.md.
     #[serde(default)]
     pub failure_domain: FailureDomain,
     /// The first groups are made once this many nodes have joined; by default, once nodes stop joining.
+    // Off (zero) by default, though `up` sets it. Gain: the groups are made as soon as the last
+    // node has joined, and not before; that was not measured. No reason for the default is
+    // recorded, but `init` is not told how many nodes will come. Set it if you know that. No
+    // journal entry covers it.
     #[serde(default)]
     pub founding_nodes: usize,
     /// Where Prometheus metrics are served.
+    // Off if left out, though `init` and `up` set it. See `NodeConfig::metrics`, and
+    // journal/operating.md.
     pub metrics: Option<SocketAddr>,
     /// The founders, if this monitor is among them; otherwise the monitors that it joins.
     /// Changes are noticed without a restart.
@@ -165,37 +208,83 @@ pub struct GatewayConfig {
     /// The address that the gateway connects from.
     pub address: Option<IpAddr>,
     /// Where NBD is served over TCP.
+    // Off by default, though `up` sets it. Gain: clients that cannot use the Unix socket. It gains
+    // no speed: 98,000 reads a second at depth 128, against 106,000 over the socket
+    // (journal/vhost.md, "Measured again"). No reason for the default is recorded, but without TLS
+    // whoever reaches the port reaches the volumes. Set it for clients on other machines.
     pub nbd: Option<SocketAddr>,
     /// With this, NBD over TCP requires TLS and a client certificate.
+    // Off by default. Gain: NBD clients must prove who they are, and their data is encrypted; its
+    // cost was not measured. No reason for the default is recorded, but it needs certificates that
+    // only the operator can supply. Set it whenever `nbd` is beyond loopback. No journal entry
+    // covers it; see docs/operating/qemu.md.
     pub nbd_tls: Option<NbdTls>,
     /// Allows NBD beyond loopback without TLS, and so to anyone who can reach it.
+    // Off by default. Gain: NBD over a network with no certificates; any gain in speed was not
+    // measured. It is off because strangers could read and write every volume that the gateway is
+    // granted. Turn it on only on a network that you trust. No journal entry covers it; see
+    // docs/operating/security.md.
     #[serde(default)]
     pub nbd_insecure: bool,
     /// Where NBD is served over a Unix socket.
+    // Off if left out, though `join` and `up` set it. Gain: local NBD clients need no port. At
+    // depth its speed is like TCP's (journal/vhost.md; the figures are beside `nbd`). No reason for
+    // the default is recorded. Set it for guests on this machine.
     pub nbd_socket: Option<PathBuf>,
     /// Where NVMe over TCP is served, usually on port 4420.
+    // Off by default, though `up` sets it. Gain: hosts that can attach neither NBD nor
+    // vhost-user-blk, such as OpenStack's. It gains no speed: 96,000 reads a second at depth 128,
+    // the same as NBD over TCP, on a busy machine (journal/nvme.md). No reason for the default is
+    // recorded. Set it for such hosts.
     pub nvme: Option<SocketAddr>,
     /// A file of NVMe hosts and their secrets. With this, every host must be authenticated.
+    // Off by default. Gain: an NVMe host cannot pass for another; its cost was not measured. No
+    // reason for the default is recorded, but the operator must make the secrets, and OpenStack's
+    // os-brick cannot pass one on (journal/nvme.md, "Other choices"). Set it whenever `nvme` is
+    // beyond loopback and the hosts can authenticate.
     pub nvme_secrets: Option<PathBuf>,
     /// Allows NVMe beyond loopback without secrets, so that a host is whoever it says it is.
+    // Off by default. Gain: remote hosts that cannot authenticate, as with os-brick or Debian 12's
+    // usual kernel; any gain in speed was not measured. It is off because anyone who knows a host's
+    // name could use its volumes. Turn it on only on a network that you trust. No journal entry
+    // covers the switch; see docs/operating/nvme.md, and journal/nvme.md on os-brick.
     #[serde(default)]
     pub nvme_insecure: bool,
     /// Says that NBD or NVMe clients may come through a proxy or a tunnel, which can hide a client's
     /// death. A connection then writes only until its volume gets a newer client, unless it is that of
     /// an NVMe host that can be pinged.
+    // Off by default. Gain: a dead client's write that a proxy has held cannot land on its
+    // successor's. Tests show that; nothing was measured. It is off because it would cut off
+    // `nbdcopy`, and any VM whose volume somebody has looked at. Turn it on whenever NBD clients,
+    // or NVMe hosts that never ask for events, come through a proxy or a tunnel.
+    // journal/bugs/guests-8b-a-proxy-hides-a-death.md shows that no default is right for both.
     #[serde(default)]
     pub behind_proxy: bool,
     /// The directory in which vhost-user-blk sockets appear.
+    // Off if left out, though `join` and `up` set it. Gain: a read at depth 1 took 169 µs at the
+    // median, against 307 over NBD's Unix socket; at depth they are alike. What a VM saves in
+    // QEMU's own block layer was not measured (journal/vhost.md, "Measured again"). No reason for
+    // the default is recorded. Set it for guests on this machine that can share their memory.
     pub vhost: Option<PathBuf>,
     /// Lets QEMU share more than eight regions of memory. With QEMU 7.2, a restart then hangs paused guests.
+    // Off by default. Gain: a VM may have more NUMA nodes or memory modules; no gain in speed was
+    // measured. It is off because a paused guest's QEMU 7.2 then reconnects without sending its
+    // memory, so its disk hangs if its keeper is killed. Turn it on if QEMU says that it lacks
+    // memory slots. See journal/bugs/vms-3-qemu-gave-up-on-a-gateway.md.
     #[serde(default)]
     pub vhost_memory_slots: bool,
     /// How many threads serve volumes. By default this follows the number of cores.
     pub lanes: Option<u8>,
     /// Gives up some latency at light load, so that waiting never keeps a core busy.
+    // Off by default. Gain: polling raised the gateway's processor time for a write at depth 1 from
+    // 97 to 338 µs, which this saves. It is off because polling cut that write from 440 to 391 µs,
+    // and a read from 204 to 157 (journal/speed.md). Turn it on where cores are scarce or shared
+    // with batch jobs. `NodeConfig::never_poll` has later figures, for the switch itself.
     #[serde(default)]
     pub never_poll: bool,
     /// Where Prometheus metrics are served.
+    // Off if left out, though `join` and `up` set it. See `NodeConfig::metrics`, and
+    // journal/operating.md.
     pub metrics: Option<SocketAddr>,
     /// The monitors to ask at start. After that, the map names them.
     #[serde(deserialize_with = "at_least_one")]
@@ -255,10 +344,19 @@ pub fn founder_name(id: MonitorId) -> String {
 #[serde(deny_unknown_fields, default)]
 pub struct LogConfig {
     /// Appended to. Without it, the log goes to standard error.
+    // Off by default, though `up` sets it. Gain: a log of its own for each daemon; there is nothing
+    // to measure. No reason for the default is recorded, but systemd keeps the standard error. Set
+    // it where nothing does. No journal entry covers it.
     pub file: Option<PathBuf>,
     /// The least severe events that are logged.
+    // `debug` and `trace` are off by default. Gain: detail for finding a fault; their cost was not
+    // measured, and no reason for the default is recorded. Turn them on while you look for one. No
+    // journal entry covers them.
     pub level: LogLevel,
     /// How each event is written.
+    // JSON is off by default. Gain: a program can parse the log; that was not measured, and no
+    // reason for the default is recorded. Choose it if a collector reads the log. No journal entry
+    // covers it.
     pub format: LogFormat,
 }
 

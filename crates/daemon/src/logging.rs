@@ -17,6 +17,9 @@ pub fn start(config: &LogConfig) -> anyhow::Result<()> {
         None => BoxMakeWriter::new(io::stderr),
         Some(path) => BoxMakeWriter::new(open(path)?),
     };
+    // Unset by default, so that the configuration's level counts. Gain: a level for each module;
+    // its cost was not measured. Set it to look for a fault in one module. No journal entry covers
+    // it.
     let filter = match env::var("BALLAST_LOG") {
         Ok(text) => text.parse().context("BALLAST_LOG")?,
         Err(_) => Targets::new().with_default(level(config.level)),

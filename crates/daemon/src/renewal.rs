@@ -26,6 +26,11 @@ const MAX_RETRY: Duration = Duration::from_secs(3600);
 
 /// Where renewed credentials go. The package's units name a file, since `/etc` is read-only to them.
 pub(crate) fn renewed_path(given: &Path) -> PathBuf {
+    // Unset by default, though the package's units set it. Gain: a daemon can renew a credential
+    // that it may not overwrite; there is nothing to measure. Without it the given file is
+    // replaced, and no second path is needed. Set it wherever that file is read-only. No journal
+    // entry covers the default; journal/bugs/operator2-1-a-new-zeroed-device.md says which file is
+    // used.
     env::var_os("BALLAST_RENEWED_CREDENTIAL").map_or(given.to_owned(), PathBuf::from)
 }
 

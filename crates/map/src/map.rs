@@ -157,6 +157,11 @@ pub struct Settings {
     pub isolation: bool,
     /// The cluster is too large to tell everyone of every lag. A process is sent summaries, and its
     /// map may be out of date about the [`Roles`] in any group that does not [inform](Group::informs) it.
+    // Off at first. Gain: with 300 nodes, 200 gateways and 100 lags a second, the monitors sent 5.9
+    // MB/s instead of 159, and p99 was 0.75 ms instead of 1.13 s (simulated: journal/return.md,
+    // "Telling a large cluster"). It is off in a small cluster, which can tell everyone everything:
+    // a gateway with old roles pays one more round trip. Nobody sets it by hand. The first lag
+    // turns it on, once nodes and lanes are more than `max_broadcast`.
     pub summaries: bool,
     /// How much of each disk is kept from tenants for second copies, if that is more than it always holds back.
     pub reserve_percent: u8,

@@ -55,6 +55,10 @@ pub struct Config {
 pub struct Founding {
     /// Empty monitors wait for [`admin::Request::Found`], as they cannot tell whether they are new
     /// or have all lost their state.
+    // Off in `Default`, which tests and the simulator use so that their clusters found themselves.
+    // The daemon always turns it on, as must anything that holds real data. Gain: monitors that
+    // have all lost their state found no second cluster; there is nothing to measure. See
+    // journal/bugs/operator-3-empty-monitors-and-backups.md.
     pub awaits_order: bool,
     /// The groups are made once this many nodes have joined, or if zero, once nodes stop joining.
     pub expected_nodes: u32,

@@ -757,6 +757,10 @@ pub struct Grant {
 }
 
 /// Zero means no limit.
+// A new volume has no limits. Gain: a cap on one tenant, however idle the cluster is; what its
+// neighbours gain was not measured. No reason for the default is recorded, but the scheduler shares
+// a busy disk without any (journal/scheduler.md). Set them with `volume limit` where a tenant must
+// get no more than a fixed rate. No journal entry covers the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// The most reads and writes that the volume may make in a second.

@@ -31,6 +31,8 @@ pub enum Daemon {
         volume: String,
         socket: PathBuf,
         /// Offer memory slots to QEMU
+        // The gateway passes this if `GatewayConfig::vhost_memory_slots` is on, which says why it
+        // is off. See journal/bugs/vms-3-qemu-gave-up-on-a-gateway.md.
         #[arg(long)]
         memory_slots: bool,
     },

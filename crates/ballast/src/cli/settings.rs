@@ -34,6 +34,8 @@ pub enum Set {
     },
     /// Whether, after a power cut, two copies go on without a third that is down. If both disks have
     /// gone back in time, that loses writes
+    // Off by default, since it can lose writes; the wait that it saves was not measured.
+    // `Policy::trust_disks`, in the monitor, says when to turn it on. See journal/markers.md.
     TrustDisks {
         #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = BoolishValueParser::new())]
         on: bool,

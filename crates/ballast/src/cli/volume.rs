@@ -140,6 +140,10 @@ pub struct Create {
     #[arg(long, short, value_parser = parse_size)]
     size: u64,
     /// Let several gateways open it at once
+    // Off by default. Gain: several hosts can use one volume; there is no gain in speed to measure.
+    // It is off because each read then costs another round trip, and nothing stops a VM from being
+    // started twice. Turn it on for guests that share a disk on purpose. libvirt's hook shares a
+    // volume for a migration by itself. See journal/migration.md.
     #[arg(long)]
     shared: bool,
     /// Make this many, named NAME-0, NAME-1 and so on

@@ -50,6 +50,8 @@ pub struct JoinArgs {
     #[arg(long, requires = "disks", conflicts_with = "all_disks")]
     force: bool,
     /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later
+    // Off by default, for that reason. Use it for trials, and for disks in memory; the time that it
+    // saves was not measured. See `NodeConfig::sparse`, and journal/relay.md.
     #[arg(long, requires = "node")]
     sparse: bool,
     /// A node's host [default: this machine's name]

@@ -27,6 +27,8 @@ pub struct InitArgs {
     #[arg(long = "monitor", required = true, value_name = "IP[:PORT]", value_parser = address)]
     monitors: Vec<SocketAddr>,
     /// What no two copies of a group may share
+    // Racks are off by default. See `MonitorConfig::failure_domain` for what they gain, which was
+    // not measured, and when to choose them. No journal entry covers the default.
     #[arg(long, value_enum, default_value_t)]
     failure_domain: FailureDomain,
     /// Where on its machine each monitor keeps its state

@@ -32,9 +32,15 @@ pub struct UpArgs {
     #[command(flatten)]
     pub disks: DiskArgs,
     /// Allocate disk files only as they are written
+    // Off by default, since a full file system then stops writes. Use it for trials; the time that
+    // it saves was not measured. See `NodeConfig::sparse`, and
+    // journal/bugs/store-6-a-full-file-system.md.
     #[arg(long)]
     sparse: bool,
     /// Deal the nodes into this many racks, and keep each group's copies in different ones
+    // Off by default. On one machine racks are only labels, so they gain no safety, and nothing was
+    // measured. Use it to try out a cluster of racks. No journal entry covers the flag;
+    // journal/placement.md covers placement.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     racks: Option<u32>,
     /// Label this many nodes as being on each host [default: 1]
@@ -44,18 +50,26 @@ pub struct UpArgs {
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..=64_000))]
     nbd_port: Option<u16>,
     /// Choose addresses and ports that no other local cluster uses; cluster.json lists them
+    // Off by default. Gain: several clusters on one machine; there is nothing to measure. No reason
+    // for the default is recorded, but the documents name the standard ports. Use it for a second
+    // cluster, or in tests. No journal entry covers it.
     #[arg(long)]
     any_ports: bool,
     /// How many threads of each gateway serve volumes
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     lanes: Option<u8>,
     /// Have every wait sleep, which saves processor time and slows a guest at depth 1
+    // Off by default: it cut the processor time of a write at depth 1 from 697 to 537 µs, but the
+    // write took 457 µs instead of 346 (docs/results/performance.md). Use it on a busy machine. See
+    // `NodeConfig::never_poll`, and journal/speed.md.
     #[arg(long)]
     never_poll: bool,
     /// The memory that each node keeps checksums in
     #[arg(long, value_name = "SIZE", value_parser = ballast_daemon::units::parse_size)]
     checksum_cache: Option<u64>,
     /// Put a fault injector beneath each node's store
+    // Off by default. It lets disks be harmed on command. Use it for tests and demonstrations;
+    // there is no gain to measure. No journal entry covers it. See `NodeConfig::faults`.
     #[arg(long)]
     faults: bool,
 }

@@ -110,6 +110,11 @@ pub struct State {
 pub struct Policy {
     pub rebuild_after: Duration,
     /// The operator's word that no two disks ever go back together.
+    // Off by default. Gain: after a power cut from which a node or monitor does not return, the
+    // rest go on with no operator. The time that this saves was not measured. It is off because
+    // acknowledged writes are lost if two disks have gone back together. Turn it on only if no disk
+    // can lose a flushed write or be rolled back, and service must resume unattended. See
+    // journal/markers.md and journal/monitor-restart.md.
     pub trust_disks: bool,
     /// Whether tenants are kept from the room that second copies would need.
     pub keep_room: bool,
