@@ -313,11 +313,11 @@ mod tests {
 
     #[test]
     fn every_size_fits_its_disk() {
-        for (size, percent) in [(64 << 20, 45), (1 << 30, 83), (4 << 30, 91), (10 << 40, 99)] {
+        for (size, least) in [(64 << 20, 450), (1 << 30, 830), (4 << 30, 919), (10 << 40, 990)] {
             let shape = shape(size).unwrap();
             assert!(Layout::new(shape).disk_bytes() <= size);
-            let share = u64::from(shape.capacity()) * SEGMENT_SIZE * 100 / size;
-            assert!(share >= percent, "{size}: {share}%");
+            let share = u64::from(shape.capacity()) * SEGMENT_SIZE * 1000 / size;
+            assert!(share >= least, "{size}: {share} parts in 1,000");
         }
         assert_eq!(shape(8 << 20), None);
     }

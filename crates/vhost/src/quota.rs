@@ -183,6 +183,8 @@ mod tests {
         let _greedy = greedy_tenant();
         let with_log = guest.set(memory.with_mapping(128 << 10));
         assert!(with_log.is_ok(), "the guest is disconnected");
+        let newcomer = Share::new("newcomer").set(Usage::NONE.with_mapping(32 << 30));
+        assert!(newcomer.is_ok(), "an ordinary guest is kept out");
     }
 
     #[test]

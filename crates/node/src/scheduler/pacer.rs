@@ -151,16 +151,19 @@ mod tests {
 
     #[test]
     fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
-        let pace_after = |took| {
+        let pace_after = |pieces, took| {
             let mut pacer = Pacer::default();
-            for _ in 0..1000 {
+            for _ in 0..pieces {
                 let now = pacer.next_piece();
                 pacer.charge(now, PIECE, PIECE);
                 pacer.stand_in(now, took, 2 * PIECE);
             }
             pacer.brake().pace()
         };
-        assert!(pace_after(PIECE) > 10.0 * START && pace_after(3 * PIECE) <= START);
+        for pieces in [1000, 4000] {
+            assert!(pace_after(pieces, PIECE) > 10.0 * START, "after {pieces}");
+            assert!(pace_after(pieces, 3 * PIECE) <= START, "after {pieces}");
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use ballast_map::{GroupId, MonitorId, NodeId};
 use ballast_monitor::admin::{Error, NodeOrder, Order, Query, Request, Setting};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{
-    Cluster, Cut, Image, Route, Spec, gateway, micros, millis, name_of, seconds,
+    Cluster, Cut, DiskFault, Image, Route, Spec, gateway, micros, millis, name_of, seconds,
 };
 use ballast_wire::Message;
 use ballast_wire::replica::{Body, Envelope};
@@ -20,6 +20,26 @@ fn an_open_volume_works_with_every_monitor_down() {
     s.write(block(0, 0));
     s.read(block(0, 0));
     the_end!(s);
+}
+
+/// `stalled-disk-no-monitors` turns isolation off, to be sure of the members. Here it is on.
+#[test]
+fn but_takes_no_write_past_a_hung_disk() {
+    for member in 0..3 {
+        let mut s = Script::exclusive();
+        s.write(block(0, 0));
+        let node = s.cast[member];
+        assert!(s.map().settings.isolation && s.group().acting.contains(&node));
+        s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+        s.afflict(node, Some(DiskFault::Hang));
+        let write = s.begin_write(block(0, 0));
+        s.run_for(seconds(20));
+        assert!(!s.is_answered(write), "it was answered without {node:?}");
+        s.afflict(node, None);
+        s.await_answer(write);
+        s.read(block(0, 0));
+        s.history.check();
+    }
 }
 
 /// Just before the monitors stop, so many volumes are made and one is opened. Its primary has
