@@ -25,7 +25,7 @@ Every file and process is then just as in a first deployment from that copy, so 
 
 **Checked independently.** That argument holds for as long as an ordinary command founds a cluster. Whatever the first founding leaves behind is in a directory or on a machine that this story has lost.
 Keeping the leave outside the directory, or letting it lapse, only moves the corner, and brings monitor4-2 back. The one cure is that `init` gives no leave at all, so that every deployment must say `ballast monitor found`.
-That adds a step to the guide, and every script that follows it today would then wait for a quorum. It has not been adopted.
+That was built, and dropped: `init` followed by `status` no longer worked, so every script that follows the guide today would have waited for a quorum.
 
 **Cost.** One small file for each monitor, outside its `state`. A monitor that cannot write it warns, and goes on.
 

@@ -35,7 +35,8 @@ It costs one write to shared memory in each turn that ends a guest's write, whic
 **Any 32 restarts pushed the gap out.** Gaps that follow a proved restart, or a split, now go first. `the_proof_counts_though_its_gateway_is_unheard_…` failed before.
 
 **A lane that reached no member was not heard,** though it reached the monitors or another node. After 1.5 s it now sends its proofs by way of the leader and of the node that it last heard. Nobody is trusted for that: a proof needs the primary's key, and a relay ends no wait.
-And an idle lane that reached no monitor never learned of the restart, so a lane that has had no leader for 1.2 s now asks nodes for the map. The first three stories in `relays` failed before.
+And an idle lane that reached no monitor never learned of the restart, so a lane that has had no leader for 1.2 s now asks nodes for the map. The first two stories in `relays` failed before.
+The third, of the idle lane, was not tried then. An independent check later stopped lanes from asking nodes for the map, and it and the second both read the forgotten block.
 It costs three kinds of message, and one more question with each poll of a lane that has no leader. A carrier passes on at most 2,500 relays a second, and 500 for one credential, and beyond that it hears from each lane once in two seconds.
 In a cold start of 48 nodes and 24 gateways nothing was relayed. With every reminder lost, the leader was sent 3,655 relays in 10 s. Forged and replayed ones changed nothing, and one gateway's flood kept no proof out. No fleet of full size was tried.
 The stories that lose reminders now lose relays too, so that the proof comes as late as it did.
