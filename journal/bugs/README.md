@@ -141,7 +141,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-1](seeds3-1-a-copy-that-nobody-asked.md): a block was called lost while a node that had been let go still had it
 - [seeds3-2](seeds3-2-one-slow-answer-kept-a-learner-out.md): one slow answer kept a learner out for two minutes
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
-- [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
+- [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
 - [ci-4](ci-4-the-stalled-node-was-no-member.md): a test stalled a node that was lagging
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut

@@ -8,4 +8,20 @@ That run also logged `Buffer I/O error ... async page read`, just after a read-a
 
 **Fix.** In the tests only. The guest's jobs ignore SIGPIPE, so an error or a wrong byte still fails them. The test with a reader through the page cache excuses that one more line of the log.
 
-**What is left.** A real guest's process can be killed in the same way when its gateway dies. [The NVMe page](../../docs/operating/nvme.md) says so. No test shows it on purpose, and later kernels were not tried.
+**What is left.** A real guest's process can be killed in the same way, and [the NVMe page](../../docs/operating/nvme.md) says so. Writing a test for that showed that it is far worse without the kernel's multipath.
+Linux then goes on sending until its recovery has begun, and a reader can also get an error (`Link has been severed`), apparently when its request has used up its retries on the broken socket. `nvme_core.max_retries=255` did not prevent that.
+This is what 16 direct readers met in an emulated guest:
+
+| kernel | multipath | the gateway was | times | readers killed | readers with an error |
+| --- | --- | --- | --- | --- | --- |
+| 6.1 | on | killed | 14 | 0 | 0 |
+| 6.1 | off | killed | 22 | 25 | 12 |
+| 6.12 | off | killed | 13 | 94 | 12 |
+| 6.1 | off | stopped with SIGTERM | 13 | 46 | 2 |
+
+With multipath on, other mixes of reads met the signal three times in about 220 kills. Writers were not tried.
+
+**Not tried.** A gateway that stops in good order could close only its sending side, and discard what arrives until the host hangs up. The host would then meet no reset. That would not help one that is killed,
+and it changes how a controller ends, which is what keeps a host's old writes from landing late.
+
+**Test.** `sigpipe.py`, in `crates/ballast/tests/known_issues`, is the second row. It is a race, so it reports what it saw and cannot fail.

@@ -14,13 +14,28 @@ This is what a Linux guest saw under QEMU 7.2, with two disks. It read each of t
 | migrated it to a file in 1 s, and resumed it | 0.05 s | 0.9 s | 0.03 s |
 | dumped its memory, or sampled its rate of dirtying pages | 0.08 s | 0.08 s | 0.08 s |
 
-Post-copy is refused, as it was. By QEMU's source, `calc-dirty-rate` in its other two modes holds reads up for as long as it measures. That needs KVM, and has not been run.
+Post-copy is refused, as it was. By QEMU's source, `calc-dirty-rate` in its other two modes holds reads up for as long as it measures.
 
-**Why no timer mends it.** The gateway cannot make QEMU read its log, and cannot make a migration fail. A read that it answers before then is stale on the target if the gateway and its keeper die, and the migration goes on.
-So any limit on the wait brings back keeper-1, which is a wrong answer.
+**Why no gateway can mend it.** `or_stalls` and `they_reach_it_if_the_keeper_is_killed_too` begin alike, with a read during a pass that does not end. One needs it answered. The other then kills the gateway and the keeper, and needs the guest to run on the target with the right bytes.
+To pass both, QEMU must learn of those pages in the middle of a pass. It reads its log only between passes, when the device stops, when the guest's memory changes size, or when its monitor tells it to. A gateway can cause none of these.
 
-**What has not been tried.** The source could answer at once, and keep a flag in the used ring until its queues have stopped in good order. A target's gateway that found the flag would never start the device, so the guest would not run there.
-That costs nothing while nothing dies. But it is less safe: it needs the target's gateway to be up, and QEMU reads a shared log only when the last device that uses it stops. It would also leave the target's QEMU hanging.
+**What was tried.**
+
+- *A limit on the wait.* A build that stopped waiting after 0.5 s passed the first of those tests and failed the second. Under QEMU 10 too, it left the guest's cache with wrong bytes and no error. Any limit has that fault once it has run out.
+- *Having QEMU read its log early.* This works, but only from QEMU's monitor. `calc-dirty-rate` in the mode `dirty-bitmap` collects the marks, and the migration still sends their pages. It was repeated every 0.12 s under QEMU 10.0, in a stalled first pass.
+  The longest read was 0.14 to 2.6 s on an overloaded machine, where without it none was answered in 15 s. The gateway and the keeper were then killed, and the target had the right bytes in seven runs of seven.
+  A gateway does not do that itself, since the monitor gives full control of the VM. And under emulation the command crashes QEMU 7.2. It has not been run under KVM or libvirt, and the suite, which has only QEMU 7.2, cannot test it.
+
+**What was ruled out from QEMU's source,** and not built.
+
+- *A flag in the used ring,* set while answers are at risk, at which the target would refuse to start the device. By then the source has reported success, so the running VM is lost, and the second test fails.
+  The flag must also be cleared before QEMU's last look at the log, which comes only when the last device that shares it stops. A death between the two would still leave stale pages.
+- *Making the target refuse the migration,* so that the guest stays at the source. QEMU refuses indexes that disagree, but after a close it takes its own from the used ring, so they agree.
+- *Reading those pages again on the target.* It cannot tell a stale page from one that the guest has since changed back, by zeroing it for instance, and would overwrite that.
+- *Keeping the socket open after our last process has died,* in a message that QEMU never reads. QEMU would go on reading its log, and then wait for ever for the answer that stops a queue.
+
+**The old bug was worse, so its fix stays.** keeper-1 was rarer: it took the keeper's death during a migration, as when the gateway's container ends, and this shows in every migration of a guest that reads.
+But keeper-1 gave the guest wrong bytes with no error, which it could write back to its only copy. This is a wait that is logged, harms no data, and ends when the migration is cancelled.
 
 **Meanwhile** the gateway logs the start of each migration, and says to cancel one that stalls.
 
