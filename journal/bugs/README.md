@@ -13,6 +13,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [streams-5](streams-5-a-killed-import.md): a killed import leaves a half-written volume that can be opened; it is open
 - [reader-3](reader-3-cinder-cut-off-a-host-that-was-arriving.md): one instance's detachment cut its host off from the next
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one
+- [tools-1](tools-1-a-backup-replaced-any-file.md): `monitor backup` replaced any file that was not a backup
+- [tools-2](tools-2-another-clusters-backup.md): another cluster's backup was restored
+- [tools-3](tools-3-inventories-that-were-out-of-date.md): a restore believed inventories that were older than their disks
+- [tools-4](tools-4-a-restart-reordered-the-salvage.md): after a restart, `status` advised salvaging the wrong disk
+- [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
 - [store-7](store-7-a-fold-after-damage.md): after damage to the image, a fold destroyed verified blocks
 - [store-8](store-8-one-bad-sector-in-each-root.md): one unreadable sector in each root block cost the disk

@@ -16,12 +16,16 @@ pub enum BetterBackup {
     /// This version cannot judge it.
     #[error("it is a backup in another format")]
     OtherFormat,
+    /// A damaged backup cannot be told from any other file.
+    #[error("it is no backup, or a damaged one that you may delete")]
+    Unknown,
 }
 
 /// Succeeds if nothing is lost by writing the backup `new` over the bytes `old`.
 pub fn check_replacement(old: &[u8], new: &[u8]) -> Result<(), BetterBackup> {
     match (decode_record::<State>(old), decode_record::<State>(new)) {
-        (Err(StoredError::Damaged), _) => Ok(()),
+        _ if old.is_empty() => Ok(()),
+        (Err(StoredError::Damaged), _) => Err(BetterBackup::Unknown),
         (Err(StoredError::Version(_)), _) | (_, Err(_)) => Err(BetterBackup::OtherFormat),
         (Ok(old), Ok(new)) if old.key != new.key => Err(BetterBackup::Foreign),
         (Ok(old), Ok(new)) if old.progress() > new.progress() => Err(BetterBackup::Later),

@@ -26,6 +26,11 @@ impl ChecksumKey {
         let hash = Sha256::new().chain_update("ballast checksums").chain_update(seed).finalize();
         Self(std::array::from_fn(|at| u64::from_le_bytes(hash.as_chunks().0[at])))
     }
+
+    /// Tells one founding from another, and gives nothing away. None if there is no key yet.
+    pub fn fingerprint(&self) -> Option<Checksum> {
+        (*self != Self::default()).then(|| Checksum::of(self, ChunkKey::default(), 0, &[]))
+    }
 }
 
 impl fmt::Debug for ChecksumKey {

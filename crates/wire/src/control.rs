@@ -12,11 +12,11 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::ChecksumKey;
 use crate::client::{Pass, PassKey};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::share::{DiskUser, Weight};
 use crate::vitals::{ProbeAnswer, Vitals};
+use crate::{Checksum, ChecksumKey};
 use crate::{Delay, Mark};
 
 /// What a node tells the leading monitor.
@@ -362,6 +362,8 @@ pub enum ToNode {
         nonce: u64,
         /// As in the map. The disk may have no space to be opened in until these have gone.
         deleted: VolumeSet,
+        /// See [`ChecksumKey::fingerprint`]. Under another founding those numbers mean other volumes.
+        founding: Option<Checksum>,
     },
 }
 

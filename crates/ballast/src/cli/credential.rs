@@ -178,11 +178,13 @@ fn date(since_1970: Duration) -> String {
 }
 
 fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Result<()> {
-    let is_own = |old: trust::Credential| old.identity().name == name;
+    let is_own =
+        |old: trust::Credential| old.identity().name == name && old.identity().role == role;
     ensure!(
         !file.exists() || trust::Credential::load(file).is_ok_and(is_own),
-        "{} exists, and is not a credential of {name}",
-        file.display()
+        "{} exists, and is not a credential of {name} as {}; name another file",
+        file.display(),
+        role.as_str()
     );
     save(options, &obtain(&sponsor(options)?, &["credentials"], role, name)?, file)
 }

@@ -1,6 +1,7 @@
 //! `ballast monitor`.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -12,6 +13,9 @@ use super::Options;
 use super::output::{confirm, confirm_loss, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
+
+/// A file that is this much longer than a backup is not read to its end, since it may be a whole disk.
+const MAX_SHRINKAGE: u64 = 1 << 30;
 
 #[derive(clap::Subcommand)]
 pub enum Monitor {
@@ -161,13 +165,19 @@ fn ok_to_stop(options: &Options, name: &str) -> anyhow::Result<()> {
 fn back_up(options: &Options, file: &Path, outdated: bool) -> anyhow::Result<()> {
     let path: &[_] = if outdated { &["backup", "outdated"] } else { &["backup"] };
     let backup = options.client()?.download(path)?;
-    if file.is_file() {
+    let mut target = file.to_owned();
+    if file.symlink_metadata().is_ok() {
         let refusal = || format!("{} is left as it is; name another file", file.display());
         ensure!(!outdated, "an outdated state replaces nothing, so {}", refusal());
-        let old = fs::read(file).with_context(refusal)?;
+        // To replace a link would leave the file that it names stale.
+        target = file.canonicalize().with_context(refusal)?;
+        ensure!(target.is_file(), "a backup needs a regular file, so {}", refusal());
+        let (mut old, limit) = (Vec::new(), backup.len() as u64 + MAX_SHRINKAGE);
+        let read = File::open(&target).and_then(|it| it.take(limit).read_to_end(&mut old));
+        read.with_context(refusal)?;
         ballast_monitor::check_replacement(&old, &backup).with_context(refusal)?;
     }
-    files::replace_secret(file, &backup)?;
+    files::replace_secret(&target, &backup)?;
     options.done(format!("Saved {} to {}.", show_size(backup.len() as u64), file.display()))
 }
 

@@ -204,6 +204,111 @@ fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
     assert_eq!(std::fs::read(&file).unwrap(), good);
 }
 
+#[test]
+fn a_backup_or_a_credential_replaces_no_file_of_another_kind() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let path = |name: &str| cluster.scratch(name).display().to_string();
+    let back_up = |name: &str| cluster.command(&format!("monitor backup {}", path(name)));
+    sh(&cluster, "echo precious > notes; mkfifo pipe; ln -s unmounted/backup dangling");
+    refused(&mut back_up("notes"), "it is no backup");
+    refused(&mut back_up("pipe"), "regular file");
+    refused(&mut back_up("dangling"), "is left as it is");
+    sh(&cluster, "grep -qx precious notes && test -p pipe && test -L dangling");
+
+    output_of(&mut back_up("remote")).unwrap();
+    sh(&cluster, "cp remote first; ln -s remote link");
+    cluster.create_volume("later", MIB).unwrap();
+    output_of(&mut back_up("link")).unwrap();
+    sh(&cluster, "test -L link && ! cmp -s first remote");
+
+    let issue = |role| cluster.command(&format!("credential issue {role} x -o {}", path("x.pem")));
+    output_of(&mut issue("admin")).unwrap();
+    refused(&mut issue("read-only"), "is not a credential of x as read-only");
+}
+
+#[test]
+fn a_backup_of_another_cluster_is_not_restored() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    io(&uri, "write -P 1 0 1M");
+    cluster.run(&format!("monitor backup {}", cluster.scratch("own").display())).unwrap();
+    cluster.down().unwrap();
+    let other = Options { nodes: 3, ..options() }.start().unwrap();
+    other.run(&format!("monitor backup {}", cluster.scratch("other").display())).unwrap();
+    drop(other);
+    cluster.up().unwrap();
+    refused(&mut restore(&cluster, "other"), "the backup is of another cluster");
+    sh(&cluster, &format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml own node-?"));
+    cluster.up().unwrap();
+    io(&uri, "read -P 1 0 1M");
+}
+
+#[test]
+fn monitors_that_are_restored_from_outdated_inventories_stop_and_nothing_is_lost() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    io(&uri, "write -P 1 0 1M");
+    cluster.run("snapshot create disk@old").unwrap();
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    cluster.down().unwrap();
+    let inventory = format!("{PROGRAM} node inventory cluster/config/node-$n.toml > old-$n");
+    sh(&cluster, &format!("for n in 0 1 2; do {inventory}; done"));
+    cluster.up().unwrap();
+    io(&uri, "write -P 2 0 1M");
+    cluster.run("snapshot delete disk@old --yes").unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+
+    let everyone = cluster.everyone();
+    everyone.iter().for_each(|name| cluster.terminate(name).unwrap());
+    let line = format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml backup old-?");
+    sh(&cluster, &format!("rm -r cluster/monitor-?; {line}"));
+    everyone.iter().for_each(|name| cluster.restart(name).unwrap());
+    eventually("a stop", || {
+        cluster.run("volume list").err().filter(|it| it.to_string().contains("new inventories"))
+    });
+
+    assert!(restore(&cluster, "backup").status().unwrap().success());
+    cluster.up().unwrap();
+    io(&uri, "read -P 2 0 1M");
+}
+
+#[test]
+fn a_node_leaves_its_disk_closed_under_monitors_of_another_founding() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+    cluster.everyone().iter().for_each(|name| cluster.kill(name).unwrap());
+    for name in &cluster.names("monitor") {
+        cluster.wipe(name).unwrap();
+        cluster.restart(name).unwrap();
+    }
+    eventually("the founding", || cluster.run("monitor found --yes").ok());
+    let count = |words| cluster.log("node-0").matches(words).count();
+    let opened = count("store opened");
+    cluster.restart("node-0").unwrap();
+    eventually("an end", || {
+        (count("earlier founding") + count("store opened") > opened).then_some(())
+    });
+    assert_eq!(count("store opened"), opened);
+}
+
+#[test]
+fn an_inventory_knows_the_layer_of_a_write_that_was_acknowledged_just_before_a_crash() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    io(&uri, "write 0 4k");
+    cluster.run("snapshot create disk@old").unwrap();
+    let nodes = cluster.names("node");
+    io(&uri, "write 0 4k");
+    cluster.strike(&nodes).unwrap();
+    nodes.iter().for_each(|name| cluster.kill(name).unwrap());
+    let top = |name| {
+        let line = format!("{PROGRAM} node inventory cluster/config/{name}.toml");
+        let inventory = output_of(&mut command(&cluster, &line)).unwrap();
+        serde_json::from_str::<serde_json::Value>(&inventory).unwrap()["top_layers"]["1"].as_u64()
+    };
+    assert!(nodes.iter().map(top).max() > Some(Some(0)));
+}
+
 /// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.
 struct Deployment(tempfile::TempDir);
 

@@ -7,8 +7,8 @@ use ballast_runtime::MarkerFile;
 use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
 use ballast_store::{Contents, Store};
-use ballast_wire::CopyState;
 use ballast_wire::control::Boot;
+use ballast_wire::{CopyState, Op};
 
 use super::{MayFormat, open_vetted};
 use crate::config::NodeConfig;
@@ -53,9 +53,14 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let (deleted, recall) = store.deletions();
     let mut top_layers = TopLayers::default();
     let chunks = store.groups().flat_map(|group| store.chunks(group, None));
-    top_layers.extend(chunks.map(|(key, _)| (key.volume, key.layer)));
+    // An entry may have been acknowledged, and yet be in no chunk.
+    let tails = store.groups().filter_map(|group| store.log(group)).flat_map(|log| &log.tail);
+    let keys =
+        chunks.map(|(key, _)| key).chain(tails.filter(|it| it.op != Op::Noop).map(|it| it.key));
+    top_layers.extend(keys.map(|key| (key.volume, key.layer)));
     Ok(Inventory {
         cluster,
+        founding: store.checksum_key().fingerprint(),
         node,
         boot,
         format: store.format_in_use(),
@@ -64,6 +69,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         rewrites,
         deleted: deleted.runs().collect(),
         recall,
+        seen: store.signature().map(|it| it.reach().epoch).unwrap_or_default(),
         last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
         top_layers,
     })

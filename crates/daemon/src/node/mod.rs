@@ -84,7 +84,11 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
             &scrapes,
         )? {
             Answer::Removed => Ok(None),
-            Answer::MayOpen { deleted } => {
+            Answer::MayOpen { deleted, founding } => {
+                let own = claim.found.as_ref().and_then(Recovered::founding);
+                if own.is_some() && own != founding {
+                    bail!("the monitors will not have this node: {}", Rejection::OtherFounding);
+                }
                 // No later attempt gets it, since this one may move an old disk on.
                 let marker = marker_file.take();
                 Ok(Some((claim.take_or_shed(disk, &deleted)?, marker)))

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ballast_map::{Epoch, Peer, Time, VolumeSet};
 use ballast_runtime::{Keyring, Mailbox, Reactor, now};
 use ballast_wire::control::{FromNode, ToNode};
-use ballast_wire::{Machine, MapMessage, Message, Outbox};
+use ballast_wire::{Checksum, Machine, MapMessage, Message, Outbox};
 
 use super::Scrapes;
 use crate::config::Monitors;
@@ -21,7 +21,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// What the leading monitor has said.
 pub enum Answer {
-    MayOpen { deleted: VolumeSet },
+    MayOpen { deleted: VolumeSet, founding: Option<Checksum> },
     Removed,
 }
 
@@ -85,8 +85,10 @@ impl Machine for Question {
     fn handle_message(&mut self, _now: Time, from: Peer, message: Message) {
         let Peer::Monitor(_) = from else { return };
         match message {
-            Message::ToNode(ToNode::MayOpen { nonce, deleted }) if nonce == self.nonce => {
-                self.answer = Some(Answer::MayOpen { deleted });
+            Message::ToNode(ToNode::MayOpen { nonce, deleted, founding })
+                if nonce == self.nonce =>
+            {
+                self.answer = Some(Answer::MayOpen { deleted, founding });
             }
             Message::ToNode(ToNode::Rejected { nonce, .. }) if nonce == self.nonce => {
                 self.answer = Some(Answer::Removed);

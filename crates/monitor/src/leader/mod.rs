@@ -360,7 +360,8 @@ impl Leader {
                 }
                 Deferred::Opening(node, nonce) => {
                     let deleted = world.state.map.deleted.clone();
-                    world.tell_node(node, ToNode::MayOpen { nonce, deleted });
+                    let founding = world.state.checksum_key.fingerprint();
+                    world.tell_node(node, ToNode::MayOpen { nonce, deleted, founding });
                 }
                 Deferred::Gateway(gateway, FromGateway::Diff { token, name, old, from }) => {
                     self.censuses.accept(world, (gateway, token), &name, old, from);

@@ -11,39 +11,51 @@
 //! any number of bare claims are not. Monitors that have been founded anew have another key, and merely
 //! ignore the nodes of the cluster before.
 //!
+//! A restore from inventories that are older than their disks has gone back too. It leaps past all that
+//! the nodes have seen, so it remembers for each of them what it has leapt over.
+//!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
 
 use std::collections::BTreeSet;
 
 use ballast_map::NodeId;
 use ballast_wire::control::FromNode;
-use ballast_wire::{MapMessage, Message};
+use ballast_wire::{MapMessage, Message, Reach};
 
 use super::{Leader, World};
 use crate::admin::Error;
 use crate::state::State;
+
+/// Whether the monitors know nothing of a state that this node has seen.
+fn is_unknown(state: &State, node: NodeId, seen: Reach) -> bool {
+    let unaccounted = state.nodes.get(&node).and_then(|it| it.unaccounted.as_ref());
+    state.has_forgotten(seen) || unaccounted.is_some_and(|it| it.epochs.contains(&seen.epoch))
+}
 
 /// Whether a node's message claims that it has been further than `state`.
 fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
     let issued = state.incarnation_of(node).unwrap_or(state.last_incarnation());
     match message {
         Message::Map(MapMessage::Subscribe { have, seen, .. }) => {
-            *have > state.map.epoch || state.has_forgotten(seen.reach())
+            *have > state.map.epoch || is_unknown(state, node, seen.reach())
         }
         Message::FromNode(FromNode::Heartbeat(heartbeat)) => {
             heartbeat.incarnation > issued || heartbeat.latest_volume > state.catalogue.last_id()
         }
         Message::FromNode(FromNode::Boot(boot)) => {
-            boot.mark.incarnation > issued || boot.latest_interval > state.map.epoch
+            let unaccounted = state.nodes.get(&node).and_then(|it| it.unaccounted.as_ref());
+            boot.mark.incarnation > issued
+                || boot.latest_interval > state.map.epoch
+                || unaccounted.is_some_and(|it| it.incarnations.contains(&boot.mark.incarnation))
         }
         _ => false,
     }
 }
 
 /// Whether the message proves that the monitors have had a state that did not lead to this one.
-fn is_proof(state: &State, message: &Message) -> bool {
+fn is_proof(state: &State, node: NodeId, message: &Message) -> bool {
     matches!(message, Message::Map(MapMessage::Subscribe { seen, .. })
-        if state.has_forgotten(seen.reach()) && seen.is_genuine(&state.map))
+        if is_unknown(state, node, seen.reach()) && seen.is_genuine(&state.map))
 }
 
 /// What the nodes have told this leader about the age of its state.
@@ -80,7 +92,7 @@ impl Leader {
             return false;
         }
         let is_ahead = is_ahead(state, node, message);
-        if is_proof(state, message) {
+        if is_proof(state, node, message) {
             tracing::error!("{}", complaint(&state.name_of(node.into())));
             evidence.outdated_by = Some(node);
             return false;
@@ -107,7 +119,7 @@ pub fn complaint(dissenter: &str) -> Error {
     Error::Refused(format!(
         "the monitors' state is older than what {dissenter} has seen, so they act on nothing. Stop \
          them all, and start them on their latest state, or if that is lost, rebuild it with \
-         `ballast monitor restore`. If it is the node that is wrong, \
+         `ballast monitor restore` and new inventories. If it is the node that is wrong, \
          `ballast credential revoke {dissenter}`"
     ))
 }

@@ -247,6 +247,7 @@ fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
                 _ if state.nodes[&node].age == DiskAge::Blank => Prospect::Blank,
                 Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
                 Some(_) => Prospect::LongGone,
+                None if state.nodes[&node].stale_as == DiskAge::Blank => Prospect::Blank,
                 None if state.nodes[&node].is_put_back => Prospect::PutBack,
                 None => Prospect::Member,
             };

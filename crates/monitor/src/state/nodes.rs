@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::ops::Range;
+
 use ballast_map::{
     Change, DiskId, Epoch, GroupId, Incarnation, Lineage, NodeId, NodeInfo, NodeState, Peer,
     UnknownFormat, Version,
@@ -28,6 +30,8 @@ pub struct Node {
     /// Of the latest boot, and what the monitor made of its disk then.
     pub nonce: u64,
     pub age: DiskAge,
+    /// The verdict on the disk when it became stale, which outlasts restarts while it is so in some group.
+    pub stale_as: DiskAge,
     /// It is stale only because the node has since run on an older disk, whose place it has taken again.
     pub is_put_back: bool,
     /// A disk from an earlier life that is beyond this mark is newer than the last that passed for current.
@@ -35,6 +39,8 @@ pub struct Node {
     /// The lineage of the latest boot, and the epoch in which a boot last had a stale or unproved disk.
     pub(super) lineage: Option<Lineage>,
     pub unbroken_since: Epoch,
+    /// From a restore until its next boot.
+    pub unaccounted: Option<Unaccounted>,
     pub progress: Progress,
     pub presence: Presence,
     /// Its disk has failed. It counts as down until it restarts.
@@ -62,6 +68,14 @@ pub struct Node {
     pub out: bool,
     /// The groups that it was home to before it drained or went out, and may still have copies of.
     pub(super) vacated: Vec<GroupId>,
+}
+
+/// What lies between a node's inventory and the restore that believed it. A disk that has been there
+/// has run since, and the restored acting sets are not to be trusted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unaccounted {
+    pub incarnations: Range<Incarnation>,
+    pub epochs: Range<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,10 +107,12 @@ impl Node {
             disk: boot.disk,
             nonce: boot.nonce,
             age: DiskAge::Current,
+            stale_as: DiskAge::Current,
             is_put_back: false,
             put_back_beyond: Mark::default(),
             lineage: None,
             unbroken_since: Epoch(0),
+            unaccounted: None,
             progress: Progress { scrubbed, ..Progress::default() },
             presence: Presence::Missing,
             faulty: false,
@@ -152,11 +168,15 @@ impl Node {
         boot: &Boot,
         [last, incarnation]: [Incarnation; 2],
         epoch: Epoch,
+        is_still_stale: bool,
     ) -> Continuity {
         let Self { disk, lineage, progress: Progress { mark, .. }, .. } = *self;
         let (age, continuity) = judge(LastSeen { disk, mark, lineage, incarnation: last }, boot);
-        self.is_put_back = boot.mark.incarnation < last && boot.mark > self.put_back_beyond;
-        if self.age == DiskAge::Current {
+        if age != DiskAge::Current || !is_still_stale {
+            self.stale_as = age;
+            self.is_put_back = boot.mark.incarnation < last && boot.mark > self.put_back_beyond;
+        }
+        if self.age == DiskAge::Current && !is_still_stale {
             let below_saved = Mark { records: mark.records.saturating_sub(1), ..mark };
             self.put_back_beyond = boot.mark.max(below_saved);
         }
@@ -208,7 +228,10 @@ impl State {
         assert!(incarnation > last, "a node's incarnations only rise");
         let round = self.map.settings.scrub_round;
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
-        let continuity = node.judge_disk(&boot, [last, incarnation], self.step.epoch);
+        let is_still_stale = node.stale_as != DiskAge::Current
+            && self.doubts.iter().any(|doubts| doubts.stale.contains(&id));
+        let continuity =
+            node.judge_disk(&boot, [last, incarnation], self.step.epoch, is_still_stale);
         let copied = std::mem::take(&mut node.progress.bytes_copied);
         self.bytes_copied_before = self.bytes_copied_before.saturating_add(copied);
         if node.disk != boot.disk {
@@ -221,6 +244,7 @@ impl State {
         (node.host, node.rack, node.capacity_segments) =
             (boot.host, boot.rack, boot.capacity_segments);
         (node.disk, node.nonce, node.faulty) = (boot.disk, boot.nonce, false);
+        node.unaccounted = None;
         let Drive { path, model, serial } = *boot.drive;
         let [path, model, serial] = [path, model, serial].map(|it| abridge(&it, MAX_LOCATION));
         (node.drive, node.version) = (Drive { path, model, serial }, boot.version);

@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ballast_map::{
-    Change, ClusterId, Epoch, Format, Group, GroupId, LEAP, MAX_REWRITES, Members, NodeId, Recall,
-    Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
+    Change, ClusterId, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES, Members,
+    NodeId, Recall, Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
 };
 use ballast_wire::control::Boot;
-use ballast_wire::{Mark, Position};
+use ballast_wire::{Checksum, Mark, Position};
 use serde::{Deserialize, Serialize};
 
+use super::nodes::Unaccounted;
 use super::{Command, Doubts, GatewayCommand, Proposal, State, Step, replay};
 use crate::{Config, StoredError};
 
@@ -28,6 +29,8 @@ const MAX_GROUP_BITS: u8 = 20;
 pub struct Inventory {
     /// The cluster that the disk belongs to.
     pub cluster: ClusterId,
+    /// The fingerprint of its checksums' key, unless it has never been given one.
+    pub founding: Option<Checksum>,
     /// The node that it belongs to.
     pub node: NodeId,
     /// What the node would tell the monitors if it started.
@@ -44,6 +47,8 @@ pub struct Inventory {
     pub deleted: Runs,
     /// A small disk has room only for the latest of those.
     pub recall: Recall,
+    /// The epoch of the latest map that it has kept a signature of.
+    pub seen: Epoch,
     /// The last number that it has heard was given to a volume or a snapshot.
     pub last_volume: VolumeId,
     /// For each volume that has a chunk here, the highest layer that does.
@@ -99,6 +104,12 @@ pub enum RestoreError {
     /// The backup cannot be read.
     #[error(transparent)]
     Backup(#[from] StoredError),
+    /// This node's data was written under other monitors.
+    #[error(
+        "the backup is of another cluster than the disk of {0}, or of another founding of it; \
+         use the right backup, or leave that inventory out if the disk is the stranger"
+    )]
+    Foreign(String),
     /// These nodes are in the backup, and have given no inventory.
     #[error("there is no inventory of {}", .0.join(", "))]
     Missing(Vec<String>),
@@ -138,6 +149,11 @@ impl State {
         inventories: &[Inventory],
         options: RestoreOptions,
     ) -> Result<(Self, Vec<String>), RestoreError> {
+        let own = self.checksum_key.fingerprint();
+        if let Some(it) = inventories.iter().find(|it| it.founding.is_some() && it.founding != own)
+        {
+            return Err(RestoreError::Foreign(it.boot.name.clone()));
+        }
         let present: BTreeSet<NodeId> = inventories.iter().map(|it| it.node).collect();
         let missing: Vec<_> = self.nodes.extract_if(.., |id, _| !present.contains(id)).collect();
         if !missing.is_empty() && !options.forget_missing {
@@ -241,6 +257,12 @@ impl State {
             node.lineage = None;
         }
         self.boot_node(inventory.node, inventory.boot.clone());
+        if let Some(node) = self.nodes.get_mut(&inventory.node) {
+            let next = Incarnation(inventory.boot.mark.incarnation.0 + 1);
+            let epochs = inventory.seen.next()..self.step.epoch;
+            node.unaccounted =
+                Some(Unaccounted { incarnations: next..self.last_incarnation, epochs });
+        }
     }
 
     fn find_groups(&mut self, inventories: &[Inventory]) -> Result<(), RestoreError> {
@@ -352,6 +374,7 @@ mod tests {
     fn inventories(last: &State) -> Vec<Inventory> {
         let inventory = |&node| Inventory {
             cluster: ClusterId(1),
+            founding: last.checksum_key.fingerprint(),
             node,
             boot: boot_of(node, Mark::default(), 2),
             format: last.map.settings.format,
@@ -360,6 +383,7 @@ mod tests {
             rewrites: last.map.rewrites.clone(),
             deleted: last.map.deleted.runs().collect(),
             recall: Recall { after: Default::default(), until: last.map.tally() },
+            seen: last.map.epoch,
             last_volume: last.reach().volume,
             top_layers: TopLayers::default(),
         };

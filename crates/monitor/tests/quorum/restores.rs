@@ -52,9 +52,10 @@ fn a_backup_replaces_no_better_one() {
     let first = back_up(&mut quorum, BACKUP).unwrap();
     quorum.ask(1, create("a")).unwrap();
     let good = back_up(&mut quorum, BACKUP).unwrap();
-    for replaceable in [&first[..], &good, &good[..20], b""] {
+    for replaceable in [&first[..], &good, b""] {
         assert_eq!(check_replacement(replaceable, &good), Ok(()));
     }
+    assert_eq!(check_replacement(&good[..20], &good), Err(BetterBackup::Unknown));
     for (disks, why) in [(old, BetterBackup::Later), (Default::default(), BetterBackup::Foreign)] {
         start_all_on(&mut quorum, disks);
         assert_eq!(check_replacement(&good, &back_up(&mut quorum, BACKUP).unwrap()), Err(why));

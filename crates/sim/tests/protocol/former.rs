@@ -175,6 +175,42 @@ fn members_whose_current_disks_are_put_back_are_listed_before_it() {
     s.end();
 }
 
+fn restart_twice(s: &mut Script, node: NodeId) {
+    for _ in 0..2 {
+        s.kill(node);
+        s.start(node);
+        s.run_for(seconds(5));
+    }
+}
+
+#[test]
+fn restarts_change_no_disks_place_in_the_list() {
+    let mut s = Script::exclusive();
+    let mut members = [s.cast[0], s.cast[1], s.cast[2]];
+    members.sort_unstable();
+    let [blank, old, put_back] = members;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    let images = [None, Some(s.image(old)), Some(s.image(put_back))];
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    members.into_iter().for_each(|node| s.power_off(node));
+    let current = s.image(put_back);
+    for (node, image) in members.into_iter().zip(images) {
+        s.replace_disk(node, image);
+        s.start(node);
+    }
+    s.run_for(seconds(5));
+    members.into_iter().for_each(|node| restart_twice(&mut s, node));
+    s.power_off(put_back);
+    s.replace_disk(put_back, Some(current));
+    s.start(put_back);
+    s.run_for(seconds(5));
+    restart_twice(&mut s, put_back);
+    let listed = s.status().expect("there is a quorum").salvageable;
+    assert_eq!(listed, [put_back, old, blank].map(name_of));
+}
+
 #[test]
 fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let mut s = Script::retaining(1 << 20);

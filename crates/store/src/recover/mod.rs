@@ -14,7 +14,7 @@ use std::slice::from_ref;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, Epoch, Format};
-use ballast_wire::Mark;
+use ballast_wire::{Checksum, Mark};
 use bytes::Bytes;
 
 use self::replay::Replay;
@@ -92,6 +92,11 @@ impl Recovered {
     /// The epoch of the latest map that the disk has kept a signature of.
     pub fn seen(&self) -> Epoch {
         self.store.signature().map_or(Epoch(0), |signature| signature.reach().epoch)
+    }
+
+    /// The fingerprint of the disk's checksum key, if it has one.
+    pub fn founding(&self) -> Option<Checksum> {
+        self.store.checksum_key().fingerprint()
     }
 
     /// The rest of [`Store::open`]. The disk must not have changed meanwhile.
