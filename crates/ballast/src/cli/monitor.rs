@@ -85,6 +85,10 @@ pub struct Restore {
     /// If the nodes cannot say which snapshots have been deleted since the backup, delete them all
     #[arg(long)]
     forget_snapshots: bool,
+    /// Go on though no inventory has any copy of some groups. What they held is lost for good, and
+    /// reads as zeroes with no error
+    #[arg(long)]
+    give_up_lost_groups: bool,
 }
 
 impl Restore {
@@ -96,9 +100,14 @@ impl Restore {
         };
         let inventories = ballast_monitor::Inventory::gather(self.inventories.iter().map(read))?;
         let backup = fs::read(&self.backup).context("cannot read the backup")?;
-        let Self { forget_missing, risk_wrong_data, forget_snapshots, .. } = *self;
-        let options =
-            ballast_monitor::RestoreOptions { forget_missing, risk_wrong_data, forget_snapshots };
+        let Self { forget_missing, risk_wrong_data, forget_snapshots, give_up_lost_groups, .. } =
+            *self;
+        let options = ballast_monitor::RestoreOptions {
+            forget_missing,
+            risk_wrong_data,
+            forget_snapshots,
+            give_up_lost_groups,
+        };
         ballast_daemon::restore(
             &ballast_daemon::load(&self.config)?,
             &backup,

@@ -1,5 +1,6 @@
 //! docs/operating/deploy.md, followed on five machines that are network namespaces; and the runbook's restore.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
@@ -307,6 +308,72 @@ fn an_inventory_knows_the_layer_of_a_write_that_was_acknowledged_just_before_a_c
         serde_json::from_str::<serde_json::Value>(&inventory).unwrap()["top_layers"]["1"].as_u64()
     };
     assert!(nodes.iter().map(top).max() > Some(Some(0)));
+}
+
+#[test]
+fn a_group_that_has_lost_every_copy_costs_a_restore_only_that_group() {
+    let cluster = Options { nodes: 6, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", 256 * MIB).unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+    let home = |chunk: u64| {
+        let found = cluster.run(&format!("volume locate disk {} --json", chunk * 4 * MIB)).unwrap();
+        let found: serde_json::Value = serde_json::from_str(&found).unwrap();
+        serde_json::from_value::<BTreeSet<String>>(found["home"].clone()).unwrap()
+    };
+    let gone = home(0);
+    let kept = 4 * (1..64).find(|chunk| home(*chunk) != gone).unwrap();
+    io(&uri, "write -P 1 0 4k");
+    io(&uri, &format!("write -P 2 {kept}M 4k"));
+    cluster.wait_healthy(LIMIT).unwrap();
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let mut others = cluster.everyone();
+    others.iter().for_each(|name| cluster.kill(name).unwrap());
+    others.retain(|name| !gone.contains(name));
+    for name in others.iter().filter(|name| name.starts_with("node")) {
+        sh(&cluster, &format!("{PROGRAM} node inventory cluster/config/{name}.toml > {name}"));
+    }
+    sh(&cluster, "rm -r cluster/monitor-?");
+    let line = "monitor restore cluster/config/monitor-1.toml backup node-? --forget-missing";
+    refused(&mut command(&cluster, &format!("{PROGRAM} {line}")), "--give-up-lost-groups");
+    sh(&cluster, &format!("{PROGRAM} {line} --give-up-lost-groups"));
+    others.iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_healthy(LIMIT).unwrap();
+    io(&uri, &format!("read -P 2 {kept}M 4k"));
+    io(&uri, "read -P 0 0 4k");
+}
+
+#[test]
+fn groups_that_were_waiting_for_a_salvage_still_do_after_a_restore() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    io(&uri, "write -P 1 0 1M");
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let (nodes, disk) = (cluster.names("node"), cluster.process("node-2").unwrap().disk.unwrap());
+    let disk = disk.display();
+    cluster.down().unwrap();
+    sh(&cluster, &format!("cp --sparse=always {disk} old"));
+    cluster.up().unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+    io(&uri, "write -P 2 0 4k");
+    cluster.strike(&nodes).unwrap();
+    nodes.iter().for_each(|name| cluster.kill(name).unwrap());
+    cluster.wait_until("deaths", LIMIT, |it| nodes.iter().all(|name| it.is(name, "down"))).unwrap();
+    sh(&cluster, &format!("cp --sparse=always old {disk}"));
+    nodes[..2].iter().for_each(|name| cluster.wipe(name).unwrap());
+    let served =
+        || nodes.iter().map(|it| cluster.log(it).matches("serving").count()).sum::<usize>();
+    let before = served();
+    nodes.iter().for_each(|name| cluster.restart(name).unwrap());
+    eventually("three boots", || (served() >= before + 3).then_some(()));
+
+    assert!(restore(&cluster, "backup").status().unwrap().success());
+    let everyone = cluster.everyone();
+    everyone.iter().for_each(|name| cluster.restart(name).unwrap());
+    eventually("three more", || (served() >= before + 6).then_some(()));
+    let status = cluster.wait_until("advice", LIMIT, |it| it.salvageable.len() > 1).unwrap();
+    assert_eq!(status.salvageable[0], "node-2");
+    cluster.run("node salvage node-2 --yes").unwrap();
+    io(&uri, "read -P 1 0 1M");
 }
 
 /// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.

@@ -8,7 +8,7 @@ use ballast_runtime::trust::Role;
 use ballast_store::device::Device;
 use ballast_store::{Contents, Store};
 use ballast_wire::control::Boot;
-use ballast_wire::{CopyState, Op};
+use ballast_wire::{CopyState, Op, Position};
 
 use super::{MayFormat, open_vetted};
 use crate::config::NodeConfig;
@@ -29,7 +29,10 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     }
 
     let logs = store.groups().filter_map(|group| Some((group, store.log(group)?)));
-    let sound = logs.filter(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
+    let (sound, unsound): (Vec<_>, Vec<_>) =
+        logs.partition(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
+    let remnants = unsound.iter().filter(|(_, log)| log.commit > Position::ZERO);
+    let remnants = remnants.map(|(group, _)| *group).collect();
     let boot = Boot {
         nonce: rand::random(),
         inquiry: 0,
@@ -48,7 +51,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         version: Version::THIS,
         drive: crate::drive::describe(&config.disk).into(),
     };
-    let copies = sound.map(|(group, log)| (group, log.last())).collect();
+    let copies = sound.into_iter().map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
     let (deleted, recall) = store.deletions();
     let mut top_layers = TopLayers::default();
@@ -66,6 +69,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         format: store.format_in_use(),
         group_bits,
         copies,
+        remnants,
         rewrites,
         deleted: deleted.runs().collect(),
         recall,

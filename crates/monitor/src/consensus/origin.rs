@@ -59,7 +59,9 @@ impl Consensus {
         if theirs.restored_at > own.restored_at && !self.is_superseded {
             tracing::error!(
                 "monitor {from} has been restored from a backup since this monitor's state was \
-                 written, so this one acts on nothing. Stop it, and move its state directory away"
+                 written, so this one acts on nothing. Stop it, and move its state directory away. \
+                 But if that restore was given up, and the cluster has run on from this state, keep \
+                 it: move monitor {from}'s away instead, and restart both"
             );
             self.is_superseded = true;
             self.begin_rejoining(now);

@@ -248,8 +248,12 @@ fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
                 Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
                 Some(_) => Prospect::LongGone,
                 None if state.nodes[&node].stale_as == DiskAge::Blank => Prospect::Blank,
-                None if state.nodes[&node].is_put_back => Prospect::PutBack,
-                None => Prospect::Member,
+                None => match (group.acting.contains(&node), state.nodes[&node].is_put_back) {
+                    (true, true) => Prospect::PutBack,
+                    (false, true) => Prospect::JustDropped,
+                    (true, false) => Prospect::Member,
+                    (false, false) => Prospect::LongGone,
+                },
             };
             let known = best.entry(node).or_insert(prospect);
             *known = prospect.min(*known);

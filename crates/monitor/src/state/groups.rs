@@ -279,8 +279,9 @@ impl State {
 
     /// Those from whose copy a stranded group could go on.
     pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
-        let former = self.doubts[id.0 as usize].former.map(|former| former.node);
-        former.into_iter().chain(group.acting.clone())
+        let doubts = &self.doubts[id.0 as usize];
+        let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
+        dropped.into_iter().chain(group.acting.clone())
     }
 
     /// The last entry's, if nothing but lagging has changed since.

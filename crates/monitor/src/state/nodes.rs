@@ -174,7 +174,9 @@ impl Node {
         let (age, continuity) = judge(LastSeen { disk, mark, lineage, incarnation: last }, boot);
         if age != DiskAge::Current || !is_still_stale {
             self.stale_as = age;
-            self.is_put_back = boot.mark.incarnation < last && boot.mark > self.put_back_beyond;
+            self.is_put_back = age != DiskAge::Current
+                && boot.mark.incarnation < last
+                && boot.mark > self.put_back_beyond;
         }
         if self.age == DiskAge::Current && !is_still_stale {
             let below_saved = Mark { records: mark.records.saturating_sub(1), ..mark };
@@ -229,7 +231,7 @@ impl State {
         let round = self.map.settings.scrub_round;
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
         let is_still_stale = node.stale_as != DiskAge::Current
-            && self.doubts.iter().any(|doubts| doubts.stale.contains(&id));
+            && self.doubts.iter().any(|it| it.stale.contains(&id) || it.dropped_stale == Some(id));
         let continuity =
             node.judge_disk(&boot, [last, incarnation], self.step.epoch, is_still_stale);
         let copied = std::mem::take(&mut node.progress.bytes_copied);

@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ballast_map::{
-    Change, ClusterId, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES, Members,
-    NodeId, Recall, Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
+    COPIES, Change, ClusterId, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES,
+    Members, NodeId, Recall, Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
 };
-use ballast_wire::control::Boot;
+use ballast_wire::control::{Boot, DiskAge};
 use ballast_wire::{Checksum, Mark, Position};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub struct Inventory {
     pub group_bits: u8,
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
+    /// Each group of which it has only an old, damaged or unfinished copy.
+    pub remnants: Vec<GroupId>,
     /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
     pub rewrites: Rewrites,
     /// The volumes and snapshots that it knows are gone.
@@ -96,6 +98,8 @@ pub struct RestoreOptions {
     pub risk_wrong_data: bool,
     /// If it cannot know which snapshots have been deleted, it deletes them all.
     pub forget_snapshots: bool,
+    /// A group of which no node has anything goes on empty.
+    pub give_up_lost_groups: bool,
 }
 
 /// Why the monitors cannot be restored.
@@ -114,7 +118,10 @@ pub enum RestoreError {
     #[error("there is no inventory of {}", .0.join(", "))]
     Missing(Vec<String>),
     /// This group would be lost.
-    #[error("no inventory has a complete copy of group {0}")]
+    #[error(
+        "no inventory has any copy of group {0}; add that of a node that has, or else \
+         --give-up-lost-groups, which leaves holes in whichever volumes had data there"
+    )]
     NoCopy(GroupId),
     /// The inventories are too few, repeat a node, or are another cluster's.
     #[error("the inventories must be of two or more different nodes, all in the backup's cluster")]
@@ -193,7 +200,7 @@ impl State {
             return Err(RestoreError::Unfit);
         }
         if !inventories.is_empty() || !self.map.groups.is_empty() {
-            self.find_groups(inventories)?;
+            self.find_groups(inventories, options)?;
         }
         self.plan_groups();
 
@@ -265,7 +272,11 @@ impl State {
         }
     }
 
-    fn find_groups(&mut self, inventories: &[Inventory]) -> Result<(), RestoreError> {
+    fn find_groups(
+        &mut self,
+        inventories: &[Inventory],
+        options: RestoreOptions,
+    ) -> Result<(), RestoreError> {
         let bits = inventories.iter().map(|it| it.group_bits).max().unwrap_or(0);
         if self.map.groups.is_empty() || inventories.len() < 2 || bits > MAX_GROUP_BITS {
             return Err(RestoreError::Unfit);
@@ -274,14 +285,38 @@ impl State {
             self.split(self.map.groups.len());
         }
         let mut holders = vec![Vec::new(); self.map.groups.len()];
-        for Inventory { node, group_bits, copies, .. } in inventories {
-            for &(group, last) in copies {
+        let mut with_remnants = holders.clone();
+        for Inventory { node, group_bits, copies, remnants, .. } in inventories {
+            let note = |all: &mut [Vec<_>], group: GroupId, last| {
                 // A node that missed a split holds each of the group's children.
-                let children = holders.iter_mut().skip(group.0 as usize).step_by(1 << group_bits);
+                let children = all.iter_mut().skip(group.0 as usize).step_by(1 << group_bits);
                 children.for_each(|holders| holders.push((Reverse(last), *node)));
-            }
+            };
+            copies.iter().for_each(|&(group, last)| note(&mut holders, group, last));
+            remnants.iter().for_each(|&group| note(&mut with_remnants, group, Position::ZERO));
         }
-        for (id, holders) in (0..).map(GroupId).zip(holders) {
+        for (id, (mut holders, remnants)) in
+            (0..).map(GroupId).zip(holders.into_iter().zip(with_remnants))
+        {
+            // Then only an operator can choose, and the group waits for `node salvage`.
+            let is_stranded = holders.is_empty() && !remnants.is_empty();
+            if is_stranded {
+                holders = remnants;
+                // So that `status` lists them before a member that has nothing.
+                for (_, node) in &holders {
+                    let node = self.node_mut(*node);
+                    (node.stale_as, node.is_put_back) = (DiskAge::Old, true);
+                }
+            } else if holders.is_empty() && options.give_up_lost_groups {
+                // A member that has no log begins with an empty one.
+                let in_turn = inventories.iter().cycle().skip(id.0 as usize % inventories.len());
+                holders.extend(
+                    in_turn
+                        .take(COPIES.min(inventories.len()))
+                        .map(|it| (Reverse(Position::ZERO), it.node)),
+                );
+                self.give_up_writes();
+            }
             let everyone = inventories.iter().map(|it| it.node);
             let domain = |node| self.nodes.get(&node).map(|node| self.domain_of(node));
             // A copy that is behind may have the only good bytes of some block. Planning strikes
@@ -289,6 +324,7 @@ impl State {
             let former_holders = holders.iter().map(|(_, node)| *node).collect();
             let (acting, stale) =
                 choose_members(holders, everyone, domain).ok_or(RestoreError::NoCopy(id))?;
+            let stale = if is_stranded { acting.clone() } else { stale };
             self.doubts[id.0 as usize] =
                 Doubts { stale, unproved: acting.clone(), ..Doubts::default() };
             let home = self.map.groups[id.0 as usize].home.clone();
@@ -380,6 +416,7 @@ mod tests {
             format: last.map.settings.format,
             group_bits: last.map.group_bits(),
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
+            remnants: Vec::new(),
             rewrites: last.map.rewrites.clone(),
             deleted: last.map.deleted.runs().collect(),
             recall: Recall { after: Default::default(), until: last.map.tally() },

@@ -212,6 +212,29 @@ fn restarts_change_no_disks_place_in_the_list() {
 }
 
 #[test]
+fn a_member_that_was_dropped_for_its_old_disk_is_salvaged_on_its_current_one() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    let images = write_to_be_forgotten(&mut s);
+    let old = s.image(c);
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    // The monitors still take the two for alive when the third is back.
+    lose_power(&mut s);
+    s.power_off(c);
+    let current = s.image(c);
+    s.replace_disk(c, Some(old));
+    s.start(c);
+    s.until("it is dropped", |it| !it.map().groups[0].acting.contains(&c));
+    let read = return_old(&mut s, images);
+    s.power_off(c);
+    s.replace_disk(c, Some(current));
+    s.start(c);
+    s.run_for(seconds(5));
+    salvage(&mut s, read);
+}
+
+#[test]
 fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let mut s = Script::retaining(1 << 20);
     let c = s.cast[2];

@@ -22,6 +22,9 @@ pub struct Doubts {
     pub salvage_in: Epoch,
     /// Remembered for as long as the group has only two members.
     pub former: Option<Former>,
+    /// Remembered instead, if its copy was old or blank. It is no witness, but the others may prove
+    /// to be worse, and its current disk may be put back.
+    pub dropped_stale: Option<NodeId>,
     /// The primary has lately waited seconds for these members and learners. That says nothing
     /// against their copies, and counts in this group alone.
     pub slow: Vec<NodeId>,
@@ -108,11 +111,12 @@ impl Doubts {
     /// In `epoch` the acting set goes from `before` to `acting`, which may be the same.
     pub fn note_members(&mut self, before: &Members, acting: &Members, epoch: Epoch) {
         if acting.is_full() {
-            self.former = None;
+            (self.former, self.dropped_stale) = (None, None);
         } else if let Some(&node) = before.iter().find(|node| !acting.contains(node)) {
             let may_be_needed = acting.iter().any(|node| self.unproved.contains(node));
             let former = Former { node, dropped_in: epoch, may_be_needed };
             self.former = (!self.stale.contains(&node)).then_some(former);
+            self.dropped_stale = self.is_behind(node).then_some(node);
         }
         self.stale.retain(|node| acting.contains(node));
         self.only_full.retain(|node| self.stale.contains(node));
@@ -125,7 +129,8 @@ impl Doubts {
     pub fn settled(&self) -> Self {
         let former = self.former.map(|former| Former { may_be_needed: false, ..former });
         let (slow, passed_over) = (self.slow.clone(), self.passed_over.clone());
-        Self { former, slow, passed_over, last_hopes: self.last_hopes.clone(), ..Self::default() }
+        let (dropped_stale, last_hopes) = (self.dropped_stale, self.last_hopes.clone());
+        Self { former, dropped_stale, slow, passed_over, last_hopes, ..Self::default() }
     }
 
     /// The former member, if it may hold writes that no member of `acting` does.
