@@ -19,6 +19,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools-4](tools-4-a-restart-reordered-the-salvage.md): after a restart, `status` advised salvaging the wrong disk
 - [tools-5](tools-5-the-best-disk-could-not-be-salvaged.md): a member that was dropped for its old disk could not be salvaged
 - [tools-6](tools-6-one-group-prevented-a-restore.md): one lost group prevented any restore
+- [tools-8](tools-8-a-restore-passed-over-the-best-disk.md): a restore passed over the only disk that had the last writes
 - [tools-7](tools-7-a-restore-that-was-given-up.md): a restore that had been given up could later replace the true state
 - [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts

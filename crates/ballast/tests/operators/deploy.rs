@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
-use ballast_verify::cluster::{Cluster, Options, output_of};
+use ballast_verify::cluster::{Cluster, Options, Status, output_of};
 
 use crate::needs::skip;
 use crate::{
@@ -374,6 +374,39 @@ fn groups_that_were_waiting_for_a_salvage_still_do_after_a_restore() {
     assert_eq!(status.salvageable[0], "node-2");
     cluster.run("node salvage node-2 --yes").unwrap();
     io(&uri, "read -P 1 0 1M");
+}
+
+#[test]
+fn a_restore_does_not_go_on_from_a_copy_that_an_old_disk_shows_to_be_behind() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    io(&uri, "write -P 1 0 4k");
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    cluster.terminate("node-0").unwrap();
+    io(&uri, "write -P 2 0 4k");
+    let disk = cluster.process("node-2").unwrap().disk.unwrap();
+    cluster.terminate("node-2").unwrap();
+    sh(&cluster, &format!("cp --sparse=always {} old", disk.display()));
+    let serve = |name| {
+        let served = || cluster.log(name).matches("serving").count();
+        let before = served();
+        cluster.restart(name).unwrap();
+        eventually("a boot", || (served() > before).then_some(()));
+    };
+    serve("node-2");
+    io(&uri, "write 4k 4k");
+    cluster.terminate("node-2").unwrap();
+    cluster.kill("node-1").unwrap();
+    cluster.wipe("node-1").unwrap();
+    sh(&cluster, &format!("cp --sparse=always old {}", disk.display()));
+    ["node-1", "node-2"].into_iter().for_each(serve);
+
+    assert!(restore(&cluster, "backup").status().unwrap().success());
+    cluster.everyone().iter().for_each(|name| cluster.restart(name).unwrap());
+    let is_back = |it: &Status| cluster.names("node").iter().all(|name| it.is(name, "up"));
+    cluster.wait_until("advice", LIMIT, |it| is_back(it) && !it.salvageable.is_empty()).unwrap();
+    cluster.run("node salvage node-2 --yes").unwrap();
+    io(&uri, "read -P 2 0 4k");
 }
 
 /// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.

@@ -41,8 +41,8 @@ pub struct Inventory {
     pub group_bits: u8,
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
-    /// Each group of which it has only an old, damaged or unfinished copy.
-    pub remnants: Vec<GroupId>,
+    /// Each old, damaged or unfinished copy, with the last position that it knows to be committed.
+    pub remnants: Vec<(GroupId, Position)>,
     /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
     pub rewrites: Rewrites,
     /// The volumes and snapshots that it knows are gone.
@@ -293,15 +293,23 @@ impl State {
                 children.for_each(|holders| holders.push((Reverse(last), *node)));
             };
             copies.iter().for_each(|&(group, last)| note(&mut holders, group, last));
-            remnants.iter().for_each(|&group| note(&mut with_remnants, group, Position::ZERO));
+            remnants.iter().for_each(|&(group, commit)| note(&mut with_remnants, group, commit));
         }
-        for (id, (mut holders, remnants)) in
+        for (id, (mut holders, mut remnants)) in
             (0..).map(GroupId).zip(holders.into_iter().zip(with_remnants))
         {
-            // Then only an operator can choose, and the group waits for `node salvage`.
-            let is_stranded = holders.is_empty() && !remnants.is_empty();
+            holders.sort_unstable();
+            // A copy that is behind may have the only good bytes of some block. Planning strikes
+            // off those for which the group has another place.
+            let former_holders = holders.iter().map(|(_, node)| *node).collect();
+            // If no complete copy has all that was committed, the group waits for `node salvage`.
+            remnants.retain(|(commit, _)| holders.first().is_none_or(|(last, _)| commit < last));
+            remnants.sort_unstable();
+            let is_stranded = !remnants.is_empty();
             if is_stranded {
-                holders = remnants;
+                // The first shows the other members that they are behind.
+                remnants.splice(1..1, holders.first().copied());
+                holders = remnants.iter().map(|it| (Reverse(Position::ZERO), it.1)).collect();
                 // So that `status` lists them before a member that has nothing.
                 for (_, node) in &holders {
                     let node = self.node_mut(*node);
@@ -319,9 +327,6 @@ impl State {
             }
             let everyone = inventories.iter().map(|it| it.node);
             let domain = |node| self.nodes.get(&node).map(|node| self.domain_of(node));
-            // A copy that is behind may have the only good bytes of some block. Planning strikes
-            // off those for which the group has another place.
-            let former_holders = holders.iter().map(|(_, node)| *node).collect();
             let (acting, stale) =
                 choose_members(holders, everyone, domain).ok_or(RestoreError::NoCopy(id))?;
             let stale = if is_stranded { acting.clone() } else { stale };
@@ -337,13 +342,13 @@ impl State {
 }
 
 /// The copies that are furthest on, one in each failure domain. If there is only one, also a second
-/// member, which is stale.
+/// member, which is stale. Of equals, the earlier are preferred.
 fn choose_members<Domain: PartialEq>(
     mut holders: Vec<(Reverse<Position>, NodeId)>,
     everyone: impl Iterator<Item = NodeId>,
     domain: impl Fn(NodeId) -> Domain,
 ) -> Option<(Members, Members)> {
-    holders.sort_unstable();
+    holders.sort_by_key(|(last, _)| *last);
     let (best, first) = *holders.first()?;
     let (mut acting, mut stale) = (Members::new(), Members::new());
     for &(_, node) in holders.iter().take_while(|(last, _)| *last == best) {
