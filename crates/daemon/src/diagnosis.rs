@@ -102,7 +102,7 @@ fn last_copies(status: &Status) -> Option<Finding> {
             "The only good copy of some blocks may be on {}.",
             list(status.last_copies.iter().cloned())?
         ),
-        "Their groups make no new copy until it is back, and may take no writes.",
+        "Reads of those blocks wait until it is back, and their groups may take no writes.",
         "Start what is down. `ballast node declare-lost` gives those blocks up.",
     ))
 }

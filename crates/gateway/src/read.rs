@@ -1,8 +1,8 @@
 //! Checking the answer to a read, and making good what is damaged in it from other members.
 //!
 //! Each block is linearizable by itself, so a read may take different blocks from different members.
-//! While a group has an empty place, a good copy may lie outside it. The members then look for that, and
-//! the read goes on asking until they have found it or have given it up.
+//! While a group has an empty place, a learner or a former holder, a good copy may lie outside it. The
+//! members then look for that, and the read goes on asking until they have found it or given it up.
 
 use std::ops::Range;
 

@@ -126,6 +126,22 @@ fn a_node_that_is_down_while_it_is_drained_is_waited_for_though_its_chunk_is_wri
 }
 
 #[test]
+fn a_read_waits_for_that_node_though_another_has_taken_its_place() {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.kill(c);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(20));
+    assert!(s.map().groups[0].acting.is_full());
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(20));
+    assert!(!s.is_answered(read));
+    s.start(c);
+    s.await_answer(read);
+    s.assert_read_without(c);
+}
+
+#[test]
 fn blocks_are_given_up_once_that_node_is_declared_lost() {
     let mut s = Script::exclusive().with_rot_on(2);
     let [_, _, c, ..] = s.cast;
