@@ -22,4 +22,4 @@ An increment needs room for two snapshots, not one, so it is refused by a volume
 **Attacked.** The gateway was frozen, not restarted, while its volumes were tidied up and imported again through another. Imports that had opened their volumes left their successors alone.
 One that had not yet opened its own deleted its successor, which is [streams-3](streams-2-an-import-had-company.md). Fourteen imports were killed at moments spread over their run. Three left the lock and one its probe too,
 and each that had not finished was taken up again by a rollback and, where the error said so, by deleting the lock. The advice to roll back to the *last* snapshot could have meant the lock, and now names the base.
-Two things that this fix had left are [streams-1](streams-1-another-base-of-the-same-name.md) and streams-2.
+Two things that this fix had left are [streams-1](streams-1-another-base-of-the-same-name.md) and streams-2. The fix of [streams-5](streams-5-a-killed-import.md) has since replaced the lock.

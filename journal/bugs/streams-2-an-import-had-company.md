@@ -18,4 +18,4 @@ In the script that first showed them the guest is now refused, and the later wri
 **Cost.** A shared volume must be unshared for an increment. If the import's host dies, guests are refused until the gateway finds its connection dead. What passes through a reload has one more field.
 
 **Where it ends.** The volume is held only while the import has it open. It can be opened, half written, after an import has been killed, and in the moment between a failed import's closing it and undoing it.
-A guest that has it open then makes the undoing fail, with an error that says so. That is [streams-5](streams-5-a-killed-import.md), which is open.
+A guest that has it open then makes the undoing fail, with an error that says so. That is [streams-5](streams-5-a-killed-import.md), whose fix has replaced the lane's rule with one in the monitors.

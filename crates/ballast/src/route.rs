@@ -3,10 +3,11 @@
 
 use anyhow::{Context, ensure};
 use ballast_daemon::api::Client;
-use ballast_daemon::gateway::{exclusive_name, export_description};
+use ballast_daemon::gateway::export_description;
 use ballast_map::{ClusterId, VolumeId};
 use ballast_monitor::admin::{SnapshotSummary, VolumeDetail};
 use ballast_verify::nbd::{Connection, export_uri};
+use ballast_wire::control::with_token;
 
 /// A cluster, and the gateway through which its volumes are to be read and written.
 #[derive(Clone, Copy)]
@@ -22,9 +23,9 @@ impl Route<'_> {
         self.open_as(export, export)
     }
 
-    /// The same for a volume, which the gateway then gives to no client that lacks the `token`.
-    pub fn open_exclusively<T>(&self, volume: &str, token: u64) -> anyhow::Result<Connection<T>> {
-        self.open_as(volume, &exclusive_name(volume, token))
+    /// The same for a volume that the import with this `token` has.
+    pub fn open_for_import<T>(&self, volume: &str, token: u64) -> anyhow::Result<Connection<T>> {
+        self.open_as(volume, &with_token(volume, token))
     }
 
     fn open_as<T>(&self, export: &str, name: &str) -> anyhow::Result<Connection<T>> {

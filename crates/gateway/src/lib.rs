@@ -42,7 +42,7 @@ use std::net::SocketAddr;
 
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
-use ballast_wire::control::{Listing, Migration, ToGateway};
+use ballast_wire::control::{Listing, Migration, ToGateway, split_token};
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
@@ -182,7 +182,7 @@ impl Gateway {
     /// Each attached volume's name, and what it has done.
     pub fn volumes(&self) -> impl Iterator<Item = (&str, &VolumeStats)> {
         let attached = self.lane.volumes.all.iter().filter(|(_, volume)| volume.grant().is_some());
-        attached.map(|(_, volume)| (volume.name.as_str(), &volume.meter.total))
+        attached.map(|(_, volume)| (split_token(&volume.name).0, &volume.meter.total))
     }
 
     /// The latencies of all the lane's commands.

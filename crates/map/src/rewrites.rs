@@ -43,6 +43,15 @@ pub enum Rewrite {
     Renamed(VolumeId),
     /// The monitors have started again from a backup of this epoch, and have forgotten what followed.
     Restored(Epoch),
+    /// An import has begun to write to the volume, or is over.
+    Import {
+        /// Which volume.
+        volume: VolumeId,
+        /// Puts in order those of one epoch.
+        uses: u64,
+        /// The snapshot that it builds on, or nothing if it is over.
+        base: Option<VolumeId>,
+    },
 }
 
 /// The latest rewrites, each with its epoch.

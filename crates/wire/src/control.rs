@@ -433,7 +433,7 @@ pub enum FromGateway {
         incarnation: Incarnation,
         /// Echoed in [`ToGateway::Attached`].
         token: u64,
-        /// The volume or snapshot to attach.
+        /// The volume or snapshot to attach, [`with_token`] for an import.
         name: String,
         /// Set for guests that have come through a reload. Refused if that tenure is over.
         resumes: Option<Tenure>,
@@ -803,4 +803,20 @@ pub enum AttachError {
     /// The monitors could not be reached in time.
     #[error("no monitor with a quorum answered")]
     NoQuorum,
+    /// It may be half written.
+    #[error("an import is writing to it, or was cut short; `ballast volume info` says what to do")]
+    Importing,
+    /// The name has a token, and the volume has another or none.
+    #[error("this import has been given up, or the gateway is not this cluster's")]
+    NotImporting,
+}
+
+/// The name under which an import opens its volume.
+pub fn with_token(volume: &str, token: u64) -> String {
+    format!("{volume}~{token}")
+}
+
+/// The reverse of [`with_token`].
+pub fn split_token(name: &str) -> (&str, Option<&str>) {
+    name.split_once('~').map_or((name, None), |(volume, token)| (volume, Some(token)))
 }

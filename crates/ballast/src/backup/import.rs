@@ -4,8 +4,8 @@
 //! back: a new volume is deleted again, and one that exists is known to read as a snapshot, to which
 //! it is rolled back.
 //!
-//! An import keeps its volume open from first to last, which keeps everybody else out. One that has
-//! lost its connection undoes nothing, since what the volume holds may by now be somebody else's.
+//! From before the first write until the last snapshot, the monitors keep the volume for this import
+//! alone. They go on doing so if it is killed, so nobody takes half of an image for the whole.
 
 use std::io::Read;
 use std::thread;
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::ClientError;
 use ballast_monitor::admin::{
-    NewVolume, SnapshotOrder, SnapshotSummary, VolumeDetail, VolumeOrder, check_name, with_number,
+    Error, ImportStep, SnapshotOrder, SnapshotSummary, VolumeDetail, check_name,
 };
 use ballast_verify::nbd::{Command, Connection};
 
@@ -26,9 +26,7 @@ use crate::route::Route;
 const SECTOR: u64 = 512;
 /// The most that one request zeroes.
 const MAX_ZEROES: u32 = 1 << 30;
-/// The snapshot that exists while an import takes hold of a volume, or lets go of it to undo.
-const LOCK: &str = "import-lock";
-/// How long a gateway may take to hear of a resize, or to answer before an undoing.
+/// How long a gateway may take to hear of a resize, or to let go of the volume.
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -44,9 +42,7 @@ pub enum Format {
 struct Import<'a> {
     route: Route<'a>,
     volume: &'a str,
-    /// The volume's number. Its name could come to mean another while a gateway keeps the import waiting.
-    id: u64,
-    /// What the gateway knows its connections by.
+    /// What the monitors know it by.
     token: u64,
     /// Nothing until the volume has been opened.
     connection: Option<Connection<()>>,
@@ -62,38 +58,31 @@ pub fn import(
     format: Format,
     matching: Match,
 ) -> anyhow::Result<Vec<String>> {
-    let client = route.client;
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
-    if first.from.is_none() {
-        let size = first.size.saturating_add(first.size.wrapping_neg() % SECTOR);
-        client.order(&["volumes"], &[NewVolume { name: volume.into(), size, shared: false }])?;
-    }
-    let id = client.get::<VolumeDetail>(&["volumes", volume])?.id;
     let mut import =
-        Import { route, volume, id, token: rand::random(), connection: None, taken: Vec::new() };
-    let from = first.from.as_deref().map(|name| import.snapshot(name));
-    if let Some(from) = &from {
-        // The lock is a snapshot, which a volume that is in use should be spared.
-        import.wait_until_closed()?;
-        import.locked(|import| {
-            import.wait_until_closed()?;
-            // Opened first, so that what is checked stays true.
-            import.connection = Some(import.open()?);
-            import.check_builds_on(from, name.or(first.to.as_deref()))
-        })?;
-        if let Some(base) = first.base.as_deref().filter(|_| matching == Match::Contents) {
-            import.check_digest(from, base)?;
+        Import { route, volume, token: rand::random(), connection: None, taken: Vec::new() };
+    let beginning = match first.from.as_deref().map(|name| import.snapshot(name)) {
+        None => {
+            let size = first.size.saturating_add(first.size.wrapping_neg() % SECTOR);
+            ImportStep::Create { size }
         }
-    }
+        Some(from) => {
+            let detail = import.wait_until_closed()?;
+            let base = import.check_builds_on(&detail, &from, name.or(first.to.as_deref()))?;
+            if let Some(digest) = first.base.as_deref().filter(|_| matching == Match::Contents) {
+                import.check_digest(&from, digest)?;
+            }
+            ImportStep::Begin { base, uses: detail.uses }
+        }
+    };
+    import.order(&beginning)?;
     let Err(error) = import.apply_all(&mut *source, first, name) else { return Ok(import.taken) };
-    let Err(why) = import.undo(from.as_ref()) else { bail!("{error:#}. Nothing was changed") };
-    let remedy =
-        from.map_or(format!("volume delete {volume}"), |it| format!("snapshot rollback {it}"));
+    let Err(why) = import.close(&ImportStep::Undo) else { bail!("{error:#}. Nothing was changed") };
     bail!(
-        "{error:#}. It could not be undone ({why:#}). Unless {volume} has been used since, run \
-         `ballast {remedy}`"
+        "{error:#}. It could not be undone ({why:#}). If {volume} is half written it cannot be \
+         opened, and `ballast volume info {volume}` says what to do"
     )
 }
 
@@ -118,76 +107,57 @@ impl Import<'_> {
         SnapshotName { volume: self.volume.into(), name: name.into() }
     }
 
-    fn order(&self, order: &VolumeOrder) -> Result<(), ClientError> {
-        self.route.client.order(&["volumes", &with_number(self.volume, self.id)], order)
+    fn order(&self, step: &ImportStep) -> Result<(), ClientError> {
+        self.route.client.order(&["imports", self.volume, &self.token.to_string()], step)
     }
 
-    fn open(&self) -> anyhow::Result<Connection<()>> {
-        let connection = self.route.open_exclusively(self.volume, self.token)?;
-        let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
-        ensure!(detail.id == self.id, "{} is now another volume", self.volume);
-        Ok(connection)
-    }
-
-    /// No other import does the same meanwhile. One could otherwise take the volume from another that
-    /// has closed it only to roll it back.
-    fn locked(&mut self, act: impl FnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let (client, lock) = (self.route.client, self.snapshot(LOCK));
-        let remedy = format!("`ballast snapshot delete {lock}`");
-        match patiently(|| lock.order(client, &SnapshotOrder::Create)) {
-            Err(ClientError::Conflict(why)) if why.contains(LOCK) => {
-                bail!("another import has {}. If none is running: {remedy}", self.volume)
+    /// Closes the volume, and takes the last step once the gateway has let go of it.
+    fn close(&mut self, step: &ImportStep) -> Result<(), ClientError> {
+        self.connection = None;
+        let deadline = Instant::now() + PATIENCE;
+        let held = format!("{} is open on ", self.volume);
+        loop {
+            match self.order(step) {
+                Err(ClientError::Conflict(why))
+                    if why.starts_with(&held) && Instant::now() < deadline =>
+                {
+                    thread::sleep(POLL)
+                }
+                outcome => return outcome,
             }
-            taken => taken?,
         }
-        let outcome = act(self);
-        let released = lock.order(client, &SnapshotOrder::Delete);
-        outcome.and(released.with_context(|| format!("the next import needs {remedy}")))
     }
 
-    /// Deletes a new volume, or rolls back to the snapshot that the stream builds on.
-    fn undo(&mut self, from: Option<&SnapshotName>) -> anyhow::Result<()> {
-        let client = self.route.client;
-        if let Some(connection) = &mut self.connection {
-            check_held(connection).context("it has lost hold of the volume")?;
-        }
-        let Some(from) = from else {
-            self.connection = None;
-            return Ok(patiently(|| self.order(&VolumeOrder::Delete))?);
-        };
-        self.locked(|import| {
-            import.connection = None;
-            Ok(patiently(|| from.order(client, &SnapshotOrder::Rollback))?)
-        })
-    }
-
-    /// The volume must read as `from` does, and open on no other gateway.
-    fn check_builds_on(&self, from: &SnapshotName, to: Option<&str>) -> anyhow::Result<()> {
+    /// The volume must read as `from` does, whose number is returned.
+    fn check_builds_on(
+        &self,
+        detail: &VolumeDetail,
+        from: &SnapshotName,
+        to: Option<&str>,
+    ) -> anyhow::Result<u64> {
         let (client, volume) = (self.route.client, self.volume);
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", volume])?;
         let find = |name: &str| all.iter().find(|snapshot| snapshot.name == name);
-        let size = find(&from.name).map(|snapshot| snapshot.size).with_context(|| {
+        let base = find(&from.name).with_context(|| {
             format!("the stream is out of order: it builds on {from}, which does not exist")
         })?;
         if let Some(to) = to.filter(|to| find(to).is_some()) {
             bail!("snapshot {volume}@{to} already exists");
         }
-        let detail: VolumeDetail = client.get(&["volumes", volume])?;
         ensure!(
             !detail.shared,
-            "{volume} is shared, so others could write to it during the import. First run \
-             `ballast volume unshare {volume}`"
+            "{volume} is shared, and takes no increment. First run `ballast volume unshare {volume}`"
         );
         let probe = self.snapshot(&format!("import-{:08x}", rand::random::<u32>()));
         probe.order(client, &SnapshotOrder::Create)?;
         let changes = probe.diff(client, from);
         probe.order(client, &SnapshotOrder::Delete)?;
         ensure!(
-            changes?.is_empty() && detail.size == size,
+            changes?.is_empty() && detail.size == base.size,
             "{volume} has changed since {from}, on which the stream builds. To discard those \
              changes: `ballast snapshot rollback {from}`"
         );
-        Ok(())
+        Ok(base.id)
     }
 
     fn check_digest(&self, from: &SnapshotName, base: &str) -> anyhow::Result<()> {
@@ -200,11 +170,15 @@ impl Import<'_> {
         Ok(())
     }
 
-    fn wait_until_closed(&self) -> anyhow::Result<()> {
+    fn wait_until_closed(&self) -> anyhow::Result<VolumeDetail> {
         Ok(patiently(|| {
             let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
+            if let Some(remedy) = &detail.import_remedy {
+                let error = Error::unfinished_import(self.volume, remedy);
+                return Err(ClientError::Refused(error.to_string()));
+            }
             let open = format!("{} is open on {}", self.volume, detail.open_on.join(" and "));
-            if detail.open_on.is_empty() { Ok(()) } else { Err(ClientError::Conflict(open)) }
+            if detail.open_on.is_empty() { Ok(detail) } else { Err(ClientError::Conflict(open)) }
         })?)
     }
 
@@ -218,16 +192,17 @@ impl Import<'_> {
         while let Some(section) = next {
             self.apply(source, &section)?;
             next = source.next_section()?;
-            // The stream may have kept it waiting for any length of time.
-            self.connection.iter_mut().try_for_each(check_held)?;
             ensure!(
                 next.as_ref().is_none_or(|next| next.from == section.to),
                 "the stream's diffs are out of order"
             );
-            if let Some(name) = name.filter(|_| next.is_none()).or(section.to.as_deref()) {
-                self.snapshot(name).order(self.route.client, &SnapshotOrder::Create)?;
-                self.taken.push(format!("{}@{name}", self.volume));
+            let name = name.filter(|_| next.is_none()).or(section.to.as_deref());
+            match (&next, name) {
+                (None, _) => self.close(&ImportStep::Finish(name.map(String::from)))?,
+                (Some(_), Some(name)) => self.order(&ImportStep::Snapshot(name.into()))?,
+                (Some(_), None) => {}
             }
+            self.taken.extend(name.map(|name| format!("{}@{name}", self.volume)));
         }
         Ok(())
     }
@@ -238,13 +213,12 @@ impl Import<'_> {
         let has_size =
             |import: &Self| import.connection.as_ref().map(Connection::size) == Some(size);
         if !has_size(self) {
-            self.order(&VolumeOrder::Resize(size))?;
+            self.order(&ImportStep::Resize(size))?;
         }
         while !has_size(self) {
             ensure!(Instant::now() < deadline, "the gateway has another size for {}", self.volume);
-            let next = self.open()?;
-            if let Some(former) = &mut self.connection {
-                check_held(former)?;
+            let next = self.route.open_for_import(self.volume, self.token)?;
+            if self.connection.is_some() {
                 thread::sleep(POLL);
             }
             self.connection = Some(next);
@@ -288,18 +262,4 @@ impl Import<'_> {
         }
         Ok(())
     }
-}
-
-/// Succeeds once the gateway has answered everything, errors included, and one request more. So the
-/// volume has been open here all along.
-fn check_held(connection: &mut Connection<()>) -> anyhow::Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    connection.submit(Command::Read, 0, 1, ());
-    while connection.in_flight() > 0 {
-        ensure!(Instant::now() < deadline, "the gateway does not answer");
-        connection.send()?;
-        connection.wait(POLL)?;
-        connection.receive(|(), _| {})?;
-    }
-    Ok(())
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
 use ballast_monitor::admin::{
-    Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
+    Error, Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
     VolumeUsage, with_number,
 };
 use ballast_wire::control::Limits;
@@ -352,7 +352,7 @@ fn list(volumes: &[VolumeSummary]) -> String {
 }
 
 fn describe(volume: &VolumeDetail) -> String {
-    fields(&[
+    let described = fields(&[
         ("name", volume.name.clone()),
         ("size", format!("{} ({} bytes)", show_size(volume.size), volume.size)),
         ("shared", yes_or_no(volume.shared)),
@@ -363,7 +363,9 @@ fn describe(volume: &VolumeDetail) -> String {
         ("granted to", grantees(&volume.granted_to)),
         ("NVMe hosts", names_or(&volume.nvme_hosts, "none")),
         ("open on", names_or(&volume.open_on, "no gateway")),
-    ])
+    ]);
+    let Some(remedy) = &volume.import_remedy else { return described };
+    format!("{described}\nIt cannot be opened: {}.", Error::unfinished_import(&volume.name, remedy))
 }
 
 fn parent(volume: &VolumeDetail) -> String {

@@ -210,12 +210,6 @@ fn of_two_imports_that_begin_together_only_one_has_the_volume() {
         run(&cluster, "snapshot rollback copy@1 --yes");
         run(&cluster, &format!("snapshot delete copy@{winner} --yes"));
     }
-
-    // What an import leaves that is killed as it takes hold.
-    run(&cluster, "snapshot create copy@import-lock");
-    refused(&mut here(&cluster, "snapshot import to-2 copy"), "snapshot delete copy@import-lock");
-    run(&cluster, "snapshot delete copy@import-lock --yes");
-    run(&cluster, "snapshot import to-2 copy");
 }
 
 #[test]
@@ -325,7 +319,6 @@ fn no_guest_opens_a_volume_while_an_import_writes_to_it() {
 }
 
 #[test]
-#[should_panic = "known issue streams-5"]
 fn nor_one_that_a_killed_import_has_left_half_written() {
     let cluster = start();
     two_snapshots(&cluster);
@@ -342,7 +335,52 @@ fn nor_one_that_a_killed_import_has_left_half_written() {
     let guest = format!("nbdcopy {} half", cluster.uri(0, "copy"));
     if command(&cluster, &guest).status().unwrap().success() {
         let [read, due] = ["half", "1"].map(|file| fs::read(cluster.scratch(file)).unwrap());
-        assert!(read == due, "known issue streams-5: a guest has read half of an image");
+        assert!(read == due, "a guest has read half of an image");
+    }
+}
+
+#[test]
+fn what_a_killed_import_leaves_is_refused_everywhere_and_the_advice_works() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    two_snapshots(&cluster);
+    fs::write(cluster.scratch("3"), noise(3, 32 * MIB)).unwrap();
+    sh(&cluster, &format!("nbdcopy 3 {}", cluster.uri(0, "disk")));
+    run(&cluster, "snapshot create disk@3");
+    run(&cluster, "snapshot export disk@3 change --from disk@1");
+    for (file, target, remedy, due) in [
+        ("1", "copy@1 --raw --size 32M", "volume delete copy", "1"),
+        ("change", "copy", "snapshot rollback copy@1", "3"),
+    ] {
+        let stream = fs::read(cluster.scratch(file)).unwrap();
+        let mut import = here(&cluster, &format!("snapshot import - {target}"));
+        let mut import = import.stdin(Stdio::piped()).spawn().unwrap();
+        import.stdin.as_ref().unwrap().write_all(&stream[..4 << 20]).unwrap();
+        import.kill().unwrap();
+        import.wait().unwrap();
+
+        for uri in [0, 1].map(|gateway| cluster.uri(gateway, "copy")) {
+            let guest = format!("qemu-io -r -f raw -c 'read 0 4k' {uri}");
+            refused(&mut command(&cluster, &guest), "or was cut short");
+        }
+        let (advice, again) =
+            (format!("`ballast {remedy}`"), format!("snapshot import {file} {target}"));
+        assert!(cluster.run("volume info copy").unwrap().contains(&advice));
+        for line in
+            ["snapshot create copy@half", "volume export copy half", "volume resize copy --size 1G"]
+        {
+            refused(&mut here(&cluster, line), &advice);
+        }
+        refused(&mut here(&cluster, &again), &advice);
+        if file == "change" {
+            refused(&mut here(&cluster, "snapshot delete copy@1 --yes"), &advice);
+            assert_reads_as(&cluster, "copy@1", "1");
+        }
+
+        eventually("its end", || (open_on(&cluster, "copy")? == json!([])).then_some(()));
+        run(&cluster, &format!("{remedy} --yes"));
+        run(&cluster, &again);
+        assert_reads_as(&cluster, "copy", due);
+        eventually("the reader", || (open_on(&cluster, "copy")? == json!([])).then_some(()));
     }
 }
 

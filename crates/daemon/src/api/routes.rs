@@ -44,6 +44,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(locate))
         .routes(routes!(list_snapshots))
         .routes(routes!(change_snapshot))
+        .routes(routes!(import))
         .routes(routes!(diff))
         .routes(routes!(usage))
         .routes(routes!(explain_node, change_node))
@@ -171,6 +172,16 @@ async fn change_snapshot(
     Json(order): Json<SnapshotOrder>,
 ) -> Answer {
     session.order(Order::Snapshot { volume, name, order }).await
+}
+
+/// Take one step of an import, whose token is a random 64-bit number
+#[utoipa::path(post, path = "/v1/imports/{volume}/{token}", responses((status = OK)))]
+async fn import(
+    session: Session,
+    Path((volume, token)): Path<(String, u64)>,
+    Json(step): Json<ImportStep>,
+) -> Answer {
+    session.order(Order::Import { volume, token, step }).await
 }
 
 /// Where two snapshots may differ, a page at a time; the first page is from byte zero

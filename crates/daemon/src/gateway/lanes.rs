@@ -43,10 +43,6 @@ pub enum OpenError {
     Attach(#[from] AttachError),
     #[error("the gateway has too many connections")]
     Crowded,
-    #[error("an import is writing to it")]
-    Importing,
-    #[error("another client has it open")]
-    NotAlone,
 }
 
 pub struct Lanes {
@@ -150,13 +146,13 @@ impl Lanes {
 
     /// Opens a volume for a newcomer.
     pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {
-        self.open_for(volume, Opener::Newcomer, None).await
+        self.open_for(volume, Opener::Newcomer).await
     }
 
     /// Opens the volume of a guest that has come through a reload.
     pub async fn resume(&self, volume: String, standing: Standing) -> Result<Claim, OpenError> {
         let opener = Opener::Resumed(standing.tenure);
-        let mut claim = self.open_for(volume, opener, standing.token).await?;
+        let mut claim = self.open_for(volume, opener).await?;
         if claim.standing.tenure.volume != standing.tenure.volume {
             return Err(AttachError::Lapsed.into());
         }
@@ -164,13 +160,7 @@ impl Lanes {
         Ok(claim)
     }
 
-    /// The `token` is that of an [`exclusive_name`](super::exclusive_name).
-    pub async fn open_for(
-        &self,
-        volume: String,
-        opener: Opener,
-        token: Option<u64>,
-    ) -> Result<Claim, OpenError> {
+    pub async fn open_for(&self, volume: String, opener: Opener) -> Result<Claim, OpenError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
@@ -178,13 +168,13 @@ impl Lanes {
         let (give, place) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
             let (show, grant) = watch::channel(None);
-            let client = lane.open(now, volume, opener, token, reply, show);
-            let _ = give.send(client.map(|it| (Place { lane_handle, client: Some(it) }, grant)));
+            let client = lane.open(now, volume, opener, reply, show);
+            let _ = give.send((Place { lane_handle, client: Some(client) }, grant));
         });
         drop(choosing);
-        let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)??;
+        let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
-        Ok(Claim { size, standing: Standing { tenure, is_in_doubt: false, token }, grant, place })
+        Ok(Claim { size, standing: Standing { tenure, is_in_doubt: false }, grant, place })
     }
 
     /// Runs `question` on every lane's thread, and gathers the answers in lane order.

@@ -9,9 +9,8 @@ use std::time::Duration;
 use std::{fs, future, io};
 
 use anyhow::{Context, bail, ensure};
-use ballast_gateway::Opener;
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
-use ballast_wire::control::AttachError;
+use ballast_wire::control::{AttachError, split_token};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -31,7 +30,7 @@ use super::probe::Route;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
-use super::{Start, export_description, split_token};
+use super::{Start, export_description};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -296,10 +295,9 @@ async fn negotiate(
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
-                let (volume, token) = split_token(&name);
-                let opened = lanes.open_for(volume.into(), Opener::Newcomer, token).await;
+                let opened = lanes.open(name.clone()).await;
                 let size = opened.map(|it| claim.insert(it).size);
-                let mut size = size.map_err(|error| refusal(volume, error));
+                let mut size = size.map_err(|error| refusal(split_token(&name).0, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
                     handshake.set_description(export_description(lanes.identity.cluster, volume));
                 }

@@ -54,19 +54,6 @@ pub fn export_description(cluster: ClusterId, volume: VolumeId) -> String {
     format!("volume {volume} of Ballast cluster {:016x}", cluster.0)
 }
 
-/// The name under which an import opens a volume. A gateway serves a volume's clients together only
-/// if they all gave the same token, or all gave none.
-pub fn exclusive_name(volume: &str, token: u64) -> String {
-    format!("{volume}~{token}")
-}
-
-/// The reverse of [`exclusive_name`]. A snapshot's readers cannot keep each other out.
-fn split_token(name: &str) -> (&str, Option<u64>) {
-    let parts = name.split_once('~').filter(|(volume, _)| !volume.contains('@'));
-    let parts = parts.and_then(|(volume, token)| Some((volume, Some(token.parse().ok()?))));
-    parts.unwrap_or((name, None))
-}
-
 /// How the program came to be running.
 #[derive(Clone, Copy, PartialEq)]
 enum Start {

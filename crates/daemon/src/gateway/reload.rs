@@ -66,9 +66,6 @@ pub struct Standing {
     pub tenure: Tenure,
     /// See [`Guest::is_in_doubt`](super::guest::Guest::is_in_doubt).
     pub is_in_doubt: bool,
-    /// See [`exclusive_name`](super::exclusive_name).
-    #[serde(default)]
-    pub token: Option<u64>,
 }
 
 /// All that passes to the next program of one guest.

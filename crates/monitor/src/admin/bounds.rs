@@ -3,7 +3,7 @@
 //! Orders go in the log, and their answers stay in the state for a while. So a request is measured
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
-use super::{Error, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number};
+use super::{Error, ImportStep, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number};
 
 /// In bytes, for a volume, a member or a person.
 pub const MAX_NAME: usize = 128;
@@ -143,6 +143,12 @@ impl Order {
                 }
                 check_length(volume).and(check_length(name))
             }
+            Self::Import {
+                volume,
+                step: ImportStep::Snapshot(name) | ImportStep::Finish(Some(name)),
+                ..
+            } => check_length(volume).and(check_length(name)),
+            Self::Import { volume, .. } => check_length(volume),
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),
             Self::Certify(it) => check_name(&it.name).and(check_length(&it.role)),

@@ -255,6 +255,42 @@ pub enum Order {
         /// Members that are down, and may be left behind.
         without: Vec<String>,
     },
+    /// One step of an import.
+    Import {
+        /// The volume's name.
+        volume: String,
+        /// Drawn at random by the import, and the same in all its steps.
+        token: u64,
+        /// What to do.
+        step: ImportStep,
+    },
+}
+
+/// From its first step until its last, an import's volume opens only as `VOLUME~TOKEN`. Nobody else can
+/// resize it or take a snapshot of it. A rollback or a deletion ends the import.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportStep {
+    /// Begins by making the volume.
+    Create {
+        /// In bytes.
+        size: u64,
+    },
+    /// Begins with a closed volume, which the import has found to read as one of its snapshots.
+    Begin {
+        /// The number of that snapshot.
+        base: u64,
+        /// The volume's `uses` from before that check. Refused if they have risen.
+        uses: u64,
+    },
+    /// Only upward.
+    Resize(u64),
+    /// Takes a snapshot on the way.
+    Snapshot(String),
+    /// Takes the last snapshot, if there is to be one, and lets the volume be opened. It must be closed.
+    Finish(Option<String>),
+    /// Deletes the volume, or rolls it back to the snapshot that the import began with.
+    Undo,
 }
 
 /// What to do with all the nodes of some hosts or racks.
@@ -537,4 +573,14 @@ pub enum Error {
     /// The token does not admit this member.
     #[error("the token is unknown, used up or expired")]
     BadToken,
+}
+
+impl Error {
+    /// The refusal for a volume that has this [`VolumeDetail::import_remedy`].
+    pub fn unfinished_import(volume: &str, remedy: &str) -> Self {
+        Self::Refused(format!(
+            "an import into {volume} is running, or was cut short. Wait for it, or else give it up \
+             with `{remedy}`"
+        ))
+    }
 }

@@ -379,6 +379,10 @@ pub struct VolumeDetail {
     pub parent: Option<String>,
     /// Nothing unless it is being flattened.
     pub flattening: Option<Flattening>,
+    /// Rises whenever it is opened, rolled back or imported into.
+    pub uses: u64,
+    /// Nothing unless an import into it is running or was cut short. The command that gives that up.
+    pub import_remedy: Option<String>,
 }
 
 /// How far the flattening of a clone has come.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
 use ballast_wire::control::{
-    Arrival, AttachError, FromGateway, Grant, Listing, Migration, Tenure, ToGateway,
+    Arrival, AttachError, FromGateway, Grant, Listing, Migration, Tenure, ToGateway, split_token,
 };
 
 use super::World;
@@ -316,12 +316,16 @@ impl Gateways {
     ) -> Option<ToGateway> {
         let state = world.state;
         let answer = |result| Some(ToGateway::Attached { incarnation, token, result });
+        let (name, import) = split_token(name);
         let (id, volume) = match find(state, gateway, name) {
             Ok(found) => found,
             Err(error) => return answer(Err(error)),
         };
         if resumes.is_some_and(|tenure| tenure.volume != id) {
             return answer(Err(AttachError::Lapsed));
+        }
+        if let Err(error) = volume.admits(import) {
+            return answer(Err(error));
         }
         if state.gateways[&gateway].has_detached(id, token) {
             return Some(ToGateway::Done { incarnation, token });

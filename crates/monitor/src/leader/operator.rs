@@ -170,10 +170,12 @@ impl Leader {
         since: Time,
         commands: &mut Vec<Command>,
     ) -> Option<Answer> {
-        let (state, checked) = (world.state, world.state.check_number(given));
+        let (state, checked) = (world.state, world.state.resolve(given));
         let order = checked.as_deref().unwrap_or(given);
         let volume = match order {
-            Order::Volume { name, .. } | Order::Snapshot { volume: name, .. } => {
+            Order::Volume { name, .. }
+            | Order::Snapshot { volume: name, .. }
+            | Order::Import { volume: name, .. } => {
                 state.catalogue.find(name).ok().map(|(id, _)| id)
             }
             _ => None,

@@ -142,6 +142,8 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         size: volume.size,
         shared: volume.is_shared(),
         id: id.0,
+        uses: volume.uses,
+        import_remedy: state.import_remedy(volume),
         limits: volume.limits,
         activity: None,
         flattening: None,

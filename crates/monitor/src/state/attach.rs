@@ -227,6 +227,7 @@ impl State {
         }
         self.gateway_mut(id).volumes.insert(volume_id);
         let volume = self.catalogue.get_mut(volume_id).expect("just seen");
+        volume.uses += 1;
         // A stray grant from an earlier attachment must be older than this one.
         volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
         volume.holders.insert(

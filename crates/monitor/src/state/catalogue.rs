@@ -8,6 +8,7 @@ use ballast_wire::control::{Limits, Migration};
 use serde::{Deserialize, Serialize};
 
 use super::Holder;
+use super::imports::Import;
 use crate::admin::{Error, NewVolume, check_name};
 
 const SECTOR: u64 = 512;
@@ -47,6 +48,10 @@ pub struct Volume {
     pub passes: BTreeMap<GatewayId, Incarnation>,
     /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.
     pub owner: Option<VolumeId>,
+    /// Set while it may be half written.
+    pub import: Option<Import>,
+    /// Rises whenever it is attached, rolled back or imported into.
+    pub uses: u64,
 }
 
 impl Volume {

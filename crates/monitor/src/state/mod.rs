@@ -11,6 +11,7 @@ mod command;
 mod groups;
 mod homes;
 mod hosts;
+mod imports;
 mod index;
 mod lagging;
 mod members;

@@ -7,7 +7,7 @@ use crate::admin::{Error, Order, split_number};
 
 impl State {
     /// The order with a plain name, unless that has passed to something with another number.
-    pub fn check_number<'a>(&self, order: &'a Order) -> Result<Cow<'a, Order>, Error> {
+    pub(super) fn check_number<'a>(&self, order: &'a Order) -> Result<Cow<'a, Order>, Error> {
         let (Order::Volume { name, .. } | Order::Snapshot { name, .. }) = order else {
             return Ok(Cow::Borrowed(order));
         };

@@ -8,8 +8,8 @@ use super::catalogue::check_size;
 use super::nodes::Sideline;
 use super::{Doubts, Fate, GroupCommand, Presence, State, Volume};
 use crate::admin::{
-    Answer, Error, EventKind, Key, NodeOrder, Order, Reply, Role, Setting, SnapshotOrder,
-    VolumeOrder,
+    Answer, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
+    SnapshotOrder, VolumeOrder,
 };
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -17,17 +17,29 @@ const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
 impl State {
     /// An order that must wait is left to be given again.
     pub(super) fn take_order(&mut self, key: Key, given: &Order) {
-        let order = self.check_number(given);
+        let order = self.resolve(given);
         let must_wait = order.as_ref().is_ok_and(|order| self.must_wait(order));
         if must_wait || self.answers.fate_of(self.step.unix_ms, key, given) != Fate::New {
             return;
         }
         self.answers.take(self.step.unix_ms, key, given);
+        let order = order.and_then(|order| self.check_spares_import(given, &order).map(|()| order));
         let answer = match order.map(Cow::into_owned) {
             Ok(Order::Snapshot { volume, name, order: SnapshotOrder::Create }) => {
                 let Err(error) = self.begin_snapshot(key, &volume, &name) else { return };
                 Err(error)
             }
+            // With no holder to wait for, the snapshot is published at once.
+            Ok(
+                ref order @ Order::Import {
+                    ref volume,
+                    step: ImportStep::Finish(Some(ref name)),
+                    ..
+                },
+            ) => self
+                .check_obstacles(order)
+                .and_then(|()| self.begin_snapshot(key, volume, name))
+                .and_then(|()| self.obey(order.clone())),
             order => order.and_then(|order| self.obey(order)),
         };
         self.answers.give(key, answer);
@@ -45,6 +57,7 @@ impl State {
                 self.record_volumes(&names, "created");
             }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
+            Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,
             Order::Node { name, order: NodeOrder::Remove } if self.is_unstarted(&name) => {
                 self.forget_unstarted(name);
             }

@@ -1,13 +1,15 @@
 //! Making again, in a restored catalogue, the changes that it missed and cannot do without.
 //!
 //! A deletion, a flattening or a rollback has let the nodes free or merge layers. A resize has let
-//! guests write past the old end, and a rename may have passed a name on to another volume. So a
-//! catalogue without them would read wrong bytes. What else a backup misses only adds to what is stored, and can be forgotten.
+//! guests write past the old end, a rename may have passed a name on to another volume, and an import
+//! may have left one half written. So a catalogue without them would read wrong bytes. What else a
+//! backup misses only adds to what is stored, and can be forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Epoch, LayerSet, Rewrite, Rewrites, VolumeId};
 
+use super::imports::Import;
 use super::tree::Tree;
 use super::{RestoreError, State};
 use crate::admin::MAX_NAME;
@@ -47,6 +49,10 @@ impl State {
                 Rewrite::Deleted(id) if self.catalogue.get(id).is_some() => self.delete_volume(id),
                 Rewrite::Resized { volume, size, .. } => {
                     self.catalogue.get_mut(volume).into_iter().for_each(|it| it.size = size);
+                }
+                Rewrite::Import { volume, base, .. } => {
+                    let import = base.map(|_| Import { token: None, base });
+                    self.catalogue.get_mut(volume).into_iter().for_each(|it| it.import = import);
                 }
                 _ => {}
             }

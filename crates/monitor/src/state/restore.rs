@@ -43,7 +43,7 @@ pub struct Inventory {
     pub copies: Vec<(GroupId, Position)>,
     /// Each old, damaged or unfinished copy, with the last position that it knows to be committed.
     pub remnants: Vec<(GroupId, Position)>,
-    /// What the node has heard was deleted, flattened, rolled back, resized or renamed.
+    /// What the node has heard was deleted, flattened, rolled back, resized, renamed or imported into.
     pub rewrites: Rewrites,
     /// The volumes and snapshots that it knows are gone.
     pub deleted: Runs,
@@ -128,9 +128,9 @@ pub enum RestoreError {
     Unfit,
     /// The nodes have forgotten some of what has happened since the backup.
     #[error(
-        "there have been more than {MAX_REWRITES} deletions, flattenings, rollbacks, resizes and \
-         renames since this backup, so volumes could read wrong bytes; use a later \
-         backup, or else --risk-wrong-data"
+        "there have been more than {MAX_REWRITES} deletions, flattenings, rollbacks, resizes, \
+         renames, and beginnings and ends of imports since this backup, so volumes could read wrong \
+         bytes; use a later backup, or else --risk-wrong-data"
     )]
     TooOld,
     /// The nodes have forgotten which snapshots have been deleted since the backup.
@@ -370,7 +370,7 @@ mod tests {
     use ballast_map::MonitorId;
 
     use super::*;
-    use crate::admin::{Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
+    use crate::admin::{ImportStep, Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
     use crate::state::tests::boot_of;
 
     /// A founded cluster of three nodes, with the volumes `a` and `b` of 1 MiB.
@@ -471,6 +471,38 @@ mod tests {
         let (restored, _) = restore(backup, &state).unwrap();
         let sizes = ["a", "b"].map(|name| restored.catalogue.find(name).unwrap().1.size);
         assert_eq!(sizes, [3 << 20, 1 << 20]);
+    }
+
+    #[test]
+    fn a_volume_opens_only_if_its_last_import_is_over_whatever_the_backup_knows() {
+        let import = |volume: &str, step| Order::Import { volume: volume.into(), token: 7, step };
+        let begin = |state: &State| {
+            let base = state.find_snapshot("a", "base").unwrap().1.0;
+            import("a", ImportStep::Begin { base, uses: state.catalogue.find("a").unwrap().1.uses })
+        };
+        let remedy = |backup: &State, last: &State, name| {
+            let (restored, _) = restore(backup.clone(), last).unwrap();
+            let (_, volume) = restored.catalogue.find(name).unwrap();
+            assert_eq!(volume.admits(None).is_ok(), volume.import.is_none());
+            restored.import_remedy(volume)
+        };
+        let mut state = cluster();
+        give(&mut state, [snapshot("a", "base", SnapshotOrder::Create)]);
+        let before = state.clone();
+        give(&mut state, [begin(&before), import("c", ImportStep::Create { size: 512 })]);
+        let during = state.clone();
+        assert_eq!(remedy(&before, &during, "a").unwrap(), "ballast snapshot rollback a@base");
+        assert_eq!(remedy(&during, &during, "c").unwrap(), "ballast volume delete c");
+
+        let rollback = snapshot("a", "base", SnapshotOrder::Rollback);
+        give(&mut state, [rollback.clone(), import("c", ImportStep::Finish(None))]);
+        let again = [begin(&state), rollback];
+        for orders in [&[], &again[..]] {
+            give(&mut state, orders.to_vec());
+            for (backup, name) in [(&before, "a"), (&during, "a"), (&during, "c")] {
+                assert_eq!(remedy(backup, &state, name), None);
+            }
+        }
     }
 
     #[test]

@@ -6,7 +6,9 @@ use ballast_wire::share::Weight;
 
 use super::tree::{Parent, Pending, Snapshot, Tree, flattening_name};
 use super::{State, Volume};
-use crate::admin::{Error, Key, NewVolume, Order, SnapshotOrder, VolumeOrder, check_name};
+use crate::admin::{
+    Error, ImportStep, Key, NewVolume, Order, SnapshotOrder, VolumeOrder, check_name,
+};
 
 const MAX_SNAPSHOTS: usize = 1024;
 /// How many ancestors a read may have to ask.
@@ -39,8 +41,14 @@ impl State {
             volume, order: SnapshotOrder::Create | SnapshotOrder::Rollback, ..
         } = order
         else {
-            return false;
+            let Order::Import { volume, step, .. } = order else { return false };
+            return matches!(step, ImportStep::Begin { .. } | ImportStep::Finish(Some(_)))
+                && self.is_changing(volume);
         };
+        self.is_changing(volume)
+    }
+
+    fn is_changing(&self, volume: &str) -> bool {
         self.catalogue.find(volume).is_ok_and(|(id, volume)| {
             volume.fence > self.forest.spread || self.pending_of(id).is_some()
         })
@@ -78,6 +86,13 @@ impl State {
                     _ => Vec::new(),
                 }
             }
+            Order::Import { volume, step, .. } => match (self.catalogue.find(volume), step) {
+                (Ok((id, _)), ImportStep::Finish(_)) => holders(id).collect(),
+                (Ok((id, Volume { import: None, .. })), ImportStep::Begin { .. }) => {
+                    holders(id).collect()
+                }
+                _ => Vec::new(),
+            },
             _ => Vec::new(),
         }
     }
@@ -145,6 +160,7 @@ impl State {
                     self.note_size(owner);
                 }
                 self.note_rewrite(Rewrite::RolledBack { volume: owner, layer, beneath });
+                self.set_import(owner, None);
                 self.settle(owner);
             }
             SnapshotOrder::Clone(names) => {

@@ -2,7 +2,9 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
-use ballast_monitor::admin::{Answer, Error, Key, Order, Query, Reply, Request, VolumeOrder};
+use ballast_monitor::admin::{
+    Answer, Error, ImportStep, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+};
 use ballast_wire::Message;
 use ballast_wire::control::{AttachError, FromGateway, Grant, Migration, Tenure, ToGateway};
 
@@ -252,6 +254,83 @@ fn a_tenure_is_resumed_at_once_from_a_lane_that_the_next_program_lacks() {
     let tenure = lost.tenure(quorum);
     let grant = Gateway::boot(quorum, 1).resume(quorum, 1, tenure).unwrap().unwrap();
     assert!(grant.fence.0 > 0);
+}
+
+fn import(token: u64, step: ImportStep) -> Request {
+    Request::Order(Order::Import { volume: "v".into(), token, step })
+}
+
+fn snapshot(quorum: &mut Quorum, name: &str, order: SnapshotOrder) -> Answer {
+    quorum.ask(1, Request::Order(Order::Snapshot { volume: "v".into(), name: name.into(), order }))
+}
+
+/// The first step of an import that has just checked `v` against its first snapshot.
+fn beginning(quorum: &mut Quorum) -> ImportStep {
+    let queries = [Query::Volume { name: "v".into() }, Query::Snapshots { volume: "v".into() }];
+    match queries.map(|query| quorum.ask(1, Request::Query(query))) {
+        [Ok(Reply::Volume(volume)), Ok(Reply::Snapshots(all))] => {
+            ImportStep::Begin { base: all[0].id, uses: volume.uses }
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_refused(answer: Answer, words: &str) {
+    assert!(matches!(&answer, Err(Error::Refused(why)) if why.contains(words)), "{answer:?}");
+}
+
+#[test]
+fn an_import_does_not_begin_if_a_guest_has_come_since_its_check() {
+    let quorum = &mut cluster();
+    snapshot(quorum, "base", SnapshotOrder::Create).unwrap();
+    let (guest, begin) = (Gateway::boot(quorum, 1), beginning(quorum));
+    let volume = guest.attach(quorum, 1).unwrap().unwrap().volume;
+    let (key, despite_guest) = (Key(quorum.random().into()), beginning(quorum));
+    quorum.submit(1, key, import(7, despite_guest));
+    guest.renew_for(quorum, seconds(2));
+    assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
+
+    guest.say(quorum, FromGateway::Detach { incarnation: guest.1, token: 2, volume });
+    assert_refused(quorum.ask(1, import(7, begin)), "was opened or changed");
+    assert!(guest.attach(quorum, 3).unwrap().is_ok());
+}
+
+#[test]
+fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
+    let quorum = &mut cluster();
+    snapshot(quorum, "base", SnapshotOrder::Create).unwrap();
+    let (first, gateway) = (beginning(quorum), Gateway::boot(quorum, 1));
+    quorum.ask(1, import(7, first.clone())).unwrap();
+    assert_refused(quorum.ask(1, import(8, first)), "`ballast snapshot rollback v@base`");
+    snapshot(quorum, "base", SnapshotOrder::Rollback).unwrap();
+    let second = beginning(quorum);
+    quorum.ask(1, import(8, second)).unwrap();
+    use ImportStep::{Finish, Resize, Snapshot, Undo};
+    for step in [Resize(1 << 40), Snapshot("s".into()), Finish(None), Undo] {
+        assert_refused(quorum.ask(1, import(7, step)), "no longer has v");
+    }
+
+    let attach = |quorum: &mut Quorum, token, name: &str| {
+        let (incarnation, name) = (gateway.1, name.into());
+        gateway.say(quorum, FromGateway::Attach { incarnation, token, name, resumes: None });
+        gateway.outcome(quorum, token).unwrap().map(|grant| grant.volume)
+    };
+    let volume = attach(quorum, 1, "v~8").unwrap();
+    assert_eq!(attach(quorum, 2, "v"), Err(AttachError::Importing));
+    assert_eq!(attach(quorum, 3, "v~7"), Err(AttachError::NotImporting));
+    assert_eq!(attach(quorum, 4, "v~08"), Err(AttachError::NotImporting));
+
+    let key = Key(quorum.random().into());
+    quorum.submit(1, key, import(8, Finish(Some("new".into()))));
+    gateway.renew_for(quorum, seconds(2));
+    assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
+    gateway.say(quorum, FromGateway::Detach { incarnation: gateway.1, token: 5, volume });
+    assert!(quorum.ask(1, import(8, Finish(Some("base".into())))).is_err());
+    assert_eq!(attach(quorum, 6, "v"), Err(AttachError::Importing));
+    quorum.ask(1, import(8, Finish(Some("new".into())))).unwrap();
+    assert_eq!(attach(quorum, 7, "v~8"), Err(AttachError::NotImporting));
+    assert!(attach(quorum, 8, "v").is_ok() && attach(quorum, 9, "v@new").is_ok());
 }
 
 fn is_shared(quorum: &mut Quorum) -> bool {

@@ -21,7 +21,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
-use super::lanes::OpenError;
 use super::probe::{self, Route};
 use super::reload::{Kept, Standing};
 use super::writer::{Writer, Written};
@@ -34,7 +33,6 @@ pub type Reply<T> = oneshot::Sender<Result<T, AttachError>>;
 /// A volume that is open for a guest who is still in the lobby, or for an NVMe controller.
 struct Reservation {
     volume: String,
-    token: Option<u64>,
     /// Whether it has come through a reload, and so succeeds nobody.
     is_resumed: bool,
     /// Whether a possible successor may have arrived already.
@@ -49,7 +47,6 @@ struct Reservation {
 struct Seat {
     guest: Box<dyn Guest>,
     volume: String,
-    token: Option<u64>,
     tenure: Tenure,
     holding: Holding,
     /// Whether its last request was refused.
@@ -232,36 +229,16 @@ impl Lane {
         now: Time,
         volume: String,
         opener: Opener,
-        token: Option<u64>,
         reply: Reply<Opened>,
         grant: watch::Sender<Option<Grant>>,
-    ) -> Result<ClientId, OpenError> {
+    ) -> ClientId {
         self.close_hung_up(now, &volume);
-        self.check_token(&volume, token)?;
         let client = self.gateway.open_for(now, &volume, opener);
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
-        let reservation = Reservation {
-            volume,
-            token,
-            is_resumed,
-            is_in_doubt: false,
-            reply,
-            grant,
-            touching: None,
-        };
+        let reservation =
+            Reservation { volume, is_resumed, is_in_doubt: false, reply, grant, touching: None };
         self.reservations.insert(client, reservation);
-        Ok(client)
-    }
-
-    /// Keeps an import and other clients apart. All of a volume's clients are on one lane.
-    fn check_token(&self, volume: &str, token: Option<u64>) -> Result<(), OpenError> {
-        let seated = self.seats.values().map(|it| (&it.volume, it.token));
-        let reserved = self.reservations.values().map(|it| (&it.volume, it.token));
-        match seated.chain(reserved).find(|&(name, theirs)| theirs != token && name == volume) {
-            None => Ok(()),
-            Some((_, Some(_))) => Err(OpenError::Importing),
-            Some((_, None)) => Err(OpenError::NotAlone),
-        }
+        client
     }
 
     /// Reads a byte through a reservation, and drops `done` when that has ended.
@@ -304,7 +281,6 @@ impl Lane {
         let seat = Seat {
             guest,
             volume,
-            token: standing.token,
             tenure,
             holding,
             was_refused: false,
@@ -371,7 +347,7 @@ impl Lane {
         // It may be shared only until the next program is back, and have a newcomer meanwhile.
         let is_shared = self.gateway.grant_of(client).is_some_and(|grant| !grant.exclusive);
         let is_in_doubt = is_shared || seat.guest.is_in_doubt();
-        let standing = Standing { tenure: seat.tenure, is_in_doubt, token: seat.token };
+        let standing = Standing { tenure: seat.tenure, is_in_doubt };
         match seat.guest.save(seat.volume.clone()) {
             Ok(guest) => guest
                 .filter(|_| !seat.guest.has_hung_up())

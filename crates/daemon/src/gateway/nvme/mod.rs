@@ -239,7 +239,7 @@ async fn open(
 ) -> anyhow::Result<Claim> {
     let opened = match resumed {
         Some(standing) => lanes.resume(volume.to_owned(), standing).await,
-        None => lanes.open_for(volume.to_owned(), opener, None).await,
+        None => lanes.open_for(volume.to_owned(), opener).await,
     };
     opened.map_err(refusal)
 }
@@ -251,14 +251,15 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
-        Forbidden, HostNotAllowed, InUse, Lapsed, Migrating, NoQuorum, Undrained, Unknown,
+        Forbidden, HostNotAllowed, Importing, InUse, Lapsed, Migrating, NoQuorum, NotImporting,
+        Undrained, Unknown,
     };
     let status = match error {
-        OpenError::Attach(Unknown | Forbidden | HostNotAllowed) => Status::InvalidHost,
-        OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum)
-        | OpenError::Crowded
-        | OpenError::Importing
-        | OpenError::NotAlone => Status::Busy,
+        OpenError::Attach(Unknown | Forbidden | HostNotAllowed | NotImporting) => {
+            Status::InvalidHost
+        }
+        OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum | Importing)
+        | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)
 }
