@@ -385,6 +385,27 @@ fn what_a_killed_import_leaves_is_refused_everywhere_and_the_advice_works() {
 }
 
 #[test]
+fn no_guest_gets_in_before_an_import_has_reached_its_gateway_or_by_sharing() {
+    let cluster = start();
+    fs::write(cluster.scratch("image"), noise(1, MIB)).unwrap();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!(
+        "snapshot import image copy --raw --gateway nbd://{}",
+        silent.local_addr().unwrap()
+    );
+    let mut hung = here(&cluster, &line).spawn().unwrap();
+    let connection = silent.accept().unwrap();
+    let guest = format!("qemu-io -f raw -c 'write 0 4k' {}", cluster.uri(0, "copy"));
+    refused(&mut command(&cluster, &guest), "an import is writing to it");
+    run(&cluster, "volume share copy");
+    refused(&mut command(&cluster, &guest), "an import is writing to it");
+
+    drop(connection);
+    assert!(!hung.wait().unwrap().success());
+    assert_eq!(cluster.json::<Value>("volume list").unwrap(), json!([]));
+}
+
+#[test]
 fn an_import_that_waits_for_its_gateway_spares_the_next_volume_of_that_name() {
     let cluster = start();
     two_snapshots(&cluster);
