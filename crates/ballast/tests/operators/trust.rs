@@ -36,6 +36,7 @@ fn every_operation() -> Vec<(String, String)> {
             "create_volumes" => r#"[{"name": "new", "size": 4096, "shared": false}]"#,
             "change_volume" | "change_snapshot" => r#""delete""#,
             "change_node" | "change_hosts" => r#""drain""#,
+            "import" => r#""undo""#,
             "raise_format" => r#"{"format": 9}"#,
             "renew" => r#"{"public_key": ""}"#,
             "set" => r#"{"isolation": false}"#,
