@@ -287,6 +287,9 @@ impl Gateway {
             ToGateway::Diffed { token, result } => {
                 self.lane.events.extend(self.catalogue.handle_diffed(now, token, result));
             }
+            ToGateway::AskDeposit { round, first, silent } => {
+                self.in_flight.deposit(&mut self.lane, round, first, &silent)
+            }
             ToGateway::Rejected(reason) => tracing::error!("{reason}"),
             ToGateway::Flatten { name, done, gives_up_lost } => {
                 self.handle_flatten(now, name, done, gives_up_lost)

@@ -62,7 +62,7 @@ impl Kind {
                 | FromGateway::Diff { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,
-            Message::FromGateway(FromGateway::Relay(_)) => Self::Relay,
+            Message::FromGateway(FromGateway::Relay(_) | FromGateway::Deposit(_)) => Self::Relay,
             _ => Self::Upkeep,
         }
     }

@@ -7,6 +7,7 @@ use ballast_map::{
 use ballast_store::{ReadId, Store, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
+use ballast_wire::old_disks::Proof;
 use ballast_wire::replica::Urgency;
 use ballast_wire::{MapFeed, MapMessage, Message, Outbox, Position};
 
@@ -123,18 +124,13 @@ impl Context {
     }
 
     pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
-        self.proof_at(self.map().group_bits(), group, position)
+        let map = self.map();
+        self.pass_key.proof_of_commit(map.settings.given_up, group, map.group_bits(), position)
     }
 
     /// Whether `proof` is from the group, or from one that it has split from.
     pub fn is_proof_of_commit(&self, group: GroupId, position: Position, proof: Pass) -> bool {
-        (0..=self.map().group_bits()).any(|bits| proof == self.proof_at(bits, group, position))
-    }
-
-    /// That of the group's ancestor at a time when groups had so many `bits`.
-    fn proof_at(&self, bits: u8, group: GroupId, position: Position) -> Pass {
-        let ancestor = GroupId(group.0 & ((1 << bits) - 1));
-        self.pass_key.proof_of_commit(self.map().settings.given_up, ancestor, bits, position)
+        self.pass_key.has_made(self.map(), Proof { group, acknowledged: position, pass: proof })
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {

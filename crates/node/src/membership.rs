@@ -10,6 +10,8 @@ impl Node {
     pub(crate) fn begin_serving(&mut self) {
         self.cx.writers.begin_waiting(self.cx.now);
         self.follow_map(&MapNews::Everything);
+        let deposited = std::mem::take(&mut self.cx.writers.deposited);
+        self.heed_proofs(&deposited);
     }
 
     pub(crate) fn follow_map(&mut self, news: &MapNews) {

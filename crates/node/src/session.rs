@@ -132,8 +132,9 @@ impl Session {
                 checksum_key,
                 scrubbed,
                 writers,
+                proofs,
             } if self.awaits(nonce) => {
-                cx.writers.expect(&writers);
+                cx.writers.expect(&writers, proofs);
                 cx.repairs.scrub.resume(scrubbed);
                 (cx.incarnation, cx.unbroken_since) = (incarnation, unbroken_since);
                 cx.pass_key = key;

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{GatewayId, Map, Time, VolumeSet};
+use ballast_wire::old_disks::Proof;
 
 /// A lane that is silent for this long may be dead, and must not stop its volumes for ever.
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -20,10 +21,13 @@ pub(crate) struct Writers {
     /// With the volumes that each has had.
     unheard: BTreeMap<GatewayId, VolumeSet>,
     until: Time,
+    /// What lanes have left with the monitors, until the node begins to serve.
+    pub deposited: Vec<Proof>,
 }
 
 impl Writers {
-    pub fn expect(&mut self, writers: &[(GatewayId, VolumeSet)]) {
+    pub fn expect(&mut self, writers: &[(GatewayId, VolumeSet)], deposited: Vec<Proof>) {
+        self.deposited = deposited;
         self.unheard = writers.iter().cloned().collect();
     }
 

@@ -268,6 +268,14 @@ impl PassKey {
         Pass(hasher.finish())
     }
 
+    /// Whether `proof` is from its group, or from one that it has split from, and is not void.
+    pub fn has_made(&self, map: &Map, Proof { group, acknowledged, pass }: Proof) -> bool {
+        (0..=map.group_bits()).rev().any(|bits| {
+            let ancestor = GroupId(group.0 & ((1 << bits) - 1));
+            pass == self.proof_of_commit(map.settings.given_up, ancestor, bits, acknowledged)
+        })
+    }
+
     /// Whether the gateway with this number may make `request`.
     pub fn allows(&self, gateway_number: u32, request: &Request) -> bool {
         let Request { incarnation, key, .. } = *request;

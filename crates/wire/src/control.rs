@@ -1,5 +1,6 @@
 //! Between the leading monitor and the nodes and gateways.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::{Pass, PassKey};
 use crate::layers::{Census, CensusAnswer, View};
+use crate::old_disks::{Deposit, Proof};
 use crate::share::{DiskUser, Weight};
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Checksum, ChecksumKey};
@@ -324,6 +326,8 @@ pub enum ToNode {
         checksum_key: ChecksumKey,
         /// The lanes that may know of writes that its disk has forgotten, and to which volumes.
         writers: Arc<[(GatewayId, VolumeSet)]>,
+        /// What lanes have deposited for its groups.
+        proofs: Vec<Proof>,
     },
     /// The node may not join.
     Rejected {
@@ -534,12 +538,14 @@ pub enum FromGateway {
     Waits(Vec<Wait>),
     /// To be passed on. Answered with [`Message::Carried`](crate::Message::Carried).
     Relay(crate::relay::Relay),
+    /// Answers [`ToGateway::AskDeposit`], and is sent unasked while only other monitors answer.
+    Deposit(Deposit),
 }
 
 impl FromGateway {
     /// Whether a monitor that does not lead passes it on. Open volumes depend on nothing else.
     pub fn is_relayed(&self) -> bool {
-        matches!(self, Self::Complaints(_) | Self::Waits(_) | Self::Relay(_))
+        matches!(self, Self::Complaints(_) | Self::Waits(_) | Self::Relay(_) | Self::Deposit(_))
     }
 }
 
@@ -653,6 +659,15 @@ pub enum ToGateway {
     },
     /// Answers a boot: the gateway's program is too old for the cluster, or too new.
     Rejected(UnknownFormat),
+    /// Some groups' members have all gone silent. Repeated until [`FromGateway::Deposit`].
+    AskDeposit {
+        /// Echoed in the answer.
+        round: u64,
+        /// The group that the page begins with.
+        first: GroupId,
+        /// Those members.
+        silent: Arc<BTreeSet<NodeId>>,
+    },
 }
 
 /// What the monitors know of a lane's earlier lives, as it boots.

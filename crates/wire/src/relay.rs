@@ -50,7 +50,8 @@ impl Carrier {
         }
     }
 
-    fn charge(&mut self, now: Time, gateway: u32, proofs: usize) -> bool {
+    /// Says whether a message with so many `proofs` is within the ration of the gateway with this number.
+    pub fn charge(&mut self, now: Time, gateway: u32, proofs: usize) -> bool {
         let price = PER_RELAY + PER_PROOF * proofs.clamped::<u32>();
         let share = self.shares.entry(gateway).or_default();
         let due = (now.max(self.repaid_at) + price, now.max(*share) + price * SHARES);

@@ -69,7 +69,7 @@ impl Groups {
         }
     }
 
-    fn kept_proof(&self, group: GroupId) -> Option<KeptProof> {
+    pub fn kept_proof(&self, group: GroupId) -> Option<KeptProof> {
         let &Notes { acknowledged, proof: pass, last_boot, .. } = self.notes.get(&group)?;
         let (group_bits, given_up) = (self.bits, self.given_up);
         let proof = Proof { group, acknowledged, pass };

@@ -9,6 +9,7 @@
 //! A try may also name a later epoch that every node has, since the node then judges it by that map.
 //! No later try names an earlier one.
 
+mod deposits;
 mod groups;
 mod hedge;
 mod liveness;
@@ -56,6 +57,7 @@ pub struct InFlight {
     pieces: FxHashMap<u64, Piece>,
     groups: Groups,
     pub reminders: Reminders,
+    offers: deposits::Offers,
     steering: Steering,
     hedging: Hedging,
     transits: Transits,
@@ -407,7 +409,7 @@ impl InFlight {
 
     pub fn poll_timeout(&self) -> Time {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
-        let timer = timer.min(self.reminders.poll_timeout());
+        let timer = timer.min(self.reminders.poll_timeout()).min(self.offers.poll_timeout());
         timer.min(self.sweep_due.unwrap_or(Time::NEVER)).min(self.overdue.poll_timeout())
     }
 

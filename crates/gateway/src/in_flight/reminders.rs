@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{Epoch, GroupId, Incarnation, Map, NodeId, Peer, Time};
+use ballast_map::{Epoch, Incarnation, Map, NodeId, Peer, Time};
 use ballast_wire::Message;
 use ballast_wire::client::Reminder;
 use ballast_wire::control::LanePast;
@@ -88,6 +88,10 @@ impl Reminders {
         due.map_or(Time::NEVER, |(due, _)| due)
     }
 
+    pub fn has_inherited(&self) -> bool {
+        self.left.is_none()
+    }
+
     fn hurry(&mut self) {
         self.due = (!self.owed.is_empty()).then_some((Time(0), REPEAT.0));
     }
@@ -104,7 +108,7 @@ impl Reminders {
         let started_after = |boot| map.nodes.iter().filter(move |it| it.1.incarnation > boot);
         self.owed.extend(started_after(self.incarnation).map(|(node, _)| *node));
         for kept in &self.inherited {
-            for proof in for_each_child(map, *kept) {
+            for proof in kept.for_each_child(map) {
                 groups.acknowledge(proof, kept.last_boot, Epoch(0));
                 let is_new = |it: &NodeId| {
                     map.nodes.get(it).is_some_and(|it| it.incarnation > kept.last_boot)
@@ -125,7 +129,7 @@ impl Reminders {
             return;
         }
         let all = groups.proofs().chain(self.inherited.iter().copied());
-        for proof in all.flat_map(|kept| for_each_child(map, kept)) {
+        for proof in all.flat_map(|kept| kept.for_each_child(map)) {
             for node in informed(map, proof) {
                 let list = lists.get_mut(&node).filter(|it| it.last() != Some(&proof));
                 list.into_iter().for_each(|list| list.push(proof));
@@ -142,12 +146,6 @@ impl Reminders {
     }
 }
 
-/// The proof for each group that its own has split into since.
-fn for_each_child(map: &Map, kept: KeptProof) -> impl Iterator<Item = Proof> {
-    let children = (kept.proof.group.0..1 << map.group_bits()).step_by(1 << kept.group_bits);
-    children.map(move |child| Proof { group: GroupId(child), ..kept.proof })
-}
-
 /// A summary may be out of date about who acts in the group, but not about these.
 fn informed(map: &Map, proof: Proof) -> impl Iterator<Item = NodeId> {
     map.group(proof.group).into_iter().flat_map(|group| group.informed())
@@ -158,6 +156,7 @@ impl InFlight {
         self.reminders.is_awaited |= !lane.volumes.all.is_empty();
         self.reminders.inherit(lane.feed.map(), &mut self.groups);
         self.reminders.send(lane, now, &self.groups);
+        self.offers.send(lane, now, &self.groups);
     }
 
     pub fn kept_proofs(&self) -> Option<KeptProofs> {

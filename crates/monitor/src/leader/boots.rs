@@ -121,6 +121,7 @@ impl Boots {
                 key,
                 checksum_key,
                 writers: self.writers.1.clone(),
+                proofs: state.deposits_for(node),
             },
         );
         true

@@ -121,6 +121,11 @@ impl Liveness {
         heard.is_none_or(|at| now - at > UNACCUSED.2)
     }
 
+    /// How long ago this leader last heard from the node, or else was elected.
+    pub fn silence(&self, now: Time, node: NodeId) -> Duration {
+        now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default()
+    }
+
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
         self.hear_boot_again(now, node);
         self.last_arrival = now;

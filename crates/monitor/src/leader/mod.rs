@@ -10,6 +10,7 @@ mod boots;
 mod calm;
 mod census;
 mod cuts;
+mod deposits;
 mod editions;
 mod gateways;
 mod groups;
@@ -115,6 +116,7 @@ pub struct Leader {
     calm: calm::Calm,
     carrier: Carrier,
     cuts: cuts::Cuts,
+    deposits: deposits::Deposits,
     gateways: gateways::Gateways,
     migrations: migrations::Migrations,
     groups: groups::Groups,
@@ -152,6 +154,7 @@ impl Leader {
             calm: calm::Calm::new(state),
             carrier: Default::default(),
             cuts: Default::default(),
+            deposits: deposits::Deposits::new(term),
             gateways: Default::default(),
             migrations: Default::default(),
             groups: Default::default(),
@@ -230,6 +233,9 @@ impl Leader {
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Relay(relay))) => {
                 self.carrier.carry(world.now, &world.state.map, gateway, relay, world.outbox);
+            }
+            (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Deposit(deposit))) => {
+                self.deposits.hear(world, gateway, deposit);
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
@@ -411,6 +417,7 @@ impl Leader {
         self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);
         self.gateways.remind(world);
         self.groups.ask_for_reports(world);
+        self.deposits.tick(world, &self.liveness, &self.gateways);
         self.progress.sample(world, &self.groups);
         let (then, peering) = self.progress.peering();
         self.steps.handle_count(then, peering);
@@ -477,6 +484,7 @@ impl Leader {
         if has_ticked {
             self.gateways.retire_idle(world, &mut commands);
         }
+        self.deposits.decide(&mut commands);
         self.migrations.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);

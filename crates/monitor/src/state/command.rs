@@ -8,6 +8,7 @@ use ballast_map::{
 };
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, Migration, Promotion, ScrubStatus};
+use ballast_wire::old_disks::Proof;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -66,6 +67,8 @@ pub enum Command {
     Migrate(VolumeId, Migration),
     Layers(LayerCommand),
     Order(Key, Order),
+    /// Gateways' proofs, for groups whose members have gone silent.
+    Deposit(Vec<Proof>),
 }
 
 /// About snapshots and clones.

@@ -8,6 +8,7 @@ mod answers;
 mod attach;
 mod catalogue;
 mod command;
+mod deposits;
 mod groups;
 mod homes;
 mod hosts;
@@ -77,6 +78,7 @@ pub struct State {
     removed: BTreeSet<NodeId>,
     /// One for each group.
     pub doubts: Vec<Doubts>,
+    deposited: deposits::Deposited,
     pub cuts: BTreeSet<(Peer, NodeId)>,
     /// Paths that work, but slowly.
     pub detours: BTreeSet<(Peer, NodeId)>,
@@ -241,7 +243,11 @@ impl State {
     fn execute(&mut self, command: Command) {
         if !matches!(
             command,
-            Command::Lag { .. } | Command::Calm(_) | Command::LongLag(_) | Command::Group(..)
+            Command::Lag { .. }
+                | Command::Calm(_)
+                | Command::LongLag(_)
+                | Command::Group(..)
+                | Command::Deposit(_)
         ) {
             self.fleet = None;
         }
@@ -271,6 +277,7 @@ impl State {
             Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Layers(command) => self.command_layers(command),
             Command::Order(key, order) => self.take_order(key, &order),
+            Command::Deposit(proofs) => self.deposit(proofs),
         }
     }
 

@@ -193,6 +193,8 @@ impl State {
             self.give_up_writes();
         }
         missing.into_iter().for_each(|(id, _)| self.change(Change::Node(id, None)));
+        // A salvage since the backup may have given their writes up.
+        self.deposited = Default::default();
         self.cuts.clear();
         self.detours.clear();
         inventories.iter().for_each(|inventory| self.take_in(inventory));
@@ -533,6 +535,17 @@ mod tests {
             restored.unwrap().0.map.settings.given_up != backup.map.settings.given_up
         };
         assert_eq!([3, 2].map(are_void), [false, true]);
+    }
+
+    #[test]
+    fn a_restore_keeps_no_deposit_since_a_salvage_may_have_voided_it() {
+        let mut backup = cluster();
+        let (map, group, acknowledged) = (backup.map.clone(), GroupId(0), Default::default());
+        let (given_up, node) = (map.settings.given_up, map.groups[0].primary());
+        let pass = backup.key.proof_of_commit(given_up, group, map.group_bits(), acknowledged);
+        backup.deposit(vec![ballast_wire::old_disks::Proof { group, acknowledged, pass }]);
+        assert_eq!(backup.deposits_for(node).len(), 1);
+        assert_eq!(restore(backup.clone(), &backup).unwrap().0.deposits_for(node), []);
     }
 
     #[test]

@@ -25,6 +25,7 @@ fn forget_a_write_and_start(members: usize) -> (Script, [NodeId; 3]) {
     let mut s = Script::exclusive();
     s.lose(Route::default().only("Reminder"));
     s.lose(Route::default().only("Relay"));
+    s.lose(Route::default().only("Deposit"));
     let all = lose_power_and_a_write(&mut s);
     all.into_iter().take(members).for_each(|node| s.start(node));
     s.run_for(seconds(5));
@@ -292,6 +293,7 @@ fn and_through_as_many_power_cuts() {
 /// The first gateway's proofs go by no other way either.
 fn cut_reminders(s: &mut Script, cut: Cut) -> Route {
     s.lose(Route::out_of(gateway(0)).only("Relay"));
+    s.lose(Route::out_of(gateway(0)).only("Deposit"));
     let reminders = Route::out_of(gateway(0)).only("Reminder");
     s.cut(reminders, cut);
     reminders

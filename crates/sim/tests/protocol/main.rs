@@ -6,6 +6,7 @@ mod catch_up;
 mod cut_leader;
 mod damage;
 mod deep;
+mod deposits;
 mod domains;
 mod forgotten;
 mod former;

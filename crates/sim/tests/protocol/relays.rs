@@ -26,7 +26,7 @@ fn forget_a_write_out_of_reach(s: &mut Script, unreached: &[Peer]) -> Connection
     other
 }
 
-fn assert_is_never_read(s: &mut Script, reader: Connection) {
+pub fn assert_is_never_read(s: &mut Script, reader: Connection) {
     let request = s.attempt(reader, Intent::Read, block(0, 1));
     s.run_for(seconds(30));
     assert!(!s.is_answered(request), "the forgotten block was read");
@@ -63,12 +63,23 @@ fn an_idle_lane_that_reaches_no_monitor_learns_of_the_restart_from_the_nodes() {
 
 #[test]
 fn a_monitor_that_does_not_lead_will_do() {
+    for mut s in [Script::shared(), Script::shared_with_summaries()] {
+        let leader = s.leader().expect("there is a quorum");
+        let unreached: Vec<_> = s.nodes().map(Peer::Node).chain([leader.into()]).collect();
+        let reader = forget_a_write_out_of_reach(&mut s, &unreached);
+        assert_is_never_read(&mut s, reader);
+    }
+}
+
+#[test]
+fn and_it_carries_the_relays_of_a_lane_that_has_learned_of_the_restart() {
     let mut s = Script::shared();
     let leader = s.leader().expect("there is a quorum");
     let other = s.open(gateway(1), VOLUME);
     let members = lose_power_and_a_write(&mut s);
     members.into_iter().for_each(|node| s.start(node));
     s.lose(Route::out_of(gateway(0)).only("Reminder"));
+    s.lose(Route::out_of(gateway(0)).only("Deposit"));
     s.until_active(&members);
     let unreached: Vec<_> = s.nodes().map(Peer::Node).chain([leader.into()]).collect();
     s.partition(&[gateway(0).into()], &unreached);

@@ -27,5 +27,5 @@ pub use doubts::{Doubts, Former};
 pub use gaps::{Gaps, Restart};
 pub use judge::{Continuity, LastSeen, judge};
 pub use marker::Marker;
-pub use proofs::{KeptProof, KeptProofs, Proof};
+pub use proofs::{Deposit, KeptProof, KeptProofs, Proof};
 pub use witness::{is_witness, suffices};

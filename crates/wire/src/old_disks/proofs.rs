@@ -1,6 +1,6 @@
 //! What a gateway knows of writes that every member's disk may have forgotten.
 
-use ballast_map::{Epoch, GroupId, Incarnation};
+use ballast_map::{Epoch, GroupId, Incarnation, Map};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -28,6 +28,30 @@ pub struct KeptProof {
     pub given_up: Epoch,
     /// The latest incarnation of any node when it came. Only a later one can have forgotten it.
     pub last_boot: Incarnation,
+}
+
+impl KeptProof {
+    /// The proof for each group that its own has split into since.
+    pub fn for_each_child(self, map: &Map) -> impl Iterator<Item = Proof> + use<> {
+        let children = (self.proof.group.0..1 << map.group_bits()).step_by(1 << self.group_bits);
+        children.map(move |child| Proof { group: GroupId(child), ..self.proof })
+    }
+}
+
+/// A page of the proofs that a lane leaves with the monitors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Echoes the question's, if there was one.
+    pub round: Option<u64>,
+    /// The latest of each group.
+    pub proofs: Vec<KeptProof>,
+    /// The group that the next page begins with, if there is one.
+    pub next: Option<GroupId>,
+}
+
+impl Deposit {
+    /// How many a lane puts on one page.
+    pub const MAX_PROOFS: usize = 512;
 }
 
 /// What a lane keeps in its host's memory, for the process that follows a reload or a crash.
