@@ -140,11 +140,15 @@ impl Context {
         let (credit, spent) =
             self.scheduler.finish(self.now, self.feed.map(), (receipt.key, turn), was_served);
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
-        let proof = match outcome {
-            Outcome::Written(at) => self.proof_of_commit(self.map().group_of(receipt.key), at),
+        let group = || self.map().group_of(receipt.key);
+        let log = (was_served && receipt.is_confirmed_read).then(|| self.store.log(group()));
+        let committed = log.flatten().map(|log| (log.commit, self.map().settings.given_up));
+        let proof = match (&outcome, committed) {
+            (&Outcome::Written(at), _) | (_, Some((at, _))) => self.proof_of_commit(group(), at),
             _ => Pass::default(),
         };
-        let reply = Reply { number, incarnation, epoch, credit, spent_us, proof, outcome };
+        let reply =
+            Reply { number, incarnation, epoch, credit, spent_us, proof, committed, outcome };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 

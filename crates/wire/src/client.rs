@@ -161,8 +161,11 @@ pub struct Reply {
     pub credit: Credit,
     /// How long the request was in the node.
     pub spent_us: u32,
-    /// With [`Outcome::Written`], shows the group's other members that the position has committed.
+    /// With [`Outcome::Written`] or `committed`, shows the group's members that the position has committed.
     pub proof: Pass,
+    /// With the blocks of a confirmed read, which may be another lane's: how far the log had committed,
+    /// and the [`given_up`](ballast_map::Settings::given_up) of the member's map.
+    pub committed: Option<(Position, Epoch)>,
     /// What came of it.
     pub outcome: Outcome,
 }

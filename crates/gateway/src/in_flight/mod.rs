@@ -179,7 +179,7 @@ impl InFlight {
         from: NodeId,
         reply: Reply,
     ) -> Option<Answered> {
-        let Reply { number, epoch, credit, spent_us, proof, outcome, .. } = reply;
+        let Reply { number, epoch, credit, spent_us, proof, committed, outcome, .. } = reply;
         let Some(piece) = self.pieces.get(&number) else {
             self.steering.handle_straggler(now, number, from);
             return None;
@@ -191,6 +191,16 @@ impl InFlight {
         if piece.cost() <= SMALL_COST && piece.tries == 1 {
             let spent = Duration::from_micros(spent_us.into());
             self.transits.record(from, (now - sent).saturating_sub(spent));
+        }
+        // What a guest has read must no more be lost unnoticed than what it has written.
+        let map = lane.feed.map();
+        if let Some((acknowledged, given_up)) = committed
+            && given_up == map.settings.given_up
+            && acknowledged.interval <= piece.latest_epoch
+            && acknowledged > self.groups.progress(piece.key).0
+        {
+            let proof = Proof { group: map.group_of(piece.key), acknowledged, pass: proof };
+            self.groups.acknowledge(proof, self.reminders.last_boot.0, Epoch(0));
         }
         let (is_read, is_latest) = (piece.is_read(), epoch == piece.latest_epoch);
         match outcome {

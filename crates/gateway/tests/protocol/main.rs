@@ -10,7 +10,7 @@ use ballast_map::{Change, Epoch, NodeId, Peer, Span, VolumeId};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
 use ballast_wire::control::{FromGateway, Grant, Limits, ToGateway, Trouble};
 use ballast_wire::layers::{Level, View};
-use ballast_wire::{Blocks, Checksum, Machine};
+use ballast_wire::{Blocks, Checksum, Machine, Position};
 use bytes::Bytes;
 
 use rig::{BLOCK, INCARNATION, Rig, answer, grant};
@@ -43,6 +43,26 @@ fn a_write_keeps_its_number_and_fails_only_on_its_latest_try() {
     assert_eq!(rig.results(), []);
     rig.reply(node, &second, Outcome::Refused(Refusal::NoSpace));
     assert_eq!(rig.results(), [Err(CommandError::NoSpace)]);
+}
+
+#[test]
+fn what_a_read_shows_committed_is_held_against_the_group_unless_it_may_have_been_given_up() {
+    let at = |interval| Position { interval: Epoch(interval), sequence: 9 };
+    for (position, gives_up, expected) in
+        [(at(3), false, at(3)), (at(3), true, Position::ZERO), (at(99), false, Position::ZERO)]
+    {
+        let mut rig = Rig::open(grant());
+        rig.submit(read(1));
+        let (node, request) = rig.request();
+        if gives_up {
+            let mut settings = rig.gateway.map().settings.clone();
+            settings.given_up = Epoch(6);
+            rig.change(vec![Change::Settings(settings)]);
+        }
+        rig.reply_with(node, &request, answer(&request, &[Some(1)]), Some((position, Epoch(0))));
+        rig.submit(read(1));
+        assert_eq!(rig.request().1.acknowledged, expected);
+    }
 }
 
 #[test]

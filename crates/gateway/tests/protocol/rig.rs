@@ -156,9 +156,20 @@ impl Rig {
     }
 
     pub fn reply(&mut self, from: NodeId, request: &Request, outcome: Outcome) {
+        self.reply_with(from, request, outcome, None);
+    }
+
+    pub fn reply_with(
+        &mut self,
+        from: NodeId,
+        request: &Request,
+        outcome: Outcome,
+        committed: Option<(Position, Epoch)>,
+    ) {
         let &Request { number, incarnation, epoch, .. } = request;
         let reply = Reply {
             proof: Default::default(),
+            committed,
             number,
             incarnation,
             epoch,

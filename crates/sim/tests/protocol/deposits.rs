@@ -249,22 +249,21 @@ fn a_new_process_that_reaches_no_monitor_shows_its_proofs_to_the_nodes() {
     assert!(!s.is_answered(request), "known issue own-2: the forgotten block was read");
 }
 
-/// A read brings no proof.
 #[test]
-#[should_panic = "known issue own-2"]
 fn a_gateway_that_has_only_read_the_write_remembers_it() {
-    let mut s = Script::shared();
-    let ([a, b, c, ..], other) = (s.cast, s.open(gateway(1), VOLUME));
-    s.run_for(seconds(2));
-    let images = [a, b, c].map(|node| (node, s.image(node)));
-    s.write(block(0, 1));
-    assert!(s.perform(other, Intent::Read, block(0, 1)).done().is_some());
-    s.power_off(gateway(0));
-    [a, b, c].into_iter().for_each(|node| s.power_off(node));
-    s.give_up_writes();
-    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
-    start(&mut s, [a, b, c]);
-    let request = s.attempt(other, Intent::Read, block(0, 1));
-    s.run_for(seconds(30));
-    assert!(!s.is_answered(request), "known issue own-2: the forgotten block was read");
+    for down_for in [0, 3] {
+        let mut s = Script::shared();
+        let ([a, b, c, ..], other) = (s.cast, s.open(gateway(1), VOLUME));
+        s.run_for(seconds(2));
+        let images = [a, b, c].map(|node| (node, s.image(node)));
+        s.write(block(0, 1));
+        assert!(s.perform(other, Intent::Read, block(0, 1)).done().is_some());
+        s.power_off(gateway(0));
+        [a, b, c].into_iter().for_each(|node| s.power_off(node));
+        s.give_up_writes();
+        images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+        s.run_for(seconds(down_for));
+        start(&mut s, [a, b, c]);
+        assert_is_never_read(&mut s, other);
+    }
 }
