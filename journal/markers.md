@@ -89,7 +89,7 @@ they spare an operator, and their stories now assert the rule itself.
 sent. They differ only in the memory of those who saw it, which is the members' hosts, the learners and the gateway. All three are now asked. To be sure with all
 of them gone, something that does not go back would have to store each write's position before the acknowledgement. That is a fourth copy, or Raft on the write path, and it helps
 only until that disk goes back too. The one other course is to treat both runs as a loss, so that every group waits for an operator after any power cut that takes all its members. Neither is built.
-The gateway's evidence is weaker than the rest: it counts only once it is heard, for which [others wait a little](bugs/own-2-a-gateways-evidence.md).
+The gateway's evidence is weaker than the rest: it counts only once the members or the monitors have heard it, for which [others wait a little](bugs/own-2-a-gateways-evidence.md).
 
 *Every monitor goes back,* past a change that no node saw: a volume that was created and never written, a resize, an attachment. Nodes have nothing to show. A gateway
 that holds the volume does, but to let its word stop the monitors would let any hypervisor stop the cluster. Their own markers would show it

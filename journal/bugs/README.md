@@ -113,7 +113,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [trust2-1](trust2-1-old-monitors-overtook-the-proof.md): old monitors went unnoticed once they had overtaken the proof
 - [trust2-2](trust2-2-refusing-format-4.md): a monitor wrote to the old state that it refused
 - [forgot-1](forgot-1-a-flattening-outlived-its-grant.md): a gateway went on flattening a clone after its grant had been withdrawn
-- [own-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
+- [own-2, recent-2](own-2-a-gateways-evidence.md): a gateway's evidence stopped only that gateway
 - [proofs-1, proofs-2](proofs-1-who-waits-for-a-writer.md): a new member did not wait for a writer's proof, and a rolling restart did
 - [operator-10b](operator-10b-a-node-asks-first.md): a node that was down at its removal wrote once more to its old disk
 - [store-6](store-6-a-full-file-system.md): once sparse disks had filled their file system, deleting a volume freed nothing
@@ -208,4 +208,4 @@ These are the costs that an operator is most likely to meet.
 | [own-7](own-7-the-floor-crept-up.md) | A rebuild on weak disks at 60% of their peak takes some 540 s. |
 | [streams-1](streams-1-another-base-of-the-same-name.md) | Exporting or importing an increment reads its whole base, unless the export says `--by-name`. |
 | [node2-5](node2-5-a-block-without-its-checksum.md) | Checksums are written twice, which takes 0.4% of each disk. |
-| [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. |
+| [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. The monitors keep a proof for each group that has been wholly silent, and a read of a shared volume brings one. |

@@ -1,4 +1,4 @@
-# own-2: a gateway's evidence stopped only that gateway
+# own-2, recent-2: a gateway's evidence stopped only that gateway
 
 **How it showed.** Every member of a group loses power and forgets its last write. The gateway that saw the acknowledgement was refused for ever, with no word
 in `status`. Any other gateway, or the same one once restarted, was served from the old disks.
@@ -44,6 +44,29 @@ The stories that lose reminders now lose relays too, so that the proof comes as 
 **Wall clocks chose who was waited for.** A lane that booted was told of the waiting nodes by the wall clock, so after a step they waited the full 10 s for it (`even_if_the_leaders_wall_clock_…` failed before). The leader now goes by its own running time, and for its first 30 s names every node.
 A step also made the monitors forget a volume that a lane had just given back, so that nobody waited for that lane. No gap between two such times now counts for more than 10 s of the 60 (`a_step_of_the_clock_…`, a unit test).
 
+**A gateway took its proof with it, long after the cut (recent-2).** Found by an independent tester of the newest fixes, on real processes. A proof was offered only to a node that had already restarted.
+So a gateway that talked to the monitors for 20 s of the outage, and was then stopped, rebooted or cut off, left nothing behind. One that reached only monitors that do not lead never learned of the restart, though this page and a test said that would do.
+And a gateway that had read the write had no proof at all, so its guest read the new block and then the old.
+
+The tester suggested that a lane hand its proofs over once its map shows the members down. We built that, and it failed where it matters most: a leader that hears no node declares none down.
+So the leader asks. Once it has heard no member of some group for 1.5 s, it takes each lane's *deposit*, keeps the latest proof of each group in the monitors' state, and shows it to each member in its welcome.
+A lane that reaches only other monitors offers all its proofs through one of them. And the answer to a confirmed read, as every read of a shared volume is, carries the member's commit point with a proof.
+
+This gives a gateway no new power. The monitors check each proof and conclude nothing from it, and a member judges it as it does a reminder. A salvage or `declare-lost` voids deposits as it does all proofs, and a restore drops them, since it may undo a salvage.
+A lane ignores a read's proof from before such an order.
+
+The stories are in `deposits`, with `relays::a_monitor_that_does_not_lead_will_do`, which now cuts the lane off before the restart. Its old form follows it under another name. The stories that lose reminders and relays now lose deposits too.
+Three stories of a gateway that has gone, that of the reader and that of the follower read the forgotten block without the fix. Others show that a write which was kept, given up or taken back stops no group, and that forgeries and a flood keep no proof out. The tester's five cases for these now pass.
+
+It costs two kinds of message, a field in each reply and welcome, and some 25 bytes of the monitors' state for each group that has been wholly silent. While one is, each lane is asked every 10 s.
+A confirmed read costs a keyed hash, and a write to shared memory if the group has moved on, neither of which has been measured. The leader asks for at most 640 pages of 512 proofs a second, so a large fleet's lanes must outlive the members by longer.
+A lane without a leader offers one page a second, so it may take longer than the members wait. No fleet of full size was tried.
+
+**Still open: a new process that reaches no monitor** (also recent-2). If the gateway is cut off from every monitor before its deposit, and is then restarted, it shows the nodes nothing until it reaches one, though it could reach them.
+`deposits::a_new_process_that_reaches_no_monitor_…` is expected to fail. A fix may be possible, and was not built. The process would have to keep the nodes' addresses, and show proofs that it has not judged.
+But only the monitors can tell it that the whole cluster has been put back to a copy, and without that rule its proofs stop such a cluster (`they_stop_no_cluster_…`).
+Nor does a leased read bring a proof. That matters only if a volume changes hands within 0.75 s of the write, and the writer's host then stops with the members. And a group keeps one deposit, so a proof that comes too late for one power cut may give way to that of the next.
+
 **Still open: the gateway is not heard.** A silent gateway cannot be told from a dead one, so to wait for it without a limit would let any dead gateway stop its volumes for ever. After the wait others are served until it is heard.
 `nor_once_the_members_have_given_up_…` shows that, and `no_old_data_is_read_once_…` shows it after a takeover. Both are expected to fail.
 Nor can any limit on the gaps be done without, which `and_through_as_many_power_cuts` shows, and is expected to fail.
@@ -56,16 +79,16 @@ The same holds for any proof that takes longer than the wait: because few nodes 
 No carrier can pass on without limit, and until a proof arrives the members cannot tell its lane from one that has none and keeps silent. To wait without a limit for a lane that renews its lease would let a liar stop volumes that it has given back. More routes or larger rations would only move the limit.
 
 **Still open: the gateway is gone too.** `forgotten::the_loss_is_noticed_though_the_gateway_has_forgotten_too` is expected to fail, and no fix is possible for a gateway whose host ends with the members. Take two runs that end in a power cut of all the members. In one, a write is acknowledged just before,
-and every member's disk forgets it. In the other, it is never sent. Only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.
+and every member's disk forgets it. In the other, it is never sent. If nobody else has read it, only the gateway and its guest know which run it was, and the gateway does not return. All that is left is the same in both, so the group must do the same in both.
 
 - If it serves, it gives old data in the first run. If it waits, it waits after every such power cut, for an operator who cannot know either and can only tell it to serve.
 - To have the gateway keep its proofs in a file does not help, since nobody can read that while it is gone.
-- To have it tell the monitors afterwards only shortens the time, which the members' heartbeats already hold to 0.75 s. To tell anybody before the acknowledgement makes that party one more member, and the same two runs exist once its disk forgets too.
+- To have it tell the monitors afterwards, as it now does, shortens the time by which it must outlive the members to about 2 s, and cannot make that nothing. To tell anybody before the acknowledgement makes that party one more member, and the same two runs exist once its disk forgets too.
 
 **Attacked.** Splits, salvage, retried writes and each change of `resumed` were read for a proof that convicts a sound copy, and in 2,000 seeds none convicted a witness.
 Two stories broke the fix, and both are mended: [stalls2-1](stalls2-1-a-proof-outlived-its-write.md) and [stalls2-5](stalls2-5-a-proof-came-too-soon.md).
 
-**Attacked again.** The argument from two runs was checked independently, and holds. Its test did not fit it, since the gateway outlived the power cut by five seconds, which led to the reminders. It now ends before the members return.
+**Attacked again.** The argument from two runs was checked independently, and holds, but only for a gateway that ends with the members. Its test did not fit it, since the gateway outlived the power cut by five seconds, which led to the reminders. It now ends before the members return.
 
 The two changes to the stories were checked independently. Losing the reminders keeps each older story as strict as it was: its steps and assertions are the same, and the proof still comes only with a request.
 With reminders, the members would be convicted before the restart, move or split that the story is about.
