@@ -6,7 +6,7 @@
 **Cause.** Monitors that have gone back are caught by a node that has seen a later epoch. A restore leaps past every epoch, and so hid the same evidence.
 
 **Fix.** An inventory says which epoch its disk has seen. The restored state keeps, for each node until its next boot, the epochs and incarnations between that and the restore.
-A node that has been there is not welcomed, and its signature of such an epoch [stops the monitors](own-3-each-epoch-has-a-stamp.md), which ask for new inventories. No disk that has run since is changed by then.
+A node that has been there is not welcomed, and its signature of such an epoch [stops the monitors](own-3-each-epoch-has-a-stamp.md), which ask for new inventories. No disk that has run since its inventory is changed by then, though a node that has joined since, or has been down, [may have booted](restores-3-a-node-served-under-a-wrong-restore.md).
 A restored group waits for all its members, so it can serve before that only if none of them has run, unless `trust-disks` is on or an operator gives one up.
 
 The restore itself cannot tell, as it has only the files.

@@ -151,10 +151,12 @@ impl Entry {
 pub enum CopyState {
     /// On a new disk, and nobody has begun to fill it. It knows nothing.
     Blank,
-    /// Old, or being caught up. It never wins a peering or answers a read.
+    /// Old or damaged. It never wins a peering or answers a read.
     Incomplete,
     /// Every chunk is as the log's commit point says.
     Complete,
+    /// Being caught up. It counts as incomplete, and its chunks may be far behind its commit point.
+    Unfinished,
 }
 
 /// How far a disk has durably come. It only rises, so a disk that starts below a mark that the

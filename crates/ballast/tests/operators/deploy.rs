@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
-use ballast_verify::cluster::{Cluster, Options, Status, output_of};
+use ballast_verify::cluster::{Cluster, Error, Options, Status, output_of};
 
 use crate::needs::skip;
 use crate::{
@@ -404,9 +404,57 @@ fn a_restore_does_not_go_on_from_a_copy_that_an_old_disk_shows_to_be_behind() {
     assert!(restore(&cluster, "backup").status().unwrap().success());
     cluster.everyone().iter().for_each(|name| cluster.restart(name).unwrap());
     let is_back = |it: &Status| cluster.names("node").iter().all(|name| it.is(name, "up"));
-    cluster.wait_until("advice", LIMIT, |it| is_back(it) && !it.salvageable.is_empty()).unwrap();
+    let status = cluster.wait_until("advice", LIMIT, |it| is_back(it) && it.salvageable.len() > 1);
+    assert_eq!(status.unwrap().salvageable[..2], ["node-2", "node-0"]);
     cluster.run("node salvage node-2 --yes").unwrap();
     io(&uri, "read -P 2 0 4k");
+}
+
+/// Node 3 is down while the others run on. It then reaches monitors that have been restored from the
+/// inventories of before, and after that the true state is put back. Says whether that state stops.
+fn true_state_stops_after_an_outdated_restore(is_wiped: bool) -> bool {
+    let cluster = Options { nodes: 4, ..options() }.start().unwrap();
+    cluster.wait_healthy(LIMIT).unwrap();
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let (nodes, monitors) = (cluster.names("node"), cluster.names("monitor"));
+    let stop = || cluster.everyone().iter().for_each(|name| cluster.kill(name).unwrap());
+    let served = |name: &String| cluster.log(name).matches("serving").count();
+    let start = |nodes: &[String]| {
+        let before: Vec<_> = nodes.iter().map(served).collect();
+        monitors.iter().chain(nodes).for_each(|name| cluster.restart(name).unwrap());
+        eventually("boots, or a stop", || {
+            let is_stop = |error: Error| error.to_string().contains("older than what");
+            let is_stopped = cluster.run("volume list").is_err_and(is_stop);
+            let have_served =
+                nodes.iter().zip(&before).all(|(name, before)| served(name) > *before);
+            (is_stopped || have_served).then_some(is_stopped)
+        })
+    };
+    stop();
+    let inventory = format!("{PROGRAM} node inventory cluster/config/node-$n.toml > old-$n");
+    sh(&cluster, &format!("for n in 0 1 2 3; do {inventory}; done"));
+    assert!(!start(&nodes[..3]));
+    stop();
+    let line = format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml backup old-?");
+    sh(&cluster, &format!("mkdir true; mv cluster/monitor-? true; {line}"));
+    assert!(!start(&nodes[3..]));
+    stop();
+    sh(&cluster, "rm -r cluster/monitor-?; mv true/* cluster");
+    if is_wiped {
+        cluster.wipe("node-3").unwrap();
+    }
+    start(&nodes)
+}
+
+#[test]
+#[should_panic = "known issue restores-3"]
+fn the_true_state_can_be_put_back_though_a_node_has_served_under_an_outdated_restore() {
+    assert!(!true_state_stops_after_an_outdated_restore(false), "known issue restores-3");
+}
+
+#[test]
+fn it_can_once_that_node_has_a_blank_disk() {
+    assert!(!true_state_stops_after_an_outdated_restore(true));
 }
 
 /// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.

@@ -32,7 +32,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let (sound, unsound): (Vec<_>, Vec<_>) =
         logs.partition(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
     let remnants = unsound.iter().filter(|(_, log)| log.commit > Position::ZERO);
-    let remnants = remnants.map(|(group, log)| (*group, log.commit)).collect();
+    let remnants = remnants.map(|(group, log)| (*group, log.state, log.commit)).collect();
     let boot = Boot {
         nonce: rand::random(),
         inquiry: 0,

@@ -240,11 +240,16 @@ fn disks_to_keep(state: &State, alive: &FxHashSet<NodeId>) -> BTreeSet<NodeId> {
 fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
     let mut best = BTreeMap::new();
     for (id, group) in state.stranded() {
-        let former = state.doubts[id.0 as usize].former;
+        let (former, remnant) = (state.doubts[id.0 as usize].former, state.best_remnant(id));
         for node in state.salvageable(id, group).filter(|node| state.map.is_alive(*node)) {
             let is_sidelined = state.map.state_of(node) == NodeState::Sidelined;
             let prospect = match former.filter(|former| former.node == node) {
                 _ if state.nodes[&node].age == DiskAge::Blank => Prospect::Blank,
+                _ if remnant == Some(node) => Prospect::PutBack,
+                _ if remnant.is_some() && !state.doubts[id.0 as usize].remnants.contains(&node) => {
+                    Prospect::Blank
+                }
+                _ if remnant.is_some() => Prospect::LongGone,
                 Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
                 Some(_) => Prospect::LongGone,
                 None if state.nodes[&node].stale_as == DiskAge::Blank => Prospect::Blank,
@@ -266,7 +271,7 @@ fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
 /// How new a copy of a stranded group is likely to be, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Prospect {
-    /// A member whose current disk is back.
+    /// A member whose current disk is back, or the best that a restore has found.
     PutBack,
     /// Or it has followed the log since.
     JustDropped,

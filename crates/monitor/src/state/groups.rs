@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
 use ballast_map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
-use ballast_wire::control::Promotion;
+use ballast_wire::control::{DiskAge, Promotion};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::homes::FULLEST;
@@ -189,6 +189,7 @@ impl State {
                     }
                 }
                 doubts.stale.retain(|stale| *stale != node);
+                doubts.remnants.clear();
                 doubts.salvage_in = self.step.epoch;
                 return true;
             }
@@ -281,7 +282,15 @@ impl State {
     pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
         let doubts = &self.doubts[id.0 as usize];
         let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
-        dropped.into_iter().chain(group.acting.clone())
+        let outside = doubts.remnants.iter().copied().filter(|node| !group.acting.contains(node));
+        dropped.into_iter().chain(outside).chain(group.acting.clone())
+    }
+
+    /// The node that a restore has found to hold the most of a stranded group, unless it is now blank.
+    pub fn best_remnant(&self, id: GroupId) -> Option<NodeId> {
+        let has_disk = |node: &Node| node.stale_as != DiskAge::Blank;
+        let mut remnants = self.doubts[id.0 as usize].remnants.iter().copied();
+        remnants.find(|node| self.nodes.get(node).is_some_and(has_disk))
     }
 
     /// The last entry's, if nothing but lagging has changed since.

@@ -275,7 +275,12 @@ impl State {
             .stranded()
             .filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
         let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
-        let orders: Vec<_> = orders.collect();
+        let mut orders: Vec<_> = orders.collect();
+        // Groups of which another node is known to have more are left, until they are all that is.
+        let is_best = |group| self.best_remnant(group).is_none_or(|node| node == id);
+        if orders.iter().any(|(group, ..)| is_best(*group)) {
+            orders.retain(|(group, ..)| is_best(*group));
+        }
         if orders.is_empty() {
             return Err("each of its groups has a member that may be current; \
                         start those that are down, or declare them lost");

@@ -14,8 +14,8 @@ use ballast_map::{
     COPIES, Change, ClusterId, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES,
     Members, NodeId, Recall, Rewrite, Rewrites, Runs, VolumeId, VolumeSet,
 };
-use ballast_wire::control::{Boot, DiskAge};
-use ballast_wire::{Checksum, Mark, Position};
+use ballast_wire::control::Boot;
+use ballast_wire::{Checksum, CopyState, Mark, Position};
 use serde::{Deserialize, Serialize};
 
 use super::nodes::Unaccounted;
@@ -42,7 +42,7 @@ pub struct Inventory {
     /// Each complete copy, with the position of its last entry.
     pub copies: Vec<(GroupId, Position)>,
     /// Each old, damaged or unfinished copy, with the last position that it knows to be committed.
-    pub remnants: Vec<(GroupId, Position)>,
+    pub remnants: Vec<(GroupId, CopyState, Position)>,
     /// What the node has heard was deleted, flattened, rolled back, resized, renamed or imported into.
     pub rewrites: Rewrites,
     /// The volumes and snapshots that it knows are gone.
@@ -287,15 +287,18 @@ impl State {
             self.split(self.map.groups.len());
         }
         let mut holders = vec![Vec::new(); self.map.groups.len()];
-        let mut with_remnants = holders.clone();
+        let mut with_remnants = vec![Vec::new(); self.map.groups.len()];
         for Inventory { node, group_bits, copies, remnants, .. } in inventories {
-            let note = |all: &mut [Vec<_>], group: GroupId, last| {
-                // A node that missed a split holds each of the group's children.
-                let children = all.iter_mut().skip(group.0 as usize).step_by(1 << group_bits);
-                children.for_each(|holders| holders.push((Reverse(last), *node)));
-            };
-            copies.iter().for_each(|&(group, last)| note(&mut holders, group, last));
-            remnants.iter().for_each(|&(group, commit)| note(&mut with_remnants, group, commit));
+            // A node that missed a split holds each of the group's children.
+            let children =
+                |group: GroupId| (group.0 as usize..self.map.groups.len()).step_by(1 << group_bits);
+            for &(group, last) in copies {
+                children(group).for_each(|at| holders[at].push((Reverse(last), *node)));
+            }
+            for &(group, state, commit) in remnants {
+                let remnant = (state == CopyState::Unfinished, Reverse(commit), *node);
+                children(group).for_each(|at| with_remnants[at].push(remnant));
+            }
         }
         for (id, (mut holders, mut remnants)) in
             (0..).map(GroupId).zip(holders.into_iter().zip(with_remnants))
@@ -303,20 +306,18 @@ impl State {
             holders.sort_unstable();
             // A copy that is behind may have the only good bytes of some block. Planning strikes
             // off those for which the group has another place.
-            let former_holders = holders.iter().map(|(_, node)| *node).collect();
+            let mut former_holders: Vec<_> = holders.iter().map(|(_, node)| *node).collect();
+            let mut ranked = Members::new();
             // If no complete copy has all that was committed, the group waits for `node salvage`.
-            remnants.retain(|(commit, _)| holders.first().is_none_or(|(last, _)| commit < last));
-            remnants.sort_unstable();
-            let is_stranded = !remnants.is_empty();
-            if is_stranded {
-                // The first shows the other members that they are behind.
-                remnants.splice(1..1, holders.first().copied());
-                holders = remnants.iter().map(|it| (Reverse(Position::ZERO), it.1)).collect();
-                // So that `status` lists them before a member that has nothing.
-                for (_, node) in &holders {
-                    let node = self.node_mut(*node);
-                    (node.stale_as, node.is_put_back) = (DiskAge::Old, true);
-                }
+            remnants.retain(|(_, commit, _)| holders.first().is_none_or(|(last, _)| commit < last));
+            if let Some(&(.., furthest)) = remnants.iter().min_by_key(|(_, commit, _)| *commit) {
+                former_holders.extend(remnants.iter().map(|(.., node)| *node));
+                remnants.extend(holders.first().map(|&(last, node)| (false, last, node)));
+                remnants.sort_unstable();
+                ranked.extend(remnants.iter().take(COPIES).map(|(.., node)| *node));
+                // The furthest shows the other member that it is behind.
+                let members = [furthest].into_iter().chain(ranked.clone());
+                holders = members.map(|node| (Reverse(Position::ZERO), node)).collect();
             } else if holders.is_empty() && options.give_up_lost_groups {
                 // A member that has no log begins with an empty one.
                 let in_turn = inventories.iter().cycle().skip(id.0 as usize % inventories.len());
@@ -329,11 +330,15 @@ impl State {
             }
             let everyone = inventories.iter().map(|it| it.node);
             let domain = |node| self.nodes.get(&node).map(|node| self.domain_of(node));
-            let (acting, stale) =
+            let (mut acting, mut stale) =
                 choose_members(holders, everyone, domain).ok_or(RestoreError::NoCopy(id))?;
-            let stale = if is_stranded { acting.clone() } else { stale };
+            if !ranked.is_empty() {
+                // A place is left for whichever node is salvaged.
+                acting.truncate(COPIES - 1);
+                stale = acting.clone();
+            }
             self.doubts[id.0 as usize] =
-                Doubts { stale, unproved: acting.clone(), ..Doubts::default() };
+                Doubts { stale, unproved: acting.clone(), remnants: ranked, ..Doubts::default() };
             let home = self.map.groups[id.0 as usize].home.clone();
             let interval = self.step.epoch;
             let group = Group { home, acting, former_holders, interval, ..Group::default() };
@@ -372,7 +377,7 @@ mod tests {
     use ballast_map::MonitorId;
 
     use super::*;
-    use crate::admin::{ImportStep, Key, NewVolume, Order, SnapshotOrder, VolumeOrder};
+    use crate::admin::{ImportStep, Key, NewVolume, NodeOrder, Order, SnapshotOrder, VolumeOrder};
     use crate::state::tests::boot_of;
 
     /// A founded cluster of three nodes, with the volumes `a` and `b` of 1 MiB.
@@ -449,6 +454,42 @@ mod tests {
         };
         let inventories = Inventory::gather(inventories.iter().cloned().map(Ok::<_, ()>)).unwrap();
         backup.restored(&config, &inventories, options)
+    }
+
+    /// No node has a complete copy of the first two groups, but for those that `change` gives one.
+    fn restore_without_two_groups(change: impl FnOnce(&mut [Inventory])) -> State {
+        let mut inventories = inventories(&cluster());
+        inventories.iter_mut().for_each(|it| it.copies.retain(|(group, _)| group.0 > 1));
+        change(&mut inventories);
+        restore_from(cluster(), &inventories, RestoreOptions::default()).unwrap().0
+    }
+
+    fn at(sequence: u64) -> Position {
+        Position { interval: Epoch(1), sequence }
+    }
+
+    #[test]
+    fn a_salvage_leaves_the_groups_of_which_another_node_has_more() {
+        let mut state = restore_without_two_groups(|all| {
+            all[0].remnants.push((GroupId(0), CopyState::Incomplete, at(5)));
+            all[1].remnants.push((GroupId(1), CopyState::Incomplete, at(5)));
+        });
+        let name = state.name_of(NodeId(0).into());
+        assert!(state.map.groups[1].acting.contains(&NodeId(0)));
+        give(&mut state, [Order::Node { name, order: NodeOrder::Salvage }]);
+        assert_eq!(Vec::from_iter(state.stranded().map(|(id, _)| id)), [GroupId(1)]);
+    }
+
+    #[test]
+    fn an_old_copy_is_better_than_one_that_is_behind_it_and_an_unfinished_one_is_not() {
+        let state = restore_without_two_groups(|all| {
+            all[0].copies.extend([0, 1].map(|group| (GroupId(group), at(3))));
+            all[2].remnants.push((GroupId(0), CopyState::Incomplete, at(5)));
+            all[2].remnants.push((GroupId(1), CopyState::Unfinished, at(5)));
+        });
+        assert_eq!(state.stranded().count(), 2);
+        let best = [0, 1].map(|group| state.best_remnant(GroupId(group)));
+        assert_eq!(best, [Some(NodeId(2)), Some(NodeId(0))]);
     }
 
     #[test]

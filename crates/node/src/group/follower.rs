@@ -168,7 +168,7 @@ impl Follower {
         } else {
             replica.witness = false;
             replica.work.begin_catch_up(&mut cx.repairs);
-            replica.reset(cx, CopyState::Incomplete, commit, learn.requests)
+            replica.reset(cx, CopyState::Unfinished, commit, learn.requests)
         };
         let held = replica.last(cx).sequence;
         replica.forget_durable();
@@ -373,7 +373,7 @@ fn resume_point(cx: &Context, replica: &Replica, learn: &Learn) -> Option<u64> {
         // A stale member counts as soon as it is complete, and this one may be far behind.
         CopyState::Complete => !replica.is_member(cx),
         // Blocks from a log that has since been lost must not stay.
-        CopyState::Incomplete => {
+        CopyState::Incomplete | CopyState::Unfinished => {
             let horizon = replica.work.horizon();
             replica.work.is_catching_up() && (horizon <= log.commit || is_shared(&horizon))
         }

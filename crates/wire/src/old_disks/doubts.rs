@@ -25,6 +25,8 @@ pub struct Doubts {
     /// Remembered instead, if its copy was old or blank. It is no witness, but the others may prove
     /// to be worse, and its current disk may be put back.
     pub dropped_stale: Option<NodeId>,
+    /// If a restore has found no current copy: the nodes that have something, the best first.
+    pub remnants: Members,
     /// The primary has lately waited seconds for these members and learners. That says nothing
     /// against their copies, and counts in this group alone.
     pub slow: Vec<NodeId>,
@@ -111,7 +113,7 @@ impl Doubts {
     /// In `epoch` the acting set goes from `before` to `acting`, which may be the same.
     pub fn note_members(&mut self, before: &Members, acting: &Members, epoch: Epoch) {
         if acting.is_full() {
-            (self.former, self.dropped_stale) = (None, None);
+            (self.former, self.dropped_stale, self.remnants) = Default::default();
         } else if let Some(&node) = before.iter().find(|node| !acting.contains(node)) {
             let may_be_needed = acting.iter().any(|node| self.unproved.contains(node));
             let former = Former { node, dropped_in: epoch, may_be_needed };
