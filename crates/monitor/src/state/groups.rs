@@ -286,6 +286,16 @@ impl State {
         dropped.into_iter().chain(outside).chain(group.acting.clone())
     }
 
+    /// Whether another node is known to hold more of a stranded group than `node` does.
+    pub(super) fn is_outdone(&self, id: GroupId, node: NodeId) -> bool {
+        let has_something = |it| self.nodes.get(it).is_some_and(|it| it.stale_as != DiskAge::Blank);
+        if self.doubts[id.0 as usize].dropped_stale == Some(node) {
+            let members = &self.map.groups[id.0 as usize].acting;
+            return !self.nodes[&node].is_put_back && members.iter().any(has_something);
+        }
+        self.best_remnant(id).is_some_and(|best| best != node)
+    }
+
     /// The node that a restore has found to hold the most of a stranded group, unless it is now blank.
     pub fn best_remnant(&self, id: GroupId) -> Option<NodeId> {
         let has_disk = |node: &Node| node.stale_as != DiskAge::Blank;

@@ -36,6 +36,8 @@ pub struct Node {
     pub is_put_back: bool,
     /// A disk from an earlier life that is beyond this mark is newer than the last that passed for current.
     put_back_beyond: Mark,
+    /// Unless it has been written after this life, as a disk that was being caught up has.
+    put_back_until: Incarnation,
     /// The lineage of the latest boot, and the epoch in which a boot last had a stale or unproved disk.
     pub(super) lineage: Option<Lineage>,
     pub unbroken_since: Epoch,
@@ -110,6 +112,7 @@ impl Node {
             stale_as: DiskAge::Current,
             is_put_back: false,
             put_back_beyond: Mark::default(),
+            put_back_until: Incarnation(0),
             lineage: None,
             unbroken_since: Epoch(0),
             unaccounted: None,
@@ -176,11 +179,12 @@ impl Node {
             self.stale_as = age;
             self.is_put_back = age != DiskAge::Current
                 && boot.mark.incarnation < last
-                && boot.mark > self.put_back_beyond;
+                && boot.mark > self.put_back_beyond
+                && boot.mark.incarnation <= self.put_back_until;
         }
         if self.age == DiskAge::Current && !is_still_stale {
             let below_saved = Mark { records: mark.records.saturating_sub(1), ..mark };
-            self.put_back_beyond = boot.mark.max(below_saved);
+            (self.put_back_beyond, self.put_back_until) = (boot.mark.max(below_saved), last);
         }
         (self.age, self.lineage) = (age, Some(boot.lineage));
         // A stale disk stays stale, however often it restarts, until it has written in this

@@ -277,7 +277,7 @@ impl State {
         let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
         let mut orders: Vec<_> = orders.collect();
         // Groups of which another node is known to have more are left, until they are all that is.
-        let is_best = |group| self.best_remnant(group).is_none_or(|node| node == id);
+        let is_best = |group| !self.is_outdone(group, id);
         if orders.iter().any(|(group, ..)| is_best(*group)) {
             orders.retain(|(group, ..)| is_best(*group));
         }

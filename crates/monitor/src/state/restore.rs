@@ -481,6 +481,22 @@ mod tests {
     }
 
     #[test]
+    fn and_those_that_had_dropped_it_as_stale() {
+        let mut state = cluster();
+        let [node, one, other] = [0, 1, 2].map(NodeId);
+        for (at, acting) in [[node, one], [one, other]].into_iter().enumerate() {
+            let acting = Members::from_iter(acting);
+            state.doubts[at].stale = acting.clone();
+            let group = Group { acting, ..state.map.groups[at].clone() };
+            state.change(Change::Group(GroupId(at.try_into().unwrap()), group));
+        }
+        state.doubts[1].dropped_stale = Some(node);
+        let name = state.name_of(node.into());
+        give(&mut state, [Order::Node { name, order: NodeOrder::Salvage }]);
+        assert_eq!(Vec::from_iter(state.stranded().map(|(id, _)| id)), [GroupId(1)]);
+    }
+
+    #[test]
     fn an_old_copy_is_better_than_one_that_is_behind_it_and_an_unfinished_one_is_not() {
         let state = restore_without_two_groups(|all| {
             all[0].copies.extend([0, 1].map(|group| (GroupId(group), at(3))));

@@ -235,6 +235,28 @@ fn a_member_that_was_dropped_for_its_old_disk_is_salvaged_on_its_current_one() {
 }
 
 #[test]
+fn a_node_that_was_being_rebuilt_is_listed_after_the_members_when_all_go_back() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    s.write(block(0, 0));
+    s.hold(Route::default().only("AskChunks"));
+    s.kill(c);
+    s.replace_disk(c, None);
+    s.start(c);
+    s.run_for(seconds(5));
+    let half_built = s.image(c);
+    restart_twice(&mut s, c);
+    let images = write_to_be_forgotten(&mut s);
+    s.run_for(seconds(2));
+    lose_power(&mut s);
+    s.power_off(c);
+    s.replace_disk(c, Some(half_built));
+    s.start(c);
+    return_old(&mut s, images);
+    assert_eq!(s.status().expect("there is a quorum").salvageable[2..], [name_of(c)]);
+}
+
+#[test]
 fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let mut s = Script::retaining(1 << 20);
     let c = s.cast[2];
