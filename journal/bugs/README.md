@@ -44,6 +44,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-19, operator-20](operator-19-join-could-not-be-repeated.md): a repeated `join` believed its own files, or had lost its key
 - [guests-1, guests-2, guests-13d](guests-1-2-a-reload-lost-hold-of-its-volumes.md): a reload lost hold of its guests' volumes
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
+- [clients-2, clients-2b](clients-2-a-waiting-guest-looked-closed.md): a volume whose guest waited for its gateway could be renamed or rolled back, as an idle NBD guest's still can
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death; mended for NVMe, and no default can mend it for NBD
 - [layers-11a](layers-11a-a-predecessors-answer.md): a restarted gateway took its predecessor's diff for its own

@@ -74,6 +74,17 @@ impl Gateway {
         self.lane.events.retain(|event| event.client() != Some(client));
     }
 
+    /// The gateway is stopping, and is about to close `client`, who may reconnect to its successor.
+    pub fn expect_back(&mut self, client: ClientId) {
+        if let Some(client) = self.lane.volumes.clients.get(&client) {
+            self.lane.volumes.all[client.volume.0].is_awaited = true;
+        } else {
+            for (_, volume) in &mut self.lane.volumes.all {
+                volume.is_awaited |= volume.opening.iter().any(|it| it.client == client);
+            }
+        }
+    }
+
     /// Keeps the commands of `client` behind the writes that others have submitted since it opened.
     pub fn guard_writes_before(&mut self, client: ClientId) {
         if let Some(client) = self.lane.volumes.clients.get(&client) {
@@ -183,7 +194,8 @@ impl Gateway {
             && self.lane.volumes.all.iter().all(|(_, volume)| is_other(volume))
         {
             let token = self.lane.next_number();
-            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume: stray });
+            let (volume, is_awaited) = (stray, false);
+            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume, is_awaited });
         }
     }
 
@@ -298,9 +310,12 @@ impl Gateway {
                 });
                 FromGateway::Attach { incarnation, token, name: volume.name.clone(), resumes }
             }
-            State::Detaching { token, volume } => {
-                FromGateway::Detach { incarnation, token, volume }
-            }
+            State::Detaching { token, volume: id } => FromGateway::Detach {
+                incarnation,
+                token,
+                volume: id,
+                is_awaited: volume.is_awaited,
+            },
             State::Detached | State::Attached(_) => return,
         };
         self.lane.tell_monitor(message);

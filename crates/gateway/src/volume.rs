@@ -70,6 +70,8 @@ pub struct Volume {
     pub arrivals: Arrivals,
     pub desertion: Desertion,
     pub clients: Vec<ClientId>,
+    /// The gateway's stop has cut off a client.
+    pub is_awaited: bool,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
     pub depth: Depth,

@@ -36,7 +36,7 @@ pub struct Namespace {
     /// Whether it is a snapshot.
     pub is_read_only: bool,
     /// With `volume`, this makes the UUID. So a host that reconnects to another volume of the same
-    /// name notices, and does not go on writing.
+    /// name can notice. Linux does, but only after it has resumed its writes.
     pub cluster: u64,
     /// The number that no other volume or snapshot of the cluster ever has.
     pub volume: u64,

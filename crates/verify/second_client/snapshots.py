@@ -291,7 +291,13 @@ class Curator(multiprocessing.Process):
     def roll_back(self):
         name = self.pick()
         self.dismiss(volume_of(name))
-        self.insist(["snapshot", "rollback", name, "--yes"])
+
+        def forget_guests():
+            """A gateway may have died under the tenant. This never counts as the rollback."""
+            self.attempt("volume", "forget-guests", volume_of(name))
+            return False
+
+        self.insist(["snapshot", "rollback", name, "--yes"], forget_guests)
         self.serve(volume_of(name), self.records[volume_of(name)].shared, self.images[name])
 
     def clones(self):

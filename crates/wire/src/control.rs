@@ -467,6 +467,8 @@ pub enum FromGateway {
         token: u64,
         /// The volume to detach.
         volume: VolumeId,
+        /// Its clients did not leave: the gateway is stopping, and they may reconnect.
+        is_awaited: bool,
     },
     /// Answers [`ToGateway::AskDeserted`]: the volume has no clients, and is held only for their unfinished
     /// writes. It will get none until an [`FromGateway::Attach`] with a higher token has been granted.

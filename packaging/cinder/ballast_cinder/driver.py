@@ -153,6 +153,8 @@ class BallastDriver(driver.VolumeDriver):
 
     @_translated
     def revert_to_snapshot(self, context, volume, snapshot):
+        # Cinder reverts only a volume that no host is allowed, so no guest can come back to it.
+        _once_closed(self._order, volume, "forget_guests")
         _once_closed(self._order_snapshot, volume, snapshot.name, "rollback")
         # It now has the snapshot's size.
         self.extend_volume(volume, volume.size)

@@ -69,6 +69,11 @@ pub enum Volume {
     /// Give a closed volume, and its snapshots, another name
     #[command(visible_alias = "mv")]
     Rename { name: String, new: String },
+    /// Say that the guests which a volume had when its gateway went away will not reconnect
+    ///
+    /// Until then it is not renamed or rolled back, nor is its name reused. A guest that does reconnect
+    /// afterwards reads and overwrites whatever has that name.
+    ForgetGuests { name: String },
     /// Write a volume as it is now to a checksummed stream, even while it is open
     Export {
         name: String,
@@ -214,6 +219,9 @@ impl Volume {
             }
             Self::Rename { name, new } => {
                 order(&name, VolumeOrder::Rename(new.clone()), &format!("is now {new}"))
+            }
+            Self::ForgetGuests { name } => {
+                order(&name, VolumeOrder::ForgetGuests, "awaits no guest")
             }
             Self::Export { name, file, gateway } => {
                 Export::of_volume(options, &client, name, file, gateway)

@@ -217,6 +217,7 @@ fn a_guest_never_gets_another_volume_that_has_taken_the_name_of_its_own() {
     let (cluster, mut machine) = boot();
     cluster.terminate("gateway-0").unwrap();
     machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+    cluster.run("volume forget-guests disk").unwrap();
     cluster.run("volume delete disk --yes").unwrap();
     cluster.run("volume create disk --size 64M").unwrap();
     assert_eq!(Raw::open(&cluster.uri(1, "disk")).unwrap().write(0, b"new"), 0);

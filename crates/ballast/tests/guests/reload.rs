@@ -77,6 +77,8 @@ fn a_guest_is_not_given_another_volume_or_an_older_one_by_a_slow_reload() {
     cluster.run("snapshot create db@old").unwrap();
     between_programs(&cluster, || {
         for order in [
+            "volume forget-guests disk",
+            "volume forget-guests db",
             "volume rename disk retired",
             "volume rename other disk",
             "snapshot rollback db@old --yes",

@@ -411,6 +411,9 @@ pub enum VolumeOrder {
     DisallowHost(String),
     /// Its snapshots follow. Refused while it or one of them is open.
     Rename(String),
+    /// Says that no guest which had it or a snapshot of it open when its gateway went away will reconnect.
+    /// Until then it is not renamed or rolled back, nor is its name reused. It may have been deleted.
+    ForgetGuests,
 }
 
 /// What to do with one snapshot.

@@ -28,6 +28,9 @@ const CLOSING: Duration = Duration::from_millis(700);
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 /// How many of those are ended at once.
 const MAX_RETIRED: usize = 256;
+/// How long a gateway is back before its guests are no longer awaited. QEMU tries to reconnect at least
+/// every 16 s, and Linux's NVMe host every 10 s.
+const RECONNECTING: Duration = Duration::from_secs(20);
 /// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
 const MAX_DRAIN: Duration = Duration::from_secs(20);
 /// How many volumes one answer lists.
@@ -40,6 +43,9 @@ type Life = (GatewayId, Incarnation);
 #[derive(Default)]
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
+    /// Since when each has renewed its lease without a break.
+    up_since: BTreeMap<Life, Time>,
+    next_review_of_guests: Time,
     ending: BTreeSet<Life>,
     /// Each with its nonce, its name, the incarnation that it would end, and its version.
     boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>, Version)>,
@@ -66,7 +72,7 @@ pub struct Gateways {
 enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
-    Detach(VolumeId),
+    Detach { volume: VolumeId, is_awaited: bool },
 }
 
 struct Wanted {
@@ -109,7 +115,11 @@ impl Gateways {
             *request
             && world.state.is_current(gateway, incarnation)
         {
-            self.renewed.insert((gateway, incarnation), world.now);
+            let life = (gateway, incarnation);
+            let last = self.renewed.insert(life, world.now);
+            if last.is_none_or(|last| world.now - last >= LEASE) {
+                self.up_since.insert(life, world.now);
+            }
         }
     }
 
@@ -182,8 +192,8 @@ impl Gateways {
                 self.made_way.insert((arrival, (gateway, incarnation)));
                 return;
             }
-            FromGateway::Detach { incarnation, token, volume } => {
-                (incarnation, token, Waiting::Detach(volume))
+            FromGateway::Detach { incarnation, token, volume, is_awaited } => {
+                (incarnation, token, Waiting::Detach { volume, is_awaited })
             }
             FromGateway::Boot { nonce, name, replaces, version } if name.len() <= MAX_NAME => {
                 self.boots.insert(gateway, (nonce, name, replaces, version));
@@ -284,13 +294,13 @@ impl Gateways {
                     let result = self.arrive(world, life, token, newcomer, *since, commands);
                     result.map(|result| ToGateway::Attached { incarnation, token, result })
                 }
-                Waiting::Detach(volume)
+                Waiting::Detach { volume, .. }
                     if state.is_detached(gateway, incarnation, *volume, token) =>
                 {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                Waiting::Detach(volume) => {
-                    let detach = GatewayCommand::Detach { volume: *volume, token };
+                &mut Waiting::Detach { volume, is_awaited } => {
+                    let detach = GatewayCommand::Detach { volume, token, is_awaited };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None
                 }
@@ -423,6 +433,25 @@ impl Gateways {
         for (id, life) in idle.take(MAX_RETIRED).collect::<Vec<_>>() {
             self.ending.insert((id, life));
             commands.push(Command::Gateway(id, life, GatewayCommand::Retire));
+        }
+    }
+
+    /// Stops awaiting the guests that have had time to reconnect.
+    pub fn give_up_guests(&mut self, world: &World, commands: &mut Vec<Command>) {
+        let (now, state) = (world.now, world.state);
+        if now < self.next_review_of_guests {
+            return;
+        }
+        self.next_review_of_guests = now + Duration::from_secs(1);
+        self.up_since.retain(|life, _| state.is_current(life.0, life.1));
+        let before_ms = world.unix_ms.saturating_sub(RECONNECTING.as_secs() * 1000);
+        let awaited = state.awaited.gateways(before_ms);
+        let back = self.up_since.iter().filter(|&(&life, &since)| {
+            awaited.contains(&life.0.number) && self.is_up(now, life) && now - since >= RECONNECTING
+        });
+        let gateways: BTreeSet<_> = back.map(|(life, _)| life.0.number).collect();
+        if !gateways.is_empty() {
+            commands.push(Command::GiveUpGuests { gateways, before_ms });
         }
     }
 

@@ -483,6 +483,7 @@ impl Leader {
         self.gateways.decide(world, &self.boots, &mut commands);
         if has_ticked {
             self.gateways.retire_idle(world, &mut commands);
+            self.gateways.give_up_guests(world, &mut commands);
         }
         self.deposits.decide(&mut commands);
         self.migrations.decide(world, &mut self.gateways, &mut commands);

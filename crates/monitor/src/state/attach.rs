@@ -186,9 +186,12 @@ impl State {
                     self.attach(id, life, volume, token);
                 }
             }
-            GatewayCommand::Detach { volume, token } => {
+            GatewayCommand::Detach { volume, token, is_awaited } => {
                 self.gateway_mut(id).note_detach(volume, token);
                 if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
+                    if is_awaited {
+                        self.await_guests(id, volume);
+                    }
                     self.release(id, volume);
                     self.review_passes(volume);
                 }
@@ -221,6 +224,7 @@ impl State {
         if is_barred || gateway.has_detached(volume_id, token) {
             return;
         }
+        self.awaited.note_opened(&volume.name, id, volume.is_shared());
         if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
             holder.token = holder.token.max(token);
             return;
@@ -253,6 +257,7 @@ impl State {
 
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
+            self.await_guests(id, volume);
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
             self.forest.note_fence(volume, self.step.epoch);
         }

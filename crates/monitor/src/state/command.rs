@@ -69,6 +69,11 @@ pub enum Command {
     Order(Key, Order),
     /// Gateways' proofs, for groups whose members have gone silent.
     Deposit(Vec<Proof>),
+    /// These gateways are back, and the guests that they lost before then have had time to reconnect.
+    GiveUpGuests {
+        gateways: BTreeSet<u32>,
+        before_ms: u64,
+    },
 }
 
 /// About snapshots and clones.
@@ -157,6 +162,7 @@ pub enum GatewayCommand {
     Detach {
         volume: VolumeId,
         token: u64,
+        is_awaited: bool,
     },
     Deserted {
         volume: VolumeId,

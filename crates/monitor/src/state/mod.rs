@@ -6,6 +6,7 @@
 
 mod answers;
 mod attach;
+mod awaited;
 mod catalogue;
 mod command;
 mod deposits;
@@ -84,6 +85,7 @@ pub struct State {
     pub detours: BTreeSet<(Peer, NodeId)>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     pub catalogue: Catalogue,
+    pub awaited: awaited::Awaited,
     pub forest: tree::Forest,
     pub members: members::Members,
     pub events: VecDeque<Event>,
@@ -276,6 +278,9 @@ impl State {
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Layers(command) => self.command_layers(command),
+            Command::GiveUpGuests { gateways, before_ms } => {
+                self.awaited.give_up(&gateways, before_ms)
+            }
             Command::Order(key, order) => self.take_order(key, &order),
             Command::Deposit(proofs) => self.deposit(proofs),
         }

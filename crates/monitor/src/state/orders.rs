@@ -47,6 +47,7 @@ impl State {
 
     pub(super) fn obey(&mut self, order: Order) -> Answer {
         self.check_obstacles(&order)?;
+        self.check_unawaited(&order)?;
         match order {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
@@ -55,6 +56,9 @@ impl State {
                 let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
                 self.catalogue.create(volumes)?;
                 self.record_volumes(&names, "created");
+            }
+            Order::Volume { name, order: VolumeOrder::ForgetGuests } => {
+                self.forget_guests(&name)?
             }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
             Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,
@@ -108,6 +112,8 @@ impl State {
             // One that has ended may be reloading, with its guests still connected.
             VolumeOrder::Delete => !holder.is_deserted(),
             VolumeOrder::Rename(_) => true,
+            // Its end would make the name awaited afterwards.
+            VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
             _ => false,
@@ -142,6 +148,9 @@ impl State {
                 self.note_rewrite(Rewrite::Renamed(id));
                 self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
                 return Ok(());
+            }
+            VolumeOrder::ForgetGuests => {
+                unreachable!("it needs no volume, so it takes another path")
             }
             VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::FlattenWithoutLostBlocks => {

@@ -113,6 +113,7 @@ impl State {
         if self.find_snapshot(of, name).is_ok() {
             return Err(Error::Exists(format!("snapshot {of}@{name}")));
         }
+        self.check_new_name(&format!("{of}@{name}"))?;
         if self.snapshots_of(id).count() >= MAX_SNAPSHOTS {
             let why = format!("{of} has {MAX_SNAPSHOTS} snapshots, which is the limit");
             return Err(Error::Refused(why));
@@ -281,11 +282,12 @@ impl State {
 
     fn remove_export(&mut self, id: VolumeId) {
         let export = self.catalogue.get(id).expect("it is in the catalogue");
-        let has_chunks = export.owner.is_none();
+        let (has_chunks, name) = (export.owner.is_none(), export.name.clone());
         for gateway in export.holders.keys().copied().collect::<Vec<_>>() {
             self.release(gateway, id);
         }
         self.catalogue.remove(id);
+        self.note_deleted_name(name);
         self.forest.flattening.remove(&id);
         self.forest.giving_up_lost.remove(&id);
         if !has_chunks {

@@ -119,12 +119,27 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
     assert_eq!(second.outcome(quorum, 1), Some(Err(AttachError::InUse("g1".into()))));
 
     assert_eq!(second.attach(quorum, 2), None);
-    first.say(quorum, FromGateway::Detach { incarnation: first.1, token: 2, volume: grant.volume });
+    first.say(
+        quorum,
+        FromGateway::Detach {
+            incarnation: first.1,
+            token: 2,
+            volume: grant.volume,
+            is_awaited: false,
+        },
+    );
     let moved = second.outcome(quorum, 2).unwrap().unwrap();
     assert!(moved.exclusive && moved.fence == grant.fence);
 
-    second
-        .say(quorum, FromGateway::Detach { incarnation: second.1, token: 3, volume: grant.volume });
+    second.say(
+        quorum,
+        FromGateway::Detach {
+            incarnation: second.1,
+            token: 3,
+            volume: grant.volume,
+            is_awaited: false,
+        },
+    );
     quorum.sent.clear();
     assert_eq!(first.attach(quorum, 1), None, "a stray copy of the first attach");
     assert_eq!(order(quorum, VolumeOrder::Delete), Ok(Reply::Done));
@@ -208,7 +223,12 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
     let mut quorum = cluster();
     let gateway = Gateway::boot(&mut quorum, 1);
     let volume = gateway.attach(&mut quorum, 1).unwrap().unwrap().volume;
-    let detach = |token, volume| FromGateway::Detach { incarnation: gateway.1, token, volume };
+    let detach = |token, volume| FromGateway::Detach {
+        incarnation: gateway.1,
+        token,
+        volume,
+        is_awaited: false,
+    };
     for token in 3..1100 {
         let other = Message::FromGateway(detach(token, VolumeId(token)));
         quorum.deliver(quorum.leader().unwrap(), Peer::Gateway(gateway.0), other);
@@ -242,7 +262,10 @@ fn a_tenure_is_not_resumed_once_another_gateway_has_had_the_volume() {
     other.attach(quorum, 1);
     quorum.run(seconds(5));
     let volume = other.outcome(quorum, 1).unwrap().unwrap().volume;
-    other.say(quorum, FromGateway::Detach { incarnation: other.1, token: 2, volume });
+    other.say(
+        quorum,
+        FromGateway::Detach { incarnation: other.1, token: 2, volume, is_awaited: false },
+    );
     assert_eq!(next.resume(quorum, 1, tenure), Some(Err(AttachError::Lapsed)));
     assert!(next.attach(quorum, 2).unwrap().is_ok());
 }
@@ -291,7 +314,10 @@ fn an_import_does_not_begin_if_a_guest_has_come_since_its_check() {
     guest.renew_for(quorum, seconds(2));
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
 
-    guest.say(quorum, FromGateway::Detach { incarnation: guest.1, token: 2, volume });
+    guest.say(
+        quorum,
+        FromGateway::Detach { incarnation: guest.1, token: 2, volume, is_awaited: false },
+    );
     assert_refused(quorum.ask(1, import(7, begin)), "was opened or changed");
     assert!(guest.attach(quorum, 3).unwrap().is_ok());
 }
@@ -325,7 +351,10 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
     quorum.submit(1, key, import(8, Finish(Some("new".into()))));
     gateway.renew_for(quorum, seconds(2));
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
-    gateway.say(quorum, FromGateway::Detach { incarnation: gateway.1, token: 5, volume });
+    gateway.say(
+        quorum,
+        FromGateway::Detach { incarnation: gateway.1, token: 5, volume, is_awaited: false },
+    );
     assert!(quorum.ask(1, import(8, Finish(Some("base".into())))).is_err());
     assert_eq!(attach(quorum, 6, "v"), Err(AttachError::Importing));
     quorum.ask(1, import(8, Finish(Some("new".into())))).unwrap();
@@ -379,4 +408,127 @@ fn a_migration_lasts_while_both_sides_live_and_ends_by_itself_once_the_target_is
     assert!(is_shared(quorum));
     source.renew_for(quorum, seconds(40));
     assert!(!is_shared(quorum));
+}
+
+fn about_snapshot(quorum: &mut Quorum, order: SnapshotOrder) -> Answer {
+    quorum.ask(1, Request::Order(Order::Snapshot { volume: "v".into(), name: "s".into(), order }))
+}
+
+fn is_awaited(answer: Answer) -> bool {
+    match answer {
+        Ok(_) => false,
+        Err(Error::Refused(why)) if why.contains("when g1 went away") => true,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn refuses_rename(quorum: &mut Quorum) -> bool {
+    is_awaited(order(quorum, VolumeOrder::Rename("w".into())))
+}
+
+/// Gateway 1 opens the export, and is stopped under its guest.
+fn stop_under_guest(quorum: &mut Quorum, name: &str) {
+    let gateway @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
+    let attach = FromGateway::Attach { incarnation, token: 1, name: name.into(), resumes: None };
+    gateway.say(quorum, attach);
+    let volume = gateway.outcome(quorum, 1).unwrap().unwrap().volume;
+    gateway.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true });
+}
+
+fn open_and_close(quorum: &mut Quorum, number: u32) {
+    let gateway @ Gateway(_, incarnation) = Gateway::boot(quorum, number);
+    let volume = gateway.attach(quorum, 1).unwrap().unwrap().volume;
+    gateway.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: false });
+}
+
+#[test]
+fn a_dead_gateways_guests_are_awaited_until_it_has_been_back_for_a_while() {
+    let quorum = &mut cluster();
+    Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    quorum.run(seconds(60));
+    assert!(refuses_rename(quorum));
+    for _ in 0..2 {
+        Gateway::boot(quorum, 1).renew_for(quorum, seconds(15));
+        quorum.run(seconds(30));
+        assert!(refuses_rename(quorum));
+    }
+    Gateway::boot(quorum, 1).renew_for(quorum, seconds(23));
+    assert!(!refuses_rename(quorum));
+}
+
+#[test]
+fn a_lane_that_is_the_last_to_stop_is_not_taken_for_its_gateways_return() {
+    let quorum = &mut cluster();
+    let slow = Gateway::boot_lane(quorum, GatewayId { number: 1, lane: 1 });
+    let quick @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
+    let volume = quick.attach(quorum, 1).unwrap().unwrap().volume;
+    slow.renew_for(quorum, seconds(30));
+    quick.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true });
+    slow.renew_for(quorum, seconds(3));
+    quorum.run(seconds(60));
+    assert!(refuses_rename(quorum));
+}
+
+#[test]
+fn an_awaited_name_is_given_to_nothing_else_until_its_guests_are_forgotten() {
+    let quorum = &mut cluster();
+    stop_under_guest(quorum, "v");
+    order(quorum, VolumeOrder::Delete).unwrap();
+    quorum.ask(1, create("w")).unwrap();
+    let of_w = |order| Order::Snapshot { volume: "w".into(), name: "s".into(), order };
+    quorum.ask(1, Request::Order(of_w(SnapshotOrder::Create))).unwrap();
+    for request in [
+        create("v"),
+        Request::Order(of_w(SnapshotOrder::Clone(vec!["v".into()]))),
+        Request::Order(Order::Volume { name: "w".into(), order: VolumeOrder::Rename("v".into()) }),
+    ] {
+        assert!(is_awaited(quorum.ask(1, request)));
+    }
+    order(quorum, VolumeOrder::ForgetGuests).unwrap();
+    quorum.ask(1, create("v")).unwrap();
+}
+
+#[test]
+fn a_snapshots_reader_is_awaited_too() {
+    let quorum = &mut cluster();
+    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
+    stop_under_guest(quorum, "v@s");
+    assert!(refuses_rename(quorum));
+    about_snapshot(quorum, SnapshotOrder::Rollback).unwrap();
+    about_snapshot(quorum, SnapshotOrder::Delete).unwrap();
+    assert!(is_awaited(about_snapshot(quorum, SnapshotOrder::Create)));
+    order(quorum, VolumeOrder::ForgetGuests).unwrap();
+    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
+}
+
+#[test]
+fn a_guest_is_no_longer_awaited_once_its_volume_has_moved_unless_that_is_shared() {
+    for is_shared in [false, true] {
+        let quorum = &mut cluster();
+        order(quorum, VolumeOrder::Share(is_shared)).unwrap();
+        stop_under_guest(quorum, "v");
+        open_and_close(quorum, 2);
+        if is_shared {
+            assert!(refuses_rename(quorum));
+            open_and_close(quorum, 1);
+        }
+        assert!(!refuses_rename(quorum));
+    }
+}
+
+#[test]
+fn guests_are_forgotten_at_the_first_try_though_their_dead_gateway_still_holds_the_volume() {
+    let quorum = &mut cluster();
+    Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    order(quorum, VolumeOrder::ForgetGuests).unwrap();
+    assert!(!refuses_rename(quorum));
+}
+
+#[test]
+fn a_revoked_gateway_has_no_guests_to_await() {
+    let quorum = &mut cluster();
+    stop_under_guest(quorum, "v");
+    assert!(refuses_rename(quorum));
+    quorum.ask(1, Request::Order(Order::RevokeHolder { name: "g1".into() })).unwrap();
+    assert!(!refuses_rename(quorum));
 }

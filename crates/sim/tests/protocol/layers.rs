@@ -240,6 +240,7 @@ fn nor_while_a_gateway_that_has_been_succeeded_may_have_a_lease() {
     s.power_off(gateway(0));
     s.start(gateway(0));
     s.run_for(millis(500));
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::ForgetGuests });
     assert!(!rolls_back(&mut s), "it was rolled back under a lease");
     s.run_for(seconds(5));
     assert!(rolls_back(&mut s));

@@ -306,7 +306,11 @@ impl Lane {
     pub fn stop(&mut self, now: Time, stopped: oneshot::Sender<()>) {
         self.gateway.stop_flattening(now);
         self.stage = Stage::Stopping { _stopped: stopped };
+        for client in self.clients(|seat| !seat.guest.has_hung_up()) {
+            self.gateway.expect_back(client);
+        }
         for client in self.reservations.keys().copied().collect::<Vec<_>>() {
+            self.gateway.expect_back(client);
             self.close(now, client);
         }
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
