@@ -101,6 +101,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [recall-1](recall-1-small-disks-forget-at-a-restart.md): open: if every disk is small, restarts can have a new backup refused
 - [recall-2](recall-2-a-restore-adopted-too-few-layers.md): after a million snapshots of one volume, a restore lost its latest writes
 - [ledger-1](ledger-1-a-restore-skipped-too-few-numbers.md): a cluster that was restored from an old backup served nothing
+- [retire-1](retire-1-a-new-lane-was-taken-for-idle.md): a gateway that had just booted was retired as idle
 - [quorum-2](quorum-2-retired-gateways.md): gateways that had gone were never forgotten
 - [node-3, quorum-R](node-3-refused-after-a-salvage.md): a gateway that stayed up was refused for ever after a salvage
 - [node-10](node-10-a-joiner-on-slow-disks.md): where all disks were slow, a busy group never got its third member back

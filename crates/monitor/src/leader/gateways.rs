@@ -43,7 +43,7 @@ type Life = (GatewayId, Incarnation);
 #[derive(Default)]
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
-    /// Since when each has renewed its lease without a break.
+    /// Since when each has renewed its lease without a break, or else when it was welcomed.
     up_since: BTreeMap<Life, Time>,
     next_review_of_guests: Time,
     ending: BTreeSet<Life>,
@@ -230,6 +230,7 @@ impl Gateways {
             let reply = match state.map.gateways.get(&gateway).copied() {
                 _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
+                    self.up_since.entry((gateway, incarnation)).or_insert(world.now);
                     let past =
                         state.past_of(gateway, |it| nodes.may_have_just_started(world.now, it));
                     ToGateway::Welcome {
@@ -425,7 +426,10 @@ impl Gateways {
     /// Ends the lanes that seem to have gone for good. One that has not only has to boot again.
     pub fn retire_idle(&mut self, world: &World, commands: &mut Vec<Command>) {
         let lives = world.state.map.gateways.iter().map(|(id, life)| (*id, *life));
-        let silent = lives.filter(|life| self.silence(world.now, *life) >= RETIRE_AFTER);
+        let is_new =
+            |life| self.up_since.get(&life).is_some_and(|at| world.now - *at < RETIRE_AFTER);
+        let silent =
+            lives.filter(|&life| self.silence(world.now, life) >= RETIRE_AFTER && !is_new(life));
         let idle = silent.filter(|(id, life)| {
             let mut volumes = world.state.gateways[id].volumes.iter();
             volumes.all(|volume| world.state.holder(*id, *life, *volume).is_none())

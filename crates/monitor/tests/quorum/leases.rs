@@ -532,3 +532,16 @@ fn a_revoked_gateway_has_no_guests_to_await() {
     quorum.ask(1, Request::Order(Order::RevokeHolder { name: "g1".into() })).unwrap();
     assert!(!refuses_rename(quorum));
 }
+
+#[test]
+fn a_lane_that_boots_under_an_old_leader_is_retired_only_after_a_silence_of_its_own() {
+    let quorum = &mut cluster();
+    quorum.run(seconds(20));
+    for (silence, is_retired) in [(10, false), (20, true)] {
+        let gateway = Gateway::boot(quorum, 1);
+        quorum.run(seconds(silence));
+        gateway.renew_for(quorum, MOMENT);
+        let ended = ToGateway::Ended { incarnation: gateway.1 };
+        assert_eq!(gateway.last_heard(quorum) == Some(ended), is_retired);
+    }
+}
