@@ -36,6 +36,8 @@ fn an_nbd_guest_finds_its_own_data_after_its_gateway_was_stopped_or_killed() {
         guest.assert_holds(0, b"mine");
     }
     drop(guest);
+    let is_open = || cluster.run("volume info disk").unwrap().contains("gateway-0");
+    eventually("the volume to close", || (!is_open()).then_some(()));
     cluster.terminate("gateway-0").unwrap();
     cluster.run("snapshot rollback disk@old --yes").unwrap();
 }
