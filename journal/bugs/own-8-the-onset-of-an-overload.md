@@ -49,4 +49,4 @@ Three seconds after such an onset its median wait was 435 ms in the median seed,
 
 **The rest, attacked.** An overload of processors, disks or links began together with a slow disk, on four seeds each, and no healthy node was sidelined.
 A gateway that always claimed to have a window changed nothing for others. One that claimed a huge queue on its way held another gateway's busy volume to a tenth of its rate, and one that claimed a huge use to under a third. A quiet volume felt neither.
-Both fields are older than this fix, and that nodes believe them is [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md), which is open.
+Both fields are older than this fix, and that nodes believed them is [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md), which is mended.

@@ -11,6 +11,6 @@ just as the answer came, though the source may then have queued the question for
 The draw that `long_work` makes takes 22 s against 18 s, and that test is unchanged.
 
 **What is left.** Two draws are still over the limit, with 33 s against 19 s and 25 s against 16 s, and two are about at it. The worst was traced, before the fix: disks hung, and their nodes' brakes fell for late appends and late tenants.
-That is what a brake is for, since repair may be what hung the disk, so it was left alone.
+That is what a brake is for, since repair may be what hung the disk, so it was left alone. That is [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md).
 
 **Cost.** For a moment longer after a lag, answers neither lower a node's pace nor raise it.

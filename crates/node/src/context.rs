@@ -137,8 +137,12 @@ impl Context {
         let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
         self.tempo.handle_reply(gateway, number);
         let was_served = !matches!(outcome, Outcome::Refused(_));
-        let (credit, spent) =
-            self.scheduler.finish(self.now, self.feed.map(), (receipt.key, turn), was_served);
+        let (credit, spent) = self.scheduler.finish(
+            self.now,
+            self.feed.map(),
+            (gateway, receipt.key, turn),
+            was_served,
+        );
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
         let group = || self.map().group_of(receipt.key);
         let log = (was_served && receipt.is_confirmed_read).then(|| self.store.log(group()));

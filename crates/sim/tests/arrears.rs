@@ -74,7 +74,7 @@ fn no_write_waits_many_times_as_long_as_the_rest() {
 /// The test above looks at `status` once, and on one seed. Not every seed shows this.
 #[test]
 #[should_panic = "known issue verdicts-5"]
-fn status_never_blames_a_node_for_the_floods() {
+fn floods_never_raise_a_warning() {
     for seed in 1..32 {
         let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
         let (mut cluster, mut load) = seeded_rig(seed, 400, idle, 16, 8);
@@ -86,4 +86,19 @@ fn status_never_blames_a_node_for_the_floods() {
             assert!(warnings.is_empty(), "known issue verdicts-5: seed {seed}: {warnings:?}");
         }
     }
+}
+
+/// These disks are so weak that writes must wait for seconds.
+#[test]
+fn a_long_wait_among_floods_is_put_down_to_the_overload() {
+    let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
+    let (mut cluster, mut load) = rig(100, idle, 16, 8);
+    load.start_floods(&mut cluster);
+    let mut warnings = Vec::new();
+    for _ in 0..35 {
+        load.run(&mut cluster, seconds(1));
+        warnings.extend(cluster.status().unwrap().warnings);
+    }
+    assert!(!warnings.iter().any(|it| it.contains("is slow to answer")), "{warnings:?}");
+    assert!(warnings.iter().any(|it| it.contains("is overloaded")), "{warnings:?}");
 }

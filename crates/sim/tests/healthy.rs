@@ -183,3 +183,34 @@ fn idle_disks_whose_reads_are_all_as_often_slow_get_no_verdict() {
         assert!(verdicts.is_empty(), "known issue verdicts-4: seed {seed}: {verdicts:?}");
     }
 }
+
+/// One meets each stall a moment sooner, and so is the only one that lags.
+#[test]
+fn not_when_all_disks_stall_together() {
+    assert_nobody_is_sidelined(4, |seed| {
+        let profile = Profile { requests_per_second: 300.0, ..Profile::default() };
+        let mut rig = Rig::new(Hardware::Fast, seed, 4, profile);
+        let nodes: Vec<_> = rig.cluster.nodes().collect();
+        for _ in 0..6 {
+            rig.cluster.afflict(rig.patient, Some(DiskFault::Hang));
+            rig.run(millis(30), |_, _| {});
+            nodes.iter().for_each(|node| rig.cluster.afflict(*node, Some(DiskFault::Hang)));
+            rig.run(seconds(3), |_, _| {});
+            nodes.iter().for_each(|node| rig.cluster.afflict(*node, None));
+            rig.run(seconds(5), |_, _| {});
+        }
+        rig.cluster
+    });
+}
+
+#[test]
+fn but_one_that_stays_hung_after_the_rest_is() {
+    let profile = Profile { requests_per_second: 300.0, ..Profile::default() };
+    let mut rig = Rig::new(Hardware::Fast, 0, 4, profile);
+    let (nodes, patient) = (Vec::from_iter(rig.cluster.nodes()), rig.patient);
+    nodes.iter().for_each(|node| rig.cluster.afflict(*node, Some(DiskFault::Hang)));
+    rig.run(seconds(3), |_, _| {});
+    nodes.iter().filter(|it| **it != patient).for_each(|node| rig.cluster.afflict(*node, None));
+    rig.run(seconds(10), |_, _| {});
+    assert!(rig.is_sidelined(patient) && rig.verdicts().len() == 1);
+}

@@ -6,6 +6,7 @@ use ballast_map::NodeId;
 use ballast_monitor::admin::{Order, Setting};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, Dice, DiskFault, DiskModel, Spec, millis, seconds};
+use rayon::prelude::*;
 
 const DEAD: NodeId = NodeId(0);
 
@@ -20,6 +21,13 @@ enum Conditions {
     Calm,
     /// Once a second, some disk or process stands still for 10 to 300 ms.
     Stalls,
+}
+
+/// The seeds of one run.
+#[derive(Clone, Copy)]
+struct Draw {
+    cluster: u64,
+    stalls: u64,
 }
 
 impl Job {
@@ -41,16 +49,17 @@ impl Job {
         }
     }
 
-    fn time(self, conditions: Conditions) -> Duration {
+    fn time(self, conditions: Conditions, draw: Draw) -> Duration {
         let disk = DiskModel { bytes_per_second: Some(10 << 20), ..DiskModel::default() };
-        let mut cluster = Cluster::serving(Spec { nodes: 9, disk, ..Spec::default() });
+        let mut cluster =
+            Cluster::serving(Spec { seed: draw.cluster, nodes: 9, disk, ..Spec::default() });
         let shape = Profile { chunks_per_volume: 16, blocks_per_chunk: 512, ..Profile::default() };
         let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 400.0, ..shape });
         load.prefill(&mut cluster);
         load.run(&mut cluster, seconds(10));
         cluster.settle();
 
-        let (began, mut dice) = (cluster.now(), Dice::new(1));
+        let (began, mut dice) = (cluster.now(), Dice::new(draw.stalls));
         self.begin(&mut cluster);
         for step in 0.. {
             if conditions == Conditions::Stalls && step % 10 == 0 {
@@ -67,8 +76,13 @@ impl Job {
         cluster.now() - began
     }
 
+    /// When calm, and among stalls.
+    fn times(self, draw: Draw) -> (Duration, Duration) {
+        (self.time(Conditions::Calm, draw), self.time(Conditions::Stalls, draw))
+    }
+
     fn is_hardly_slowed(self) {
-        let (calm, stalled) = (self.time(Conditions::Calm), self.time(Conditions::Stalls));
+        let (calm, stalled) = self.times(Draw { cluster: 0, stalls: 1 });
         println!("the {self:?} takes {calm:?} when calm, and {stalled:?} among stalls");
         assert!(calm > seconds(4), "it is too short to span many stalls");
         assert!(stalled <= calm.mul_f64(1.5));
@@ -90,6 +104,19 @@ fn stall_one(cluster: &mut Cluster, load: &mut Load, dice: &mut Dice) {
 #[test]
 fn a_rebuild_takes_little_longer_among_stalls() {
     Job::Rebuild.is_hardly_slowed();
+}
+
+/// About one draw in twelve shows it, so it tries them until one does. Each is long, so few run at once.
+#[test]
+#[should_panic = "known issue twins-3"]
+fn a_rebuild_does_so_on_every_draw() {
+    let miss = |&seed: &u64| {
+        let (calm, stalled) = Job::Rebuild.times(Draw { cluster: seed, stalls: seed });
+        (stalled > calm.mul_f64(1.5)).then_some((seed, calm, stalled))
+    };
+    for seeds in Vec::from_iter(0..96).chunks(4) {
+        assert_eq!(seeds.par_iter().find_map_any(miss), None, "known issue twins-3");
+    }
 }
 
 #[test]

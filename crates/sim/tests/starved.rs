@@ -154,25 +154,57 @@ fn starved_hosts_are_not_taken_for_slow_disks() {
     assert_eq!(rig.verdicts(), []);
 }
 
-/// Not every seed shows it.
-#[test]
-#[should_panic = "known issue verdicts-3"]
-fn a_sudden_shortage_gets_nobody_marked_down() {
+/// The first seed on which a sudden shortage has one of so many `nodes` marked down, and how soon.
+fn first_marked_down(nodes: u32) -> Option<(u64, Duration)> {
     for seed in 0..32 {
         let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
-        let mut rig = Rig::new(Hardware::Fast, seed, 24, profile);
+        let mut rig = Rig::new(Hardware::Fast, seed, nodes, profile);
         let mut processors = Processors::new(&rig.cluster, seconds(1));
         processors.dice = Dice::new(seed).fork();
         for slice in 1..=250 {
             processors.deal(&mut rig.cluster);
             rig.run(SLICE, |_, _| {});
-            let down = rig.cluster.nodes().find(|node| !rig.cluster.map().is_alive(*node));
-            assert_eq!(
-                down,
-                None,
-                "known issue verdicts-3: seed {seed}, after {:?}",
-                SLICE * slice
-            );
+            if rig.cluster.nodes().any(|node| !rig.cluster.map().is_alive(node)) {
+                return Some((seed, SLICE * slice));
+            }
         }
     }
+    None
+}
+
+#[test]
+fn a_sudden_shortage_gets_nobody_marked_down() {
+    assert_eq!(first_marked_down(24), None);
+}
+
+#[test]
+#[should_panic = "known issue verdicts-3"]
+fn nor_in_a_small_fleet() {
+    assert_eq!(first_marked_down(6), None, "known issue verdicts-3");
+}
+
+/// How long it takes to mark down some of 24 nodes in so many `racks`, once they have stopped together.
+fn time_to_mark_down(racks: u32, is_lost: fn(NodeId) -> bool) -> Duration {
+    let mut cluster = Cluster::serving(Spec { nodes: 24, racks, ..Spec::default() });
+    let mut load = Load::attach(&mut cluster, Profile::default());
+    load.run(&mut cluster, seconds(6));
+    let (lost, began) = (Vec::from_iter(cluster.nodes().filter(|it| is_lost(*it))), cluster.now());
+    lost.iter().for_each(|node| cluster.pause(*node));
+    while lost.iter().any(|node| cluster.map().is_alive(*node)) {
+        load.run(&mut cluster, SLICE);
+        assert!(cluster.now() - began < seconds(10));
+    }
+    cluster.now() - began
+}
+
+#[test]
+fn a_lost_rack_does_not_pass_for_a_shortage() {
+    let took = time_to_mark_down(3, |node| node.0 % 3 == 0);
+    assert!(took < millis(750), "{took:?}");
+}
+
+#[test]
+fn nodes_that_stop_all_over_pass_for_one_only_for_a_second() {
+    let took = time_to_mark_down(0, |node| node.0 < 8);
+    assert!(took < millis(1500), "{took:?}");
 }

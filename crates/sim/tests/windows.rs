@@ -13,7 +13,7 @@ use ballast_sim::world::{
     Cluster, Cut, DiskFault, DiskModel, Route, Spec, gateway, micros, millis, seconds,
 };
 use ballast_wire::Message;
-use ballast_wire::share::Demand;
+use ballast_wire::share::{Demand, MAX_WEIGHT, Weight};
 use rayon::prelude::*;
 
 /// Nodes that can serve under 3,000 requests a second, and are offered 6,000.
@@ -224,17 +224,22 @@ fn served_beside(lie: fn(&mut Demand)) -> usize {
 
 fn assert_is_harmless(lie: fn(&mut Demand)) {
     let (usual, served) = (served_beside(|_| {}), served_beside(lie));
-    assert!(served * 3 > usual * 2, "known issue verdicts-2: it got {served} answers, not {usual}");
+    assert!(served * 3 > usual * 2, "it got {served} answers, not {usual}");
 }
 
 #[test]
-#[should_panic = "known issue verdicts-2"]
 fn a_gateway_that_lies_about_its_queues_does_not_hold_back_anothers_volume() {
     assert_is_harmless(|demand| demand.queued_us = u32::MAX);
 }
 
 #[test]
-#[should_panic = "known issue verdicts-2"]
 fn nor_does_one_that_lies_about_its_use() {
     assert_is_harmless(|demand| demand.long_used = u32::MAX);
+}
+
+#[test]
+fn nor_does_one_whose_lies_are_smaller_or_the_other_way() {
+    assert_is_harmless(|demand| demand.queued_us = 50_000);
+    assert_is_harmless(|demand| demand.long_used = 0);
+    assert_is_harmless(|demand| demand.weight = Weight(MAX_WEIGHT));
 }

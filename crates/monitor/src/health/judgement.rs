@@ -76,6 +76,8 @@ pub enum Circumstance {
     Busy,
     /// It answers no probe, which no load explains.
     Hung,
+    /// Most nodes answer none, as when the disks share an array that has stalled.
+    CommonStall,
     /// It has sent no heartbeat, and may yet be found down.
     Unheard,
     /// It is down or cut off.
@@ -124,6 +126,7 @@ impl Conduct {
         match circumstance {
             Circumstance::Absent if !lag.has_been_absent => lag.absence += elapsed,
             Circumstance::Unheard => {}
+            Circumstance::CommonStall => return self.excuse(),
             Circumstance::Busy | Circumstance::Plain if !lag.busy_for.is_zero() => {
                 lag.length += elapsed / BUSY_DISCOUNT
             }

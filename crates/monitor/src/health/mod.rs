@@ -59,6 +59,8 @@ const TICKS_IN_A_ROUND: usize = 10;
 const UNHEARD: Duration = Duration::from_millis(600);
 /// A probe that takes this long is waiting for the disk, if an inquiry has been answered meanwhile.
 const STALLED: Duration = Duration::from_millis(100);
+/// If most nodes' probes have been out for this long, all have stalled together.
+const COMMON_STALL: Duration = Duration::from_millis(500);
 /// A silence that lasts this long is a cut, whether or not that has been proven.
 const CUT: Duration = Duration::from_secs(1);
 
@@ -289,6 +291,12 @@ impl Health {
         self.norms.grace >= overload::DEEP
     }
 
+    /// Whether most nodes keep tenants waiting, so that a long wait at one says nothing against it.
+    pub fn are_most_saturated(&self, state: &State) -> bool {
+        let peers = self.records.iter().filter(|(id, _)| is_peer(state, **id));
+        median(peers.map(|(_, record)| record.reflex.is_saturated()))
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }
@@ -384,6 +392,9 @@ impl Health {
         let trials_tell = trials::are_telling(now, peers().map(|(_, record)| &record.trials));
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
+        // Only the first to meet such a stall lag, since the rest have no control to be compared with.
+        let probe_age = |node| self.probes.get(node).map_or(Duration::ZERO, |it| now - it.sent);
+        let have_all_stalled = median(peers().map(|(id, _)| probe_age(**id))) >= COMMON_STALL;
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
 
         for (&id, node) in &state.nodes {
@@ -399,6 +410,8 @@ impl Health {
                 Circumstance::Absent
             } else if now - record.heard >= UNHEARD {
                 Circumstance::Unheard
+            } else if have_all_stalled {
+                Circumstance::CommonStall
             } else if record.reflex.has_hung(now) {
                 Circumstance::Hung
             } else if record.reflex.is_busy(&self.norms) {

@@ -39,6 +39,8 @@ const STARVED: (usize, usize) = (10, 6);
 const SPREADS_WITHIN: Duration = ms(10_000);
 /// They have spread if more than one node in so many has had one within so long.
 const SPREAD: (usize, Duration) = (3, ms(60_000));
+/// A node is overdue once an inquiry has waited for the first of these, or it has sent no heartbeat for the second.
+const OVERDUE: (Duration, Duration) = (ms(60), ms(310));
 const INQUIRE_EVERY: Duration = ms(40);
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
@@ -72,6 +74,8 @@ struct Watch {
     steady_since: Time,
     /// When a break last ended.
     resumed: Option<Time>,
+    /// When it was last heard while it was overdue.
+    came_late: Option<Time>,
     is_faulty: bool,
     is_leaving: bool,
 }
@@ -140,6 +144,9 @@ impl Liveness {
     pub fn hear(&mut self, world: &mut World, node: NodeId, heartbeat: &Heartbeat) -> bool {
         let (now, is_alive) = (world.now, world.state.map.is_alive(node));
         let watch = self.watches.entry(node).or_default();
+        if watch.is_newly_overdue(now) {
+            watch.came_late = Some(now);
+        }
         let last = watch.heartbeat.replace(now);
         if last.is_none_or(|last| now - last > SILENCE) {
             (watch.steady_since, watch.resumed) = (now, last.map(|_| now));
@@ -215,9 +222,7 @@ impl Liveness {
         let late = alive().filter(|(_, it)| {
             it.has_resumed_within(now, STEADY) || is_behind && !it.is_steady(now)
         });
-        let are_many = late.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0)
-            && self.strain.are_many(late.map(|(node, _)| Place::of(state, (*node).into())));
-        if !are_many {
+        if !self.are_many(state, late.map(|(node, _)| *node)) {
             self.is_starved = false;
             return;
         }
@@ -227,6 +232,12 @@ impl Liveness {
         let affected = alive().filter(|(_, it)| it.has_resumed_within(now, SPREAD.1)).count();
         self.is_starved =
             is_behind || now - began < SPREADS_WITHIN || affected * SPREAD.0 > alive().count();
+    }
+
+    /// Whether these are enough for a starved fleet, and more than the loss of a domain or two explains.
+    fn are_many(&self, state: &State, nodes: impl Iterator<Item = NodeId> + Clone) -> bool {
+        nodes.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0)
+            && self.strain.are_many(nodes.map(|node| Place::of(state, node.into())))
     }
 
     /// Whatever the leader changes then only adds to the work, and a silence of seconds means nothing.
@@ -339,7 +350,12 @@ impl Liveness {
             self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
         });
         let stormy = if self.is_starved { STORM.1 } else { STORM.0 * storm.unwrap_or(0) };
-        let patience = self.patience().max(stormy.min(STORM.1)) + lag * 2;
+        // A sudden shortage of processors has yet to show in breaks that have ended. The dead stop
+        // counting here after a second, so that is the longest for which they can put off a verdict.
+        let overdue =
+            alive().filter(|(_, it)| it.has_been_overdue(world.now)).map(|(node, _)| *node);
+        let least = if self.are_many(world.state, overdue) { PATIENCE.1 } else { self.patience() };
+        let patience = least.max(stormy.min(STORM.1)) + lag * 2;
         Climate {
             patience,
             is_overloaded: storm.is_some(),
@@ -380,6 +396,17 @@ impl Watch {
 
     fn is_heard_lately(&self, now: Time) -> bool {
         self.heard.is_some_and(|at| now - at <= UNACCUSED.0)
+    }
+
+    /// It was heard a moment ago and its link is open, but it should have been heard again by now.
+    fn is_newly_overdue(&self, now: Time) -> bool {
+        let is_overdue = self.inquiry.as_ref().is_some_and(|it| now - it.since > OVERDUE.0)
+            || self.heartbeat.is_some_and(|last| now - last > OVERDUE.1);
+        is_overdue && self.is_heard_lately(now) && self.link_closed.is_none()
+    }
+
+    fn has_been_overdue(&self, now: Time) -> bool {
+        self.is_newly_overdue(now) || self.came_late.is_some_and(|at| now - at <= SILENCE)
     }
 
     fn is_beating(&self, now: Time) -> bool {

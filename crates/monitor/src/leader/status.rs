@@ -71,7 +71,7 @@ impl Leader {
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
             lost_blocks: self.lost_blocks(state),
-            warnings: (self.waits.warnings(world, &self.stalls))
+            warnings: (self.waits.warnings(world, &self.stalls, &self.health))
                 .chain(warnings(state))
                 .chain(reserve_warnings(state))
                 .chain(self.roomless(state))

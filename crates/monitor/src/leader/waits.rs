@@ -8,6 +8,7 @@ use ballast_wire::control::Wait;
 
 use super::World;
 use super::stalls::{FRESH, Stalls};
+use crate::health::Health;
 
 const MAX_WARNINGS: usize = 8;
 
@@ -25,7 +26,12 @@ impl Waits {
     }
 
     /// One for each gateway, however many lanes it has.
-    pub fn warnings(&self, world: &World, stalls: &Stalls) -> impl Iterator<Item = String> {
+    pub fn warnings(
+        &self,
+        world: &World,
+        stalls: &Stalls,
+        health: &Health,
+    ) -> impl Iterator<Item = String> {
         let mut fresh: Vec<_> =
             self.0.iter().filter(|(_, (at, _))| world.now - *at < FRESH).collect();
         fresh.sort_by_key(|(_, (_, wait))| Reverse(wait.lasted));
@@ -38,13 +44,13 @@ impl Waits {
                 world.state.name_of((*lane).into()),
                 wait.lasted.as_secs(),
                 wait.stall.group,
-                cause(world, stalls, wait)
+                cause(world, stalls, health, wait)
             )
         })
     }
 }
 
-fn cause(world: &World, stalls: &Stalls, wait: &Wait) -> String {
+fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String {
     let state = world.state;
     let (id, asked) = (wait.stall.group, wait.stall.node);
     let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
@@ -76,6 +82,9 @@ fn cause(world: &World, stalls: &Stalls, wait: &Wait) -> String {
         }
         _ if !wait.is_write && group.acting.iter().all(|it| seems_new(world, *it)) => {
             "its members have just started, and may be waiting for another gateway that has had the volume".into()
+        }
+        _ if health.is_overloaded() || health.are_most_saturated(state) => {
+            "the cluster is overloaded".into()
         }
         _ => format!("{} is slow to answer", name(asked)),
     }

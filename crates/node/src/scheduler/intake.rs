@@ -15,7 +15,7 @@ use ballast_wire::share::{self, Arrears, Claim, Class, Credit, Demand, SMALL_COS
 
 use super::LATE;
 use super::baseline::Baseline;
-use super::congestion::Visit;
+use super::hearsay::Visit;
 use super::throttle::Throttle;
 use super::window::{Slot, Window};
 

@@ -6,7 +6,8 @@
 //! - [`intake`] holds floods' excess, and [`throttle`] their writes to members in arrears;
 //! - [`device`] holds repair back from the disk, and [`pacer`] spaces out its pieces;
 //! - [`shares`] says how far floods may be held back;
-//! - [`congestion`] keeps whatever the node cannot soon work off at its gateway, flood or not.
+//! - [`congestion`] keeps whatever the node cannot soon work off at its gateway, flood or not;
+//! - [`hearsay`] keeps one gateway's word from doing that to the others.
 //!
 //! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
 //! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
@@ -15,6 +16,7 @@ mod baseline;
 mod brake;
 mod congestion;
 mod device;
+mod hearsay;
 mod intake;
 mod pacer;
 mod shares;
@@ -37,8 +39,8 @@ use ballast_wire::replica::Urgency;
 use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
 use self::brake::Brake;
-use self::congestion::Congestion;
 use self::device::{AMPLE_QUEUE, Device, Terms};
+use self::hearsay::Hearsay;
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
 use self::pacer::Pacer;
@@ -103,7 +105,7 @@ const MAX_DEFERRED_ARREARS: f64 = 2.0;
 pub(crate) struct Scheduler {
     shares: Shares,
     intake: Intake,
-    congestion: Congestion,
+    congestion: Hearsay,
     device: Device,
     pacer: Pacer,
     tail: Tail,
@@ -130,7 +132,7 @@ impl Default for Scheduler {
         Self {
             shares: Shares::default(),
             intake: Intake::default(),
-            congestion: Congestion::default(),
+            congestion: Hearsay::default(),
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
@@ -165,7 +167,7 @@ impl Scheduler {
         }
         let mut admission = self.intake.admit(now, map, gateway, request);
         if let Admission::Start(turn, request) = &mut admission {
-            self.start(now, turn, request);
+            self.start(now, gateway, turn, request);
         }
         admission
     }
@@ -174,7 +176,7 @@ impl Scheduler {
     pub fn poll_request(&mut self, now: Time, map: &Map) -> Option<(GatewayId, Turn, Request)> {
         let mut next = self.intake.poll(now, map);
         match &mut next {
-            Some((_, turn, request)) => self.start(now, turn, request),
+            Some((gateway, turn, request)) => self.start(now, *gateway, turn, request),
             None if self.intake.is_backlogged() => {
                 self.shares.note_held();
                 self.saturated_until = now + SATURATION_LASTS;
@@ -184,9 +186,9 @@ impl Scheduler {
         next
     }
 
-    fn start(&mut self, now: Time, turn: &mut Turn, request: &Request) {
+    fn start(&mut self, now: Time, gateway: GatewayId, turn: &mut Turn, request: &Request) {
         self.shares.charge(turn.class, turn.charge());
-        turn.visit = Some(self.congestion.start(now, request.demand, turn.overstay()));
+        turn.visit = Some(self.congestion.start(now, gateway, request.demand, turn.overstay()));
     }
 
     /// A request is being answered. Returns its volume's credit, and how long it has been here.
@@ -194,13 +196,13 @@ impl Scheduler {
         &mut self,
         now: Time,
         map: &Map,
-        (key, turn): (ChunkKey, Turn),
+        (gateway, key, turn): (GatewayId, ChunkKey, Turn),
         was_served: bool,
     ) -> (Credit, Duration) {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
             self.observe(now, turn.latency(now));
-        } else if turn.class == Class::Usual && self.congestion.allotment().is_some() {
+        } else if turn.class == Class::Usual && self.congestion.names_windows() {
             // It has waited at its gateway, for a time that no node sees.
             self.pacer.note_overload(now, turn.latency(now));
         }
@@ -210,7 +212,7 @@ impl Scheduler {
         }
         let mut credit =
             self.intake.credit(turn, self.shares.part_for(turn.claim.weight.get().into()));
-        credit.window = self.congestion.window(now, turn.claim, || turn.members(map, key));
+        credit.window = self.congestion.window(now, gateway, turn.claim, || turn.members(map, key));
         (credit, now - turn.arrived)
     }
 
@@ -475,7 +477,8 @@ impl Scheduler {
     /// A volume's entry has been journalled. It will cost as much again at its checkpoint.
     pub fn note_entry(&mut self, now: Time, entry: &Entry) {
         let cost = share::cost(entry.data_len().div_ceil(BLOCK_SIZE));
-        if entry.request.is_some() {
+        if let Some(request) = &entry.request {
+            self.congestion.note_work(now, request.gateway);
             self.users.charge(now, Some(entry.key.volume), 2 * cost);
             // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
