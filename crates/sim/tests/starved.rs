@@ -154,6 +154,32 @@ fn starved_hosts_are_not_taken_for_slow_disks() {
     assert_eq!(rig.verdicts(), []);
 }
 
+/// So many hosts seem slow that no trial can condemn a disk, and lags are excused.
+#[test]
+fn a_slow_disk_does_not_pass_its_probation_among_starved_hosts() {
+    let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+    let mut rig = Rig::new(Hardware::Fast, 0, 24, profile);
+    let (patient, slow) = (NodeId(20), Some(DiskFault::Slow(millis(50))));
+    rig.cluster.afflict(patient, slow);
+    rig.run(seconds(5), |_, _| {});
+    let mut processors = Processors::new(&rig.cluster, seconds(1));
+    for slice in 0..3000 {
+        if slice == 250 {
+            (0..10).for_each(|node| rig.cluster.afflict(NodeId(node), slow));
+        }
+        processors.deal(&mut rig.cluster);
+        rig.run(SLICE, |_, _| {});
+        assert!(rig.is_sidelined(patient), "it is back after {:?}", SLICE * slice);
+    }
+
+    rig.cluster.afflict(patient, None);
+    for _ in 0..1500 {
+        processors.deal(&mut rig.cluster);
+        rig.run(SLICE, |_, _| {});
+    }
+    assert!(!rig.is_sidelined(patient));
+}
+
 /// The first seed on which a sudden shortage has one of so many `nodes` marked down, and how soon.
 fn first_marked_down(nodes: u32) -> Option<(u64, Duration)> {
     for seed in 0..32 {

@@ -431,7 +431,10 @@ impl Health {
                     {
                         NodeCommand::Sideline { reason: record.describe(slowness, usual_lag) }
                     }
-                    Some(Verdict::Readmit) if node.state() == NodeState::Sidelined => {
+                    Some(Verdict::Readmit)
+                        if node.state() == NodeState::Sidelined
+                            && !record.trials.seems_slow(now, self.norms.past) =>
+                    {
                         NodeCommand::Readmit
                     }
                     _ => continue,

@@ -45,9 +45,14 @@ impl Limits {
             let fresh = latest.filter(|(at, _)| now - *at < FRESH).map(|(_, quickest)| quickest);
             let has_quorum = fresh.clone().count() >= QUORUM;
             let typical = median(fresh).max(usual);
-            has_quorum.then(|| typical.saturating_mul(SLOWEST_KIND).saturating_add(SLACK))
+            has_quorum.then(|| limit(typical))
         }))
     }
+}
+
+/// The longest that a healthy disk takes, where the median one takes `typical`.
+fn limit(typical: Duration) -> Duration {
+    typical.saturating_mul(SLOWEST_KIND).saturating_add(SLACK)
 }
 
 /// Whether so few disks seem slow that each may be blamed for it.
@@ -85,6 +90,13 @@ impl Trials {
                 series.suspect_until = now + SUSPICION.1;
             }
         }
+    }
+
+    /// Whether its last report showed nothing quick, where a probe takes the median node `usual` when
+    /// all is well. That may be for want of a processor, so it only puts off the end of a probation.
+    pub fn seems_slow(&self, now: Time, usual: Duration) -> bool {
+        let mut latest = self.0.iter().filter_map(|series| series.latest);
+        latest.any(|(at, quickest)| now - at < FRESH && quickest > limit(usual))
     }
 
     /// What the disk lately took at its quickest, if it has been shown to be slow.
