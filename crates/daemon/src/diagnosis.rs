@@ -102,8 +102,9 @@ fn last_copies(status: &Status) -> Option<Finding> {
             "The only good copy of some blocks may be on {}.",
             list(status.last_copies.iter().cloned())?
         ),
-        "Reads of those blocks wait until it is back, and their groups may take no writes.",
-        "Start what is down. `ballast node declare-lost` gives those blocks up.",
+        "Reads of those blocks wait until it answers, and their groups may take no writes.",
+        "Keep its disk as it is. Start what is down, and get a disk that hangs to answer. To give \
+         those blocks up, stop the node and run `ballast node declare-lost NAME`.",
     ))
 }
 
@@ -225,10 +226,19 @@ fn unstarted(status: &Status) -> Option<Finding> {
 }
 
 fn replaced(status: &Status) -> Option<Finding> {
+    let is_meant = |it: &NodeStatus| is_sidelined(it) && it.replaced;
+    let is_needed = |it: &NodeStatus| !it.is_empty || it.keeps_lost_blocks;
+    // Until the rebuild has read every block, nobody knows whether the other copies are good.
+    let advice = if status.nodes.iter().any(|it| is_meant(it) && is_needed(it)) {
+        "Keep its disk for now, since some groups may yet need it. `ballast node drain NAME --wait` \
+         ends when none does."
+    } else {
+        "Replace its disk."
+    };
     Some(finding(
-        format!("Sidelined: {}.", nodes_that(status, |it| is_sidelined(it) && it.replaced)?),
+        format!("Sidelined: {}.", nodes_that(status, is_meant)?),
         "Its copies have been given to other nodes, so it does not return by itself.",
-        "Replace its disk. If the disk is sound after all, run `ballast node readmit NAME`.",
+        format!("{advice} If the disk is sound after all, run `ballast node readmit NAME`."),
     ))
 }
 
@@ -381,6 +391,44 @@ mod tests {
         let findings = diagnose(&status);
         assert!(findings[0].what.starts_with("3 groups are left with no copy"));
         assert!(!findings.iter().any(|it| it.what.contains("two copies")));
+    }
+
+    #[test]
+    fn a_disk_is_to_be_replaced_only_once_no_group_needs_it() {
+        let node = NodeStatus {
+            name: "n1".into(),
+            state: NodeCondition::Sidelined,
+            draining: false,
+            in_maintenance: false,
+            sidelined_by_operator: false,
+            replaced: true,
+            is_empty: true,
+            keeps_lost_blocks: false,
+            times_sidelined: 1,
+            times_lagging: 1,
+            lagged_lately: false,
+            id: 1,
+            host: "h1".into(),
+            rack: "r1".into(),
+            address: ([127, 0, 0, 1], 1).into(),
+            reason: None,
+            seconds_in_state: 600,
+            weight_percent: 100,
+            capacity_bytes: 1 << 30,
+            used_bytes: 0,
+            homes: 0,
+            acting: 0,
+            primaries: 0,
+            disk: Default::default(),
+            drive: Default::default(),
+            version: ballast_map::Version::default().into(),
+            users: Vec::new(),
+        };
+        let advice =
+            |node| replaced(&Status { nodes: vec![node], ..Status::default() }).unwrap().advice;
+        assert!(advice(NodeStatus { is_empty: false, ..node.clone() }).starts_with("Keep"));
+        assert!(advice(NodeStatus { keeps_lost_blocks: true, ..node.clone() }).starts_with("Keep"));
+        assert!(advice(node).starts_with("Replace"));
     }
 
     #[test]

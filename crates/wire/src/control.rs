@@ -141,7 +141,7 @@ pub struct Heartbeat {
     pub vitals: Option<Box<Vitals>>,
     /// Some of the blocks of which this node found no good copy anywhere.
     pub lost_blocks: Vec<(ChunkKey, u16)>,
-    /// Groups whose copy here needs a block that only a node that is down might have.
+    /// Groups whose copy here needs a block that only a node that is down or silent might have.
     pub stuck: Vec<GroupId>,
     /// How many groups it cannot catch up in, for want of room.
     pub roomless_groups: u32,

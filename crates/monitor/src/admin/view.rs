@@ -50,8 +50,8 @@ pub struct Status {
     /// Nodes that are down, and that groups wait for because no other member can prove that its disk
     /// is not an old copy.
     pub awaited: Vec<String>,
-    /// Nodes that are down, and that a catch-up waits for because they may have the only good copy
-    /// of some block.
+    /// Nodes that are down, or sidelined and silent, and that a repair waits for because they may
+    /// have the only good copy of some block.
     pub last_copies: Vec<String>,
     /// Nodes that are down, and on whose disks are all the copies of some groups.
     pub disks_to_keep: Vec<String>,

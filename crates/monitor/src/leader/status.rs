@@ -197,16 +197,24 @@ impl Leader {
     }
 
     fn last_copies(&self, state: &State) -> BTreeSet<NodeId> {
-        let live = state.nodes.keys().filter(|node| state.map.is_alive(**node));
-        let stuck =
-            live.filter_map(|node| self.progress.heartbeat(state, *node)).flat_map(|it| &it.stuck);
         let is_down = |node: &NodeId| state.map.state_of(*node) == NodeState::Down;
-        let awaited = stuck.filter_map(|id| state.map.group(*id)).flat_map(|group| {
-            // No other node is asked until the members are back.
-            let lacks_member = group.acting.iter().any(is_down);
-            group.informed().filter(move |node| !lacks_member || group.acting.contains(node))
-        });
-        awaited.filter(is_down).collect()
+        let is_sidelined = |node: &NodeId| state.map.state_of(*node) == NodeState::Sidelined;
+        let mut awaited = BTreeSet::new();
+        for &waiter in state.nodes.keys().filter(|node| state.map.is_alive(**node)) {
+            let stuck = self.progress.heartbeat(state, waiter).into_iter().flat_map(|it| &it.stuck);
+            for group in stuck.filter_map(|id| state.map.group(*id)) {
+                if group.acting.iter().any(is_down) {
+                    // No other node is asked until the members are back.
+                    awaited.extend(group.acting.iter().copied().filter(is_down));
+                } else if group.informed().any(|node| is_down(&node)) {
+                    awaited.extend(group.informed().filter(is_down));
+                } else if group.acting.contains(&waiter) {
+                    // A node whose disk hangs is alive, and answers no question.
+                    awaited.extend(group.informed().filter(|it| *it != waiter && is_sidelined(it)));
+                }
+            }
+        }
+        awaited
     }
 
     /// By the word of members alone, since the last heartbeat of a node that is down never changes.

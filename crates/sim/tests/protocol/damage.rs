@@ -141,6 +141,54 @@ fn a_read_waits_for_that_node_though_another_has_taken_its_place() {
     s.assert_read_without(c);
 }
 
+/// The third node's disk hangs while its process lives, and another node takes its place.
+fn with_hung_holder() -> Script {
+    let mut s = Script::exclusive().with_rot_on(2);
+    let [_, _, c, ..] = s.cast;
+    s.afflict(c, Some(DiskFault::Hang));
+    s.order_node(c, NodeOrder::Sideline);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(60));
+    assert!(s.map().is_alive(c) && s.map().groups[0].acting.is_full());
+    let status = s.seen();
+    assert_eq!((status.lost_blocks, status.last_copies), (vec![], vec![name_of(c)]));
+    s
+}
+
+#[test]
+fn a_holder_whose_disk_hangs_is_named_until_it_answers() {
+    let mut s = with_hung_holder();
+    let [_, _, c, ..] = s.cast;
+    s.afflict(c, None);
+    // By now the mend is tried only once a minute.
+    s.run_for(seconds(60));
+    s.assert_read_without(c);
+    assert!(s.seen().last_copies.is_empty());
+}
+
+#[test]
+fn the_wait_for_a_hung_holder_ends_once_it_is_stopped_and_declared_lost() {
+    let mut s = with_hung_holder();
+    let [_, _, c, ..] = s.cast;
+    s.kill(c);
+    s.run_for(seconds(10));
+    s.order_node(c, NodeOrder::DeclareLost);
+    s.run_for(seconds(10));
+    let status = s.seen();
+    assert_eq!((status.lost_blocks.len(), status.last_copies), (8, vec![]));
+}
+
+#[test]
+fn a_sidelined_node_that_has_said_that_it_lacks_the_blocks_is_not_named() {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, _, c, ..] = s.cast;
+    s.order_node(c, NodeOrder::Sideline);
+    s.order_node(c, NodeOrder::Drain);
+    s.run_for(seconds(15));
+    let status = s.seen();
+    assert_eq!((status.lost_blocks.len(), status.last_copies), (8, vec![]));
+}
+
 #[test]
 fn blocks_are_given_up_once_that_node_is_declared_lost() {
     let mut s = Script::exclusive().with_rot_on(2);

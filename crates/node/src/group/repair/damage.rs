@@ -42,6 +42,8 @@ struct Damaged {
     sought: Duration,
     /// A mend has failed.
     has_missed: bool,
+    /// The last that failed did not hear from every holder.
+    is_in_doubt: bool,
     pause: Duration,
     /// Nothing while a mend is under way.
     due: Option<Time>,
@@ -181,6 +183,11 @@ impl Damage {
         self.chunks.values().any(|chunk| chunk.has_missed && !chunk.is_hopeless())
     }
 
+    /// The same, where that mend did not hear from every holder.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.chunks.values().any(|chunk| chunk.is_in_doubt && !chunk.is_hopeless())
+    }
+
     /// Whether some of `blocks`, which were read through the layers of the chunk, are damaged, and
     /// have all been given up and sought for the whole probation.
     pub fn are_hopeless_in_every_layer(&self, key: ChunkKey, blocks: &Blocks) -> bool {
@@ -241,7 +248,7 @@ impl Damaged {
     /// A mend has failed. Returns how long to wait before the next.
     fn miss(&mut self, now: Time, key: ChunkKey, left: Left) -> Duration {
         let Left { is_nowhere, is_unread, .. } = left;
-        self.has_missed = true;
+        (self.has_missed, self.is_in_doubt) = (true, !is_nowhere);
         if is_nowhere {
             let (misses, last) = self.misses.unwrap_or((0, now));
             self.misses = Some((misses.saturating_add(1), now));

@@ -55,9 +55,15 @@ impl Replica {
         }
     }
 
-    /// Whether a node that is down may hold what this copy needs.
+    /// Whether a node that is down, or sidelined and silent, may hold what this copy needs.
     pub fn awaits_holder(&self, cx: &Context) -> bool {
-        self.work.damage.is_held_up() && self.is_member(cx) && self.holders(cx).is_any_away
+        let damage = &self.work.damage;
+        if !damage.is_held_up() || !self.is_member(cx) {
+            return false;
+        }
+        let is_sidelined = |node| cx.map().state_of(node) == NodeState::Sidelined;
+        self.holders(cx).is_any_away
+            || damage.is_in_doubt() && cx.layout(self.id).informed().any(is_sidelined)
     }
 
     pub(super) fn urgency(&self, cx: &Context) -> Urgency {
