@@ -45,6 +45,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [guests-1, guests-2, guests-13d](guests-1-2-a-reload-lost-hold-of-its-volumes.md): a reload lost hold of its guests' volumes
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
 - [clients-2, clients-2b](clients-2-a-waiting-guest-looked-closed.md): a volume whose guest waited for its gateway could be renamed or rolled back, as an idle NBD guest's still can
+- [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back, as one on NBD or NVMe still can
+- [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death; mended for NVMe, and no default can mend it for NBD
 - [layers-11a](layers-11a-a-predecessors-answer.md): a restarted gateway took its predecessor's diff for its own

@@ -163,7 +163,7 @@ impl Gateway {
         if let Some((_, volume)) =
             self.lane.volumes.all.iter_mut().find(|(_, volume)| volume.awaits(token))
         {
-            volume.state = State::Detached;
+            (volume.state, volume.has_written) = (State::Detached, false);
             self.lane.volumes.due = now;
         }
     }
@@ -194,8 +194,14 @@ impl Gateway {
             && self.lane.volumes.all.iter().all(|(_, volume)| is_other(volume))
         {
             let token = self.lane.next_number();
-            let (volume, is_awaited) = (stray, false);
-            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume, is_awaited });
+            let (volume, is_awaited, has_written) = (stray, false, false);
+            self.lane.tell_monitor(FromGateway::Detach {
+                incarnation,
+                token,
+                volume,
+                is_awaited,
+                has_written,
+            });
         }
     }
 
@@ -315,6 +321,7 @@ impl Gateway {
                 token,
                 volume: id,
                 is_awaited: volume.is_awaited,
+                has_written: volume.has_written,
             },
             State::Detached | State::Attached(_) => return,
         };

@@ -72,6 +72,8 @@ pub struct Volume {
     pub clients: Vec<ClientId>,
     /// The gateway's stop has cut off a client.
     pub is_awaited: bool,
+    /// A client has submitted a write since it was attached.
+    pub has_written: bool,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
     pub depth: Depth,

@@ -469,6 +469,8 @@ pub enum FromGateway {
         volume: VolumeId,
         /// Its clients did not leave: the gateway is stopping, and they may reconnect.
         is_awaited: bool,
+        /// Whether any of them wrote to it. See [`Grant::taken_at`].
+        has_written: bool,
     },
     /// Answers [`ToGateway::AskDeserted`]: the volume has no clients, and is held only for their unfinished
     /// writes. It will get none until an [`FromGateway::Attach`] with a higher token has been granted.
@@ -766,6 +768,9 @@ pub struct Grant {
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
+    /// The revision at which another gateway last took the volume for itself, unless it wrote
+    /// nothing; or zero. A guest that was last served here before then has been replaced.
+    pub taken_at: u64,
     /// What the gateway must hold the volume to.
     pub limits: Limits,
     /// The NVMe hosts that may use it.

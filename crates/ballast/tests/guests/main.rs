@@ -31,6 +31,7 @@ mod restart;
 mod rings;
 mod snapshots;
 mod space;
+mod takeover;
 mod tls;
 mod vhost;
 

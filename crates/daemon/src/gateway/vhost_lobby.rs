@@ -9,6 +9,9 @@
 //! A keeper that returns starts only the rings that are running. QEMU, which reconnects if its keeper
 //! has been killed, starts even those of a guest that has migrated, whose writes would land on later ones.
 //! So if another gateway may have had the volume, such writes wait until the guest shows that it runs here.
+//!
+//! A guest that has been replaced by one on another gateway does still run here. Its keeper knows when it
+//! was first served, so it is not served again once another gateway has taken the volume and written to it.
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
@@ -89,7 +92,7 @@ async fn open(
     place: OwnedSemaphorePermit,
 ) -> anyhow::Result<Claim> {
     let (mut place, mut has_warned, mut is_in_doubt) = (Some(place), false, false);
-    loop {
+    let loss = loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
         }
@@ -100,8 +103,9 @@ async fn open(
         place.take_if(|_| opened.is_ok());
         let refusal = match opened {
             Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
-                break;
+                break "has gone, and another has its name";
             }
+            Ok(claim) if is_replaced(device, &claim) => break "was taken over by another gateway",
             Ok(claim) if may_have_left(socket, device, &claim, is_in_doubt).await? => {
                 is_in_doubt = true;
                 continue;
@@ -120,14 +124,17 @@ async fn open(
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}");
         }
-    }
+    };
     // If it were dropped, QEMU would connect afresh and get that volume.
-    tracing::error!(
-        volume,
-        "a vhost-user-blk guest's volume has gone, and another has its name: end the VM"
-    );
+    tracing::error!(volume, "a vhost-user-blk guest's volume {loss}: end the VM");
     while !rest(socket, device).await? {}
-    bail!("its volume has gone")
+    bail!("its volume {loss}")
+}
+
+/// Whether its writes would land on a successor's.
+fn is_replaced(device: &Device, claim: &Claim) -> bool {
+    let taken_at = claim.grant.borrow().as_ref().map_or(0, |grant| grant.taken_at);
+    device.bound_at().is_some_and(|revision| revision < taken_at)
 }
 
 /// Whether the front end has writes waiting that another gateway may have done.

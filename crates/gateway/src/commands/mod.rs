@@ -109,6 +109,7 @@ impl Commands {
                 return is_taken;
             }
         };
+        volume.has_written |= kind.is_write();
         let range = kind.first_part(whole.clone());
         let mut job = Job {
             serial,

@@ -35,6 +35,7 @@ pub fn grant() -> Grant {
         pass: Default::default(),
         epoch: Epoch(5),
         exclusive: true,
+        taken_at: 0,
         fence: Epoch(0),
         limits: Default::default(),
     }

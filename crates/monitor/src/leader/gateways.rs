@@ -72,7 +72,7 @@ pub struct Gateways {
 enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
-    Detach { volume: VolumeId, is_awaited: bool },
+    Detach { volume: VolumeId, is_awaited: bool, has_written: bool },
 }
 
 struct Wanted {
@@ -192,8 +192,8 @@ impl Gateways {
                 self.made_way.insert((arrival, (gateway, incarnation)));
                 return;
             }
-            FromGateway::Detach { incarnation, token, volume, is_awaited } => {
-                (incarnation, token, Waiting::Detach { volume, is_awaited })
+            FromGateway::Detach { incarnation, token, volume, is_awaited, has_written } => {
+                (incarnation, token, Waiting::Detach { volume, is_awaited, has_written })
             }
             FromGateway::Boot { nonce, name, replaces, version } if name.len() <= MAX_NAME => {
                 self.boots.insert(gateway, (nonce, name, replaces, version));
@@ -300,8 +300,8 @@ impl Gateways {
                 {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                &mut Waiting::Detach { volume, is_awaited } => {
-                    let detach = GatewayCommand::Detach { volume, token, is_awaited };
+                &mut Waiting::Detach { volume, is_awaited, has_written } => {
+                    let detach = GatewayCommand::Detach { volume, token, is_awaited, has_written };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None
                 }

@@ -1,7 +1,8 @@
 //! Sees each live migration to its end, so that no volume is left shared.
 //!
-//! A gateway asks for the end only once, and a hypervisor that dies never does. Ending one too soon is
-//! safe: the volume stays shared for as long as two live gateways have it open.
+//! A gateway asks for the end only once, and a hypervisor that dies never does. Ending one too soon loses
+//! no data, and the volume stays shared for as long as two live gateways have it open. But it locks a
+//! silent side out, and a source's QEMU cannot hand its guest over until its requests are answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,9 +14,10 @@ use super::World;
 use super::gateways::Gateways;
 use crate::state::Command;
 
-/// How long a side that has died is waited for.
+/// How long a target that has died is waited for.
 const RETURN_LIMIT: Duration = Duration::from_secs(60);
 /// And one that has yet to open the volume, which a large VM does only once it has its memory.
+/// A source has as long, since that is the `reconnect-delay` for which its QEMU waits.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -45,7 +47,9 @@ impl Migrations {
                 *seen = now;
             }
             let is_over = volume.migration == Some(Migration::End);
-            let limit = if silent.is_empty() { ARRIVAL_LIMIT } else { RETURN_LIMIT };
+            let is_target_silent = !silent.is_empty()
+                && silent.iter().all(|(id, _)| !volume.sources.contains(&id.number));
+            let limit = if is_target_silent { RETURN_LIMIT } else { ARRIVAL_LIMIT };
             if is_over {
                 gateways.contend(now, &silent, now, commands);
             }

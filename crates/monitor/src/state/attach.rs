@@ -44,6 +44,8 @@ pub struct Holder {
     pub accepted: bool,
     /// The token with which it last said that the volume has no clients.
     pub deserted: u64,
+    /// The revision at which it attached the volume, unless that was shared.
+    pub took_at: Option<u64>,
 }
 
 impl Gateway {
@@ -81,6 +83,23 @@ impl Volume {
     pub fn lane_of(&self, gateway: GatewayId, life: Incarnation) -> Option<GatewayId> {
         let mut lanes = self.holders.iter().filter(|(id, _)| id.number == gateway.number);
         lanes.find(|(_, holder)| holder.incarnation == life).map(|(id, _)| *id)
+    }
+
+    /// See [`Grant::taken_at`].
+    fn taken_from(&self, gateway: GatewayId) -> u64 {
+        let present = self.holders.iter().filter_map(|(id, it)| Some((id.number, it.took_at?)));
+        let all = self.takers.iter().map(|(number, at)| (*number, *at)).chain(present);
+        all.filter(|(number, _)| *number != gateway.number).map(|(_, at)| at).max().unwrap_or(0)
+    }
+
+    fn remove_holder(&mut self, id: GatewayId) {
+        let Some(took_at) = self.holders.remove(&id).and_then(|it| it.took_at) else { return };
+        let latest = self.takers.entry(id.number).or_default();
+        *latest = took_at.max(*latest);
+        if self.takers.len() > 2 {
+            let oldest = self.takers.values().copied().min();
+            self.takers.retain(|_, at| Some(*at) != oldest);
+        }
     }
 }
 
@@ -137,6 +156,7 @@ impl State {
             epoch: self.map.epoch,
             exclusive: !volume.is_shared(),
             fence: volume.fence,
+            taken_at: volume.taken_from(gateway),
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),
             view,
@@ -186,9 +206,12 @@ impl State {
                     self.attach(id, life, volume, token);
                 }
             }
-            GatewayCommand::Detach { volume, token, is_awaited } => {
+            GatewayCommand::Detach { volume, token, is_awaited, has_written } => {
                 self.gateway_mut(id).note_detach(volume, token);
-                if self.holder_mut(id, life, volume).is_some_and(|holder| holder.token <= token) {
+                if let Some(holder) =
+                    self.holder_mut(id, life, volume).filter(|it| it.token <= token)
+                {
+                    holder.took_at.take_if(|_| !has_written);
                     if is_awaited {
                         self.await_guests(id, volume);
                     }
@@ -234,9 +257,18 @@ impl State {
         volume.uses += 1;
         // A stray grant from an earlier attachment must be older than this one.
         volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
+        volume.remove_holder(id);
+        let took_at = (!volume.is_shared()).then_some(volume.revision);
         volume.holders.insert(
             id,
-            Holder { incarnation, token, heeded: volume.revision, accepted: false, deserted: 0 },
+            Holder {
+                incarnation,
+                token,
+                heeded: volume.revision,
+                accepted: false,
+                deserted: 0,
+                took_at,
+            },
         );
         self.review_passes(volume_id);
     }
@@ -289,7 +321,7 @@ impl State {
             self.gateway_mut(id).given_back.note(written, unix_ms);
         }
         self.gateway_mut(id).volumes.remove(&volume);
-        self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
+        self.catalogue.get_mut(volume).expect("it is held").remove_holder(id);
     }
 
     fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {

@@ -41,9 +41,14 @@ pub struct Volume {
     pub shared_since: Option<u64>,
     /// The last step of the live migration for which it is shared, if that is why.
     pub migration: Option<Migration>,
+    /// The numbers of the gateways that held it when that migration began.
+    pub sources: Vec<u32>,
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,
+    /// The last two gateways that have had it to themselves and may have written, by number, with
+    /// their [`Holder::took_at`]. Whichever gateway asks, one of them is the latest other.
+    pub takers: BTreeMap<u32, u64>,
     /// The lanes that have been given a pass for it which may still be good.
     pub passes: BTreeMap<GatewayId, Incarnation>,
     /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.

@@ -163,6 +163,7 @@ pub enum GatewayCommand {
         volume: VolumeId,
         token: u64,
         is_awaited: bool,
+        has_written: bool,
     },
     Deserted {
         volume: VolumeId,

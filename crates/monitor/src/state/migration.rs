@@ -45,6 +45,8 @@ impl State {
         };
         let is_shared = step == Migration::Begin || volume.holders.len() > 1;
         volume.migration = is_shared.then_some(step);
+        let sources = volume.holders.keys().filter(|_| step == Migration::Begin);
+        volume.sources = sources.map(|id| id.number).collect();
         if is_shared != volume.is_shared() {
             volume.shared_since = is_shared.then_some(volume.revision + 1);
             self.revise_terms(id);

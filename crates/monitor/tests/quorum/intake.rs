@@ -65,7 +65,13 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
                 &mut quorum,
                 1,
                 lane,
-                FromGateway::Detach { incarnation, token, volume, is_awaited: false },
+                FromGateway::Detach {
+                    incarnation,
+                    token,
+                    volume,
+                    is_awaited: false,
+                    has_written: true,
+                },
             );
         }
     }

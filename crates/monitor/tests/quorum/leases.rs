@@ -126,6 +126,7 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
             token: 2,
             volume: grant.volume,
             is_awaited: false,
+            has_written: true,
         },
     );
     let moved = second.outcome(quorum, 2).unwrap().unwrap();
@@ -138,6 +139,7 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
             token: 3,
             volume: grant.volume,
             is_awaited: false,
+            has_written: true,
         },
     );
     quorum.sent.clear();
@@ -228,6 +230,7 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
         token,
         volume,
         is_awaited: false,
+        has_written: true,
     };
     for token in 3..1100 {
         let other = Message::FromGateway(detach(token, VolumeId(token)));
@@ -264,7 +267,13 @@ fn a_tenure_is_not_resumed_once_another_gateway_has_had_the_volume() {
     let volume = other.outcome(quorum, 1).unwrap().unwrap().volume;
     other.say(
         quorum,
-        FromGateway::Detach { incarnation: other.1, token: 2, volume, is_awaited: false },
+        FromGateway::Detach {
+            incarnation: other.1,
+            token: 2,
+            volume,
+            is_awaited: false,
+            has_written: true,
+        },
     );
     assert_eq!(next.resume(quorum, 1, tenure), Some(Err(AttachError::Lapsed)));
     assert!(next.attach(quorum, 2).unwrap().is_ok());
@@ -316,7 +325,13 @@ fn an_import_does_not_begin_if_a_guest_has_come_since_its_check() {
 
     guest.say(
         quorum,
-        FromGateway::Detach { incarnation: guest.1, token: 2, volume, is_awaited: false },
+        FromGateway::Detach {
+            incarnation: guest.1,
+            token: 2,
+            volume,
+            is_awaited: false,
+            has_written: true,
+        },
     );
     assert_refused(quorum.ask(1, import(7, begin)), "was opened or changed");
     assert!(guest.attach(quorum, 3).unwrap().is_ok());
@@ -353,7 +368,13 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
     gateway.say(
         quorum,
-        FromGateway::Detach { incarnation: gateway.1, token: 5, volume, is_awaited: false },
+        FromGateway::Detach {
+            incarnation: gateway.1,
+            token: 5,
+            volume,
+            is_awaited: false,
+            has_written: true,
+        },
     );
     assert!(quorum.ask(1, import(8, Finish(Some("base".into())))).is_err());
     assert_eq!(attach(quorum, 6, "v"), Err(AttachError::Importing));
@@ -410,6 +431,52 @@ fn a_migration_lasts_while_both_sides_live_and_ends_by_itself_once_the_target_is
     assert!(!is_shared(quorum));
 }
 
+#[test]
+fn a_silent_source_is_waited_for_as_long_as_its_qemu_waits_and_no_longer() {
+    for is_back_in_time in [true, false] {
+        let quorum = &mut cluster();
+        let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+        let Grant { volume, revision, .. } = source.attach(quorum, 1).unwrap().unwrap();
+        let begin = FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin };
+        target.say(quorum, begin);
+        let revision = revision + 1;
+        source.say(quorum, FromGateway::Heeded { incarnation: source.1, volume, revision });
+        target.attach(quorum, 1).unwrap().unwrap();
+        target.renew_for(quorum, seconds(590));
+        assert!(is_shared(quorum));
+        if is_back_in_time {
+            assert!(Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().is_ok());
+        } else {
+            target.renew_for(quorum, seconds(30));
+            assert!(!is_shared(quorum));
+        }
+    }
+}
+
+#[test]
+fn a_grant_says_when_another_gateway_last_took_the_volume_and_wrote() {
+    let quorum = &mut cluster();
+    let gateways = [1, 2, 3].map(|number| Gateway::boot(quorum, number));
+    let mut token = 0;
+    let mut visit = |index: usize, has_written| {
+        let gateway @ Gateway(_, incarnation) = gateways[index];
+        token += 2;
+        let grant = gateway.attach(quorum, token).unwrap().unwrap();
+        let (token, volume, is_awaited) = (token + 1, grant.volume, false);
+        let detach = FromGateway::Detach { incarnation, token, volume, is_awaited, has_written };
+        gateway.say(quorum, detach);
+        grant
+    };
+    let first = visit(0, true);
+    assert_eq!(visit(1, false).taken_at, first.revision);
+    assert_eq!(visit(0, true).taken_at, 0);
+    visit(1, true);
+    let last = visit(2, true);
+    for _ in 0..3 {
+        assert_eq!(visit(0, true).taken_at, last.revision);
+    }
+}
+
 fn about_snapshot(quorum: &mut Quorum, order: SnapshotOrder) -> Answer {
     quorum.ask(1, Request::Order(Order::Snapshot { volume: "v".into(), name: "s".into(), order }))
 }
@@ -432,13 +499,19 @@ fn stop_under_guest(quorum: &mut Quorum, name: &str) {
     let attach = FromGateway::Attach { incarnation, token: 1, name: name.into(), resumes: None };
     gateway.say(quorum, attach);
     let volume = gateway.outcome(quorum, 1).unwrap().unwrap().volume;
-    gateway.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true });
+    gateway.say(
+        quorum,
+        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true, has_written: true },
+    );
 }
 
 fn open_and_close(quorum: &mut Quorum, number: u32) {
     let gateway @ Gateway(_, incarnation) = Gateway::boot(quorum, number);
     let volume = gateway.attach(quorum, 1).unwrap().unwrap().volume;
-    gateway.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: false });
+    gateway.say(
+        quorum,
+        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: false, has_written: true },
+    );
 }
 
 #[test]
@@ -463,7 +536,10 @@ fn a_lane_that_is_the_last_to_stop_is_not_taken_for_its_gateways_return() {
     let quick @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
     let volume = quick.attach(quorum, 1).unwrap().unwrap().volume;
     slow.renew_for(quorum, seconds(30));
-    quick.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true });
+    quick.say(
+        quorum,
+        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true, has_written: true },
+    );
     slow.renew_for(quorum, seconds(3));
     quorum.run(seconds(60));
     assert!(refuses_rename(quorum));

@@ -1,0 +1,125 @@
+//! A VM is started on another machine while its first is out of touch, and then the first comes back.
+
+use std::fs;
+use std::os::unix::net::UnixStream;
+
+use ballast_verify::cluster::{Cluster, Options};
+use ballast_vhost::front_end::{FrontEnd, request};
+
+use crate::machine::{AWAIT_REQUEST, Machine};
+use crate::raw::Raw;
+use crate::restart::{READ, await_log};
+use crate::vhost::export;
+use crate::{MIB, eventually, options};
+
+const TAKEN: &str = "was taken over by another gateway";
+
+fn start() -> Cluster {
+    Options { gateways: 2, ..options() }.start().unwrap()
+}
+
+fn open(cluster: &Cluster) -> Raw {
+    eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok())
+}
+
+fn take_over(cluster: &Cluster) -> Raw {
+    let mut successor = open(cluster);
+    assert_eq!(successor.write(0, b"new"), 0);
+    successor
+}
+
+fn kill(cluster: &Cluster) {
+    cluster.kill("gateway-0").unwrap();
+}
+
+/// Returns once every thread has stopped.
+fn pause(cluster: &Cluster) {
+    cluster.pause("gateway-0").unwrap();
+    let threads = format!("/proc/{}/task", cluster.process("gateway-0").unwrap().pid);
+    let runs = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| !it.contains(") T "))
+    };
+    let has_stopped = || !fs::read_dir(&threads).unwrap().flatten().any(runs);
+    eventually("the pause", || has_stopped().then_some(()));
+}
+
+/// A guest that has been served, and makes a write after the fault.
+fn owed_a_write(cluster: &Cluster, fault: fn(&Cluster)) -> (FrontEnd, UnixStream) {
+    let (guest, socket) = (FrontEnd::default(), UnixStream::connect(export(cluster, MIB)).unwrap());
+    guest.introduce(&socket);
+    guest.prepare(3, request::WRITE, 0, 0x2000, 4096);
+    guest.offer(3);
+    eventually("the first write", || guest.status(3));
+    fault(cluster);
+    guest.write(0x1000, b"old");
+    guest.prepare(0, request::WRITE, 0, 0x1000, 4096);
+    guest.offer(0);
+    (guest, socket)
+}
+
+#[track_caller]
+fn assert_kept_out(cluster: &Cluster, guest: &FrontEnd, refusals: usize) {
+    let is_refused = || cluster.log("gateway-0").matches(TAKEN).count() >= refusals;
+    eventually("an end", || (is_refused() || guest.status(0).is_some()).then_some(()));
+    open(cluster).assert_holds(0, b"new");
+    assert_eq!(guest.status(0), None);
+}
+
+#[test]
+fn a_replaced_vhost_guest_does_not_get_in_while_its_successors_gateway_restarts() {
+    let cluster = start();
+    let (guest, _socket) = owed_a_write(&cluster, pause);
+    let _successor = take_over(&cluster);
+    cluster.resume("gateway-0").unwrap();
+    await_log(&cluster, "the volume is open on gateway-1");
+    cluster.kill("gateway-1").unwrap();
+    let has_opened = || cluster.log("gateway-0").contains(TAKEN) || guest.status(0).is_some();
+    eventually("the volume", || has_opened().then_some(()));
+    cluster.restart("gateway-1").unwrap();
+    assert_kept_out(&cluster, &guest, 1);
+}
+
+#[test]
+fn nor_after_its_successor_has_gone_however_often_its_own_gateway_restarts() {
+    let cluster = start();
+    let (guest, _socket) = owed_a_write(&cluster, kill);
+    drop(take_over(&cluster));
+    for refusals in 1..=2 {
+        cluster.restart("gateway-0").unwrap();
+        assert_kept_out(&cluster, &guest, refusals);
+    }
+}
+
+#[test]
+fn a_reader_on_another_gateway_replaces_nobody() {
+    let cluster = start();
+    let (guest, _socket) = owed_a_write(&cluster, kill);
+    open(&cluster).assert_holds(0, &[0; 3]);
+    cluster.restart("gateway-0").unwrap();
+    assert_eq!(eventually("the write", || guest.status(0)), 0);
+}
+
+/// QEMU sends the write again on a new connection, just as a VM that had been started there would.
+#[test]
+#[should_panic = "known issue clients-6b"]
+fn a_replaced_nbd_guest_is_kept_out_too() {
+    let cluster = start();
+    cluster.create_volume("disk", 64 * MIB).unwrap();
+    let socket = crate::path_of(&cluster, "gateway-0", "nbd_socket");
+    let device = format!(
+        "-blockdev nbd,node-name=disk,server.type=unix,server.path={socket},export=disk,\
+         reconnect-delay=600 -device virtio-blk-pci,drive=disk"
+    );
+    let mut machine = Machine::boot(&cluster, &device);
+    machine.run(READ);
+    cluster.kill("gateway-0").unwrap();
+    let write = "dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct";
+    machine.run(&format!("({write}; touch /written) & {AWAIT_REQUEST}"));
+    drop(take_over(&cluster));
+    cluster.restart("gateway-0").unwrap();
+    let wait = "for i in $(seq 45); do [ -e /written ] || sleep 1; done";
+    let has_written = machine.succeeds(&format!("{wait}; [ -e /written ]"));
+    drop(machine);
+    assert!(!has_written, "known issue clients-6b: its old write landed on its successor's");
+    open(&cluster).assert_holds(0, b"new");
+}
