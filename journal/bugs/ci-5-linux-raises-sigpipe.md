@@ -21,7 +21,6 @@ This is what 16 direct readers met in an emulated guest:
 
 With multipath on, other mixes of reads met the signal three times in about 220 kills. Writers were not tried.
 
-**Not tried.** A gateway that stops in good order could close only its sending side, and discard what arrives until the host hangs up. The host would then meet no reset. That would not help one that is killed,
-and it changes how a controller ends, which is what keeps a host's old writes from landing late.
+**Since then** a gateway that stops in good order resets no connection, which mends the last row. A kill is as it was. See [clients-4](clients-4-a-reset-failed-the-hosts-sends.md).
 
 **Test.** `sigpipe.py`, in `crates/ballast/tests/known_issues`, is the second row. It is a race, so it reports what it saw and cannot fail.

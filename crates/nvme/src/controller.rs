@@ -70,6 +70,9 @@ pub struct Controller {
     /// There has been such a command.
     #[serde(default)]
     has_listened: bool,
+    /// The host has sent a keep-alive.
+    #[serde(default)]
+    has_kept_alive: bool,
     /// The host has yet to be told of a resize.
     is_resized: bool,
 }
@@ -86,6 +89,7 @@ impl Controller {
             wanted_events: 0,
             listener: None,
             has_listened: false,
+            has_kept_alive: false,
             is_resized: false,
         }
     }
@@ -98,6 +102,11 @@ impl Controller {
     /// How long the host has promised to be silent at most, if it has.
     pub fn keep_alive(&self) -> Option<Duration> {
         Some(self.keep_alive).filter(|it| !it.is_zero())
+    }
+
+    /// Whether the host has begun to send keep-alives.
+    pub fn has_kept_alive(&self) -> bool {
+        self.has_kept_alive
     }
 
     /// Notes the volume's size, which the host is told of if it has changed.
@@ -163,7 +172,10 @@ impl Controller {
             (_, opcode::GET_LOG) => self.log(capsule),
             (_, opcode::SET_FEATURE) => self.set_feature(entry.0[40], entry.dword(11)),
             (_, opcode::GET_FEATURE) => self.feature(entry.0[40]).map(Reply::value),
-            (_, opcode::KEEP_ALIVE) => Ok(Reply::default()),
+            (_, opcode::KEEP_ALIVE) => {
+                self.has_kept_alive = true;
+                Ok(Reply::default())
+            }
             // A command is never aborted, which this value says.
             (_, opcode::ABORT) => Ok(Reply::value(1u32)),
             (_, opcode::AWAIT_EVENT) if self.listener.is_some() => Err(Status::EventLimit),

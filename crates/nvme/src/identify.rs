@@ -14,6 +14,8 @@ pub(crate) const NAMESPACE: u32 = 1;
 pub(crate) const VERSION: u32 = 0x1_0400;
 
 const PAGE_LEN: usize = 4096;
+/// [`MAX_BYTES`] is 4 KiB shifted by this much.
+const MAX_BYTES_SHIFT: u8 = (MAX_BYTES / 4096).ilog2().to_le_bytes()[0];
 /// How many sectors make a block, counted from zero.
 const BLOCK_SECTORS: [u8; 2] = 7u16.to_le_bytes();
 
@@ -54,8 +56,8 @@ pub(crate) fn page(
         (_, None) => return Err(Status::InvalidField),
         (structure::NAMESPACE_LIST, _) if entry.namespace() >= NAMESPACE => {}
         (structure::NAMESPACE_LIST, _) => page.set(0, NAMESPACE.to_le_bytes()),
-        // One command may zero all the sectors that it can count: 4 KiB shifted by this much.
-        (structure::BLOCK_CONTROLLER, _) => page.set(1, [13]),
+        // WZSL. Zeroes cost what a write does, and a host times each command, whatever its size.
+        (structure::BLOCK_CONTROLLER, _) => page.set(1, [MAX_BYTES_SHIFT]),
         (structure::NAMESPACE | structure::NAMESPACE_NAMES | structure::BLOCK_NAMESPACE, _)
             if entry.namespace() != NAMESPACE =>
         {
@@ -77,7 +79,7 @@ fn controller(page: &mut [u8], subsystem: &str, namespace: Option<&Namespace>) {
     page.set_text(4, 20, namespace.map_or("discovery", |it| &it.name)); // SN
     page.set_text(24, 40, "Ballast"); // MN
     page.set_text(64, 8, env!("CARGO_PKG_VERSION")); // FR
-    page.set(77, &(MAX_BYTES / 4096).ilog2().to_le_bytes()[..1]); // MDTS
+    page.set(77, [MAX_BYTES_SHIFT]); // MDTS
     page.set(78, CONTROLLER_ID.to_le_bytes()); // CNTLID
     page.set(80, VERSION.to_le_bytes()); // VER
     page.set(96, [1]); // CTRATT: hosts have identifiers of 128 bits

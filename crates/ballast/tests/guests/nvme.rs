@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use ballast_verify::cluster::{Cluster, Injector, Options};
 use bytes::{Buf, BufMut};
@@ -332,7 +333,7 @@ fn a_queue_that_holds_only_half_sent_writes_goes_on_once_there_is_room() {
     part(&mut parts, 1, 4096, 4096);
     parts.flush().unwrap();
     // Nothing shows that they have been refused. On a slow machine the test is only easier to pass.
-    std::thread::sleep(std::time::Duration::from_millis(300));
+    std::thread::sleep(Duration::from_millis(300));
     disks("heal");
     (0..16).for_each(|_| assert!(busy.completion().unwrap().1.is_ok()));
     (0..2).for_each(|_| assert!(parts.completion().unwrap().1.is_ok()));
@@ -391,4 +392,95 @@ fn a_host_that_has_died_with_writes_waiting_does_not_keep_its_volume_from_being_
     assert!(cluster.run("volume delete disk --yes").is_err());
     drop(admin);
     eventually("the deletion", || cluster.run("volume delete disk --yes").ok());
+}
+
+/// Linux sends many at once. If none is answered in 30 s, it begins them all again.
+#[test]
+fn the_largest_write_zeroes_that_is_offered_ends_in_time_on_a_limited_volume() {
+    let cluster = start();
+    let host = export(&cluster, 256 * MIB);
+    cluster.run("volume limit disk --bandwidth 2M").unwrap();
+    let (mut admin, mut queue) = host.open().unwrap();
+    let limits = admin.ask(Entry::new(0x06, 4096).with(40, &[6]), &[]).unwrap();
+    let len = 4096_usize << limits[1];
+    for id in 0..8 {
+        queue.submit(Entry::io(0x08, u64::from(id) * len as u64, len).numbered(id), &[]);
+    }
+    queue.socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    (0..8).for_each(|_| assert!(queue.completion().expect("an answer in time").1.is_ok()));
+}
+
+/// Linux 6.1 without multipath sends no keep-alive after a reconnection until its requests have ended.
+#[test]
+fn a_host_need_not_begin_its_keep_alives_while_it_waits_for_answers() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    let waiting = Host { keep_alive: 5000, ..export(&cluster, SIZE) };
+    let dying = Host { volume: "other".into(), ..waiting.clone() };
+    cluster.create_volume("other", SIZE).unwrap();
+    cluster.run(&format!("nvme allow other {HOST}")).unwrap();
+    let (admin, mut queue) = waiting.open().unwrap();
+    let (mut dying_admin, mut dying_queue) = dying.open().unwrap();
+    let nodes = cluster.names("node");
+    nodes.iter().for_each(|node| cluster.pause(node).unwrap());
+    for queue in [&mut queue, &mut dying_queue] {
+        queue.submit(Entry::io(WRITE, 0, 4096), &noise(1, 4096));
+        queue.flush().unwrap();
+    }
+
+    // One that has begun them must keep them up. Its time runs out after the other's would have.
+    dying_admin.ask(Entry::new(0x18, 0), &[]).unwrap();
+    [dying_admin, dying_queue].into_iter().for_each(assert_closed);
+    nodes.iter().for_each(|node| cluster.resume(node).unwrap());
+    queue.completion().expect("the controller goes on").1.unwrap();
+
+    // With nothing to wait for, it has no more excuse.
+    [admin, queue].into_iter().for_each(assert_closed);
+}
+
+/// Waits for the gateway to end the queue, and then sends writes. No send may fail, since Linux
+/// counts each failure against a request's retries.
+///
+/// The gateway allows 2 s for that. A test that has taken longer since it `began` shows nothing.
+fn send_past_the_end(queue: &mut Queue, began: Instant) {
+    let result = queue.socket.read_to_end(&mut Vec::new()).and_then(|_| {
+        (0..4).try_for_each(|_| {
+            queue.submit(Entry::io(WRITE, 0, 64 << 10), &noise(2, 64 << 10));
+            queue.flush()
+        })
+    });
+    assert!(result.is_ok() || began.elapsed() >= Duration::from_secs(2), "{result:?}");
+}
+
+#[test]
+fn a_gateway_that_stops_fails_no_send_of_its_host_and_writes_none_of_them() {
+    let cluster = start();
+    let host = export(&cluster, SIZE);
+    let (admin, mut queue) = host.open().unwrap();
+    write(&mut queue, 0, &noise(1, 4096)).unwrap();
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.terminate("gateway-0").unwrap());
+        send_past_the_end(&mut queue, began);
+    });
+    // The gateway has gone, although this host never hung up.
+    assert_closed(admin);
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || TcpStream::connect(&host.address).ok());
+    let (_admin, mut queue) = eventually("the volume", || host.open().ok());
+    assert_holds(&mut queue, 0, &noise(1, 4096));
+}
+
+#[test]
+fn nor_does_a_lane_that_ends_one_queue() {
+    let cluster = start();
+    let host = Host { has_digests: true, ..export(&cluster, SIZE) };
+    let ((_admin, mut queue), mut doomed) = (host.open().unwrap(), host.connect(2).unwrap());
+    write(&mut queue, 0, &noise(1, 4096)).unwrap();
+    let began = Instant::now();
+    doomed.submit(Entry::io(WRITE, 0, 512), &[7; 512]);
+    doomed.output[20] ^= 1;
+    assert_eq!(doomed.receive().unwrap()[0], 3);
+    send_past_the_end(&mut doomed, began);
+    late::kill(doomed.socket)();
+    assert_holds(&mut queue, 0, &noise(1, 4096));
 }

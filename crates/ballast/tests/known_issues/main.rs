@@ -16,6 +16,7 @@ use crate::script::Outcome;
 /// Each bug's id, its script with any arguments, and how surely that shows it.
 const OPEN_BUGS: &[(&str, &str, Expected)] = &[
     ("ci-5", "sigpipe.py", Sometimes),
+    ("clients-1b", "deep_queue.py", Sometimes),
     ("own-10", "bystander.py", Sometimes),
     ("own-11", "crowded_fleet.py", Sometimes),
 ];

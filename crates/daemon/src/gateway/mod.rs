@@ -36,6 +36,7 @@ use anyhow::ensure;
 use ballast_cast::Cast;
 use ballast_map::{ClusterId, VolumeId};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
 
 use crate::config::GatewayConfig;
 use crate::http::Server;
@@ -145,7 +146,9 @@ async fn serve(
         return invocation.reload(prepared, &lanes, nvme.as_deref()).await;
     }
     tracing::info!("stopping");
+    let began = Instant::now();
     lanes.stop().await;
+    nvme::await_hosts(began).await;
     Ok(())
 }
 

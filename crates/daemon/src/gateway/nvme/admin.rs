@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use ballast_nvme::{Connect, Controller};
 use tokio::time::{Instant, sleep_until};
 
@@ -11,6 +11,7 @@ use super::super::lobby::LISTS;
 use super::super::reload::Kept;
 use super::allows;
 use super::controllers::Registration;
+use super::linger::see_out;
 use super::link::Link;
 
 /// A keep-alive may be this late. Ending a controller early costs its host a reconnection, and
@@ -34,7 +35,7 @@ pub async fn serve(
         if let Some((ticket, ping)) = registration.pings.poll_send(&mut controller) {
             link.answer(ticket, Ok(ping));
         }
-        let deadline = controller.keep_alive().map(|promised| heard + promised + GRACE);
+        let deadline = keep_alive_deadline(&controller, &registration, heard);
         tokio::select! {
             biased;
             saved = &mut registration.reload => {
@@ -47,7 +48,7 @@ pub async fn serve(
             }
             changed = claim.grant.changed() => {
                 // The lane is stopping, or the cluster has ended it.
-                let Ok(()) = changed else { return Ok(()) };
+                let Ok(()) = changed else { break };
                 let grant = claim.grant.borrow_and_update();
                 ensure!(allows(&grant, host), "{subsystem} no longer allows {host}");
                 grant.iter().for_each(|grant| controller.resize(grant.size));
@@ -62,10 +63,31 @@ pub async fn serve(
                 registration.set_ready(controller.is_ready());
             }
             () = sleep_until(deadline.unwrap_or(heard)), if deadline.is_some() => {
-                bail!("{host} has sent no keep-alive for {subsystem}");
+                let deadline = keep_alive_deadline(&controller, &registration, heard);
+                ensure!(deadline > Some(Instant::now()), "{host} has sent no keep-alive for {subsystem}");
             }
         }
     }
+    // The lane takes nothing more from the I/O queues. A successor still shuts them down at once.
+    tokio::select! {
+        () = see_out(&mut link.socket) => {}
+        _ = &mut registration.reload => {}
+    }
+    Ok(())
+}
+
+/// Nothing if the host has promised no keep-alives. It was last `heard` on its admin queue.
+fn keep_alive_deadline(
+    controller: &Controller,
+    registration: &Registration,
+    heard: Instant,
+) -> Option<Instant> {
+    let since = if controller.has_kept_alive() {
+        heard
+    } else {
+        registration.waits.unexcused_since(heard, Instant::now())
+    };
+    controller.keep_alive().map(|promised| since + promised + GRACE)
 }
 
 /// Tells a host which volumes name it, for as long as it keeps asking.

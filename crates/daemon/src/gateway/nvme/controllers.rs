@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::super::reload::Kept;
 use super::super::stream::{FarEnd, far_end};
 use super::pings::Pings;
+use super::waits::{Waiter, Waits};
 
 /// A host's NQN, and a subsystem's.
 pub type Names = (String, String);
@@ -42,6 +43,7 @@ struct Entry {
     reload: oneshot::Sender<Saving>,
     io: Sockets,
     pings: Arc<Pings>,
+    waits: Arc<Waits>,
     is_ready: bool,
 }
 
@@ -55,6 +57,7 @@ pub struct Registration {
     /// Says where to save the controller, or closes when it has been replaced.
     pub reload: oneshot::Receiver<Saving>,
     pub pings: Arc<Pings>,
+    pub waits: Arc<Waits>,
     controllers: Arc<Controllers>,
     serial: u64,
 }
@@ -68,12 +71,19 @@ impl Controllers {
         }
         table.last_serial += 1;
         let (serial, (sender, reload)) = (table.last_serial, oneshot::channel());
-        let (io, pings) = (Sockets::default(), Arc::<Pings>::default());
-        let entry = Entry { serial, reload: sender, io, pings: pings.clone(), is_ready: false };
+        let (io, pings, waits): (Sockets, Arc<Pings>, Arc<Waits>) = Default::default();
+        let entry = Entry {
+            serial,
+            reload: sender,
+            io,
+            pings: pings.clone(),
+            waits: waits.clone(),
+            is_ready: false,
+        };
         if table.entries.insert(names(&connect), entry).is_some() {
             tracing::info!(connect.host, connect.subsystem, "a host has replaced its controller");
         }
-        Ok(Registration { connect, reload, pings, controllers: self.clone(), serial })
+        Ok(Registration { connect, reload, pings, waits, controllers: self.clone(), serial })
     }
 
     /// Whether an I/O queue has a controller to join.
@@ -84,15 +94,19 @@ impl Controllers {
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
     /// queue is open, so that it cannot hold a write that was meant for an earlier controller. A number
     /// that is in use is refused.
-    pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<Arc<Pings>, Status> {
-        self.with_ready(connect, |Entry { io: Sockets(all), pings, .. }| {
+    pub fn adopt(
+        &self,
+        connect: &Connect,
+        socket: &Arc<Socket>,
+    ) -> Result<(Arc<Pings>, Waiter), Status> {
+        self.with_ready(connect, |Entry { io: Sockets(all), pings, waits, .. }| {
             let former = all.get(&connect.queue).and_then(Weak::upgrade);
             if former.is_some_and(|former| far_end(&*former) == FarEnd::Open) {
                 return Err(Status::InvalidQueue);
             }
             let former = all.insert(connect.queue, Arc::downgrade(socket));
             former.iter().for_each(shut_down);
-            Ok(pings.clone())
+            Ok((pings.clone(), Waiter::new(waits.clone())))
         })?
     }
 

@@ -19,13 +19,16 @@ use super::super::guest::{Guest, Intake, Pulled};
 use super::super::probe::Route;
 use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
+use super::linger::Linger;
 use super::pings::{Ping, Pings};
 use super::saved::Saved;
 use super::stalls::{self, Stalls};
+use super::waits::Waiter;
 
 /// What a queue shares with the lobby.
 pub struct Ties {
     pub pings: Arc<Pings>,
+    pub waiter: Waiter,
     pub stalls: Arc<Stalls>,
 }
 
@@ -42,6 +45,7 @@ struct Pending {
 
 pub struct Connection {
     channel: Channel,
+    linger: Linger,
     connect: Connect,
     is_authenticated: bool,
     queue: Queue,
@@ -51,11 +55,14 @@ pub struct Connection {
     ties: Ties,
     /// Asked for since the latest arrival.
     ping: Option<Ping>,
+    /// Its last turn ended at a command for which there was no room.
+    is_blocked: bool,
 }
 
 impl Connection {
     pub fn new(
         mut channel: Channel,
+        linger: Linger,
         connect: Connect,
         mut queue: Queue,
         output: SendQueue,
@@ -66,6 +73,7 @@ impl Connection {
         channel.unfinished = queue.held();
         Self {
             channel,
+            linger,
             connect,
             is_authenticated,
             queue,
@@ -74,6 +82,7 @@ impl Connection {
             pending_bytes: 0,
             ties,
             ping: None,
+            is_blocked: false,
         }
     }
 
@@ -128,6 +137,11 @@ impl Connection {
     fn answer(&mut self, ticket: Ticket, result: Result<Reply, Status>) {
         self.queue.answer(&mut self.output, ticket, result);
     }
+
+    /// A host that leaves its answers unread is not waiting for the gateway.
+    fn report_waiting(&mut self) {
+        self.ties.waiter.set(!self.pending.is_empty() || self.is_blocked && self.is_drained());
+    }
 }
 
 impl Guest for Connection {
@@ -156,7 +170,10 @@ impl Guest for Connection {
                 io::Error::new(ErrorKind::InvalidData, error)
             })
         };
-        Channel::pull(self, |it| &mut it.channel, take)
+        let pulled = Channel::pull(self, |it| &mut it.channel, take)?;
+        self.is_blocked = pulled == Pulled::Blocked;
+        self.report_waiting();
+        Ok(pulled)
     }
 
     fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
@@ -169,6 +186,7 @@ impl Guest for Connection {
         let Pending { ticket, cost, failure, .. } = self.pending.remove(tag);
         self.pending_bytes -= cost;
         self.answer(ticket, failure.map_or(result, Err));
+        self.report_waiting();
     }
 
     fn hand_off(&mut self, writer: &Writer, token: u64) -> bool {
@@ -194,8 +212,11 @@ impl Guest for Connection {
     fn save(&mut self, _volume: String) -> anyhow::Result<Option<SavedGuest>> {
         let Some(socket) = self.channel.stream.share() else { return Ok(None) };
         let (connect, queue) = (self.connect.clone(), mem::take(&mut self.queue));
-        Ok(Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated }
-            .pack(&socket, &self.channel.input)?)
+        let saved =
+            Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated }
+                .pack(&socket, &self.channel.input)?;
+        self.linger.cancel();
+        Ok(saved)
     }
 
     fn has_hung_up(&self) -> bool {

@@ -17,6 +17,7 @@ use super::super::lobby::STEP_LIMIT;
 use super::super::reload::SavedGuest;
 use super::super::stream::Stream;
 use super::io::{Connection, Ties};
+use super::linger::Linger;
 use super::saved::Saved;
 
 const READ_BYTES: usize = 2048;
@@ -128,7 +129,8 @@ impl Link {
     /// Goes on as an I/O queue, over a socket from [`Self::share`].
     pub fn into_io(self, connect: Connect, socket: Arc<Socket>, ties: Ties) -> Connection {
         Connection::new(
-            Channel::new(Stream::Plain(socket), self.input),
+            Channel::new(Stream::Plain(socket.clone()), self.input),
+            Linger::new(socket),
             connect,
             self.queue,
             self.output,

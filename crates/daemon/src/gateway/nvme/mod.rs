@@ -4,11 +4,13 @@
 mod admin;
 mod controllers;
 mod io;
+mod linger;
 mod link;
 mod pings;
 mod saved;
 mod secrets;
 mod stalls;
+mod waits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -32,6 +34,8 @@ use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration};
 use io::Ties;
+use linger::Linger;
+pub use linger::await_hosts;
 use link::Link;
 use saved::Saved;
 pub use saved::{ADMIN, IO};
@@ -117,13 +121,14 @@ impl Target {
     ) -> anyhow::Result<()> {
         let (Saved { connect, queue, controller, is_authenticated }, socket, input) =
             Saved::unpack(guest)?;
-        ensure!(is_authenticated || self.secrets.is_none(), "its host must now be authenticated");
         let mut link = Link::restore(socket, queue, input)?;
         link.is_authenticated = is_authenticated;
         let socket = link.share()?;
-        self.enter(&connect, &socket, Some(standing), lanes)
-            .await?
-            .start(link, connect, socket, controller);
+        let mut linger = Linger::new(socket.clone());
+        ensure!(is_authenticated || self.secrets.is_none(), "its host must now be authenticated");
+        let place = self.enter(&connect, &socket, Some(standing), lanes).await?;
+        linger.cancel();
+        place.start(link, connect, socket, controller);
         Ok(())
     }
 
@@ -145,8 +150,8 @@ impl Target {
         }
         self.controllers.check(connect)?;
         let claim = open(volume, resumed, Opener::Companion, lanes).await?;
-        let pings = self.controllers.adopt(connect, socket)?;
-        Ok(Place::Io(claim, Ties { pings, stalls: self.stalls.clone() }))
+        let (pings, waiter) = self.controllers.adopt(connect, socket)?;
+        Ok(Place::Io(claim, Ties { pings, waiter, stalls: self.stalls.clone() }))
     }
 
     /// Returns the handshake's last command, and its answer if the queue is then admitted.
