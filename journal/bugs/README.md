@@ -10,6 +10,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [reader-1, reader-2](reader-1-imports-met-each-other.md): two imports mixed their streams, and one that had hung undid its successor
 - [streams-1, streams-4](streams-1-another-base-of-the-same-name.md): an increment was applied to any snapshot of the right name, as Ceph's still are
 - [streams-2, streams-3](streams-2-an-import-had-company.md): a guest wrote into an import, and an import that had waited deleted its successor
+- [marks-2](marks-2-a-restore-forgot-an-imports-base.md): after a restore of the monitors, a volume with an unfinished increment had no snapshot to go back to
 - [streams-5, recent-1](streams-5-a-killed-import.md): a guest could open the volume of an import that was killed, or had yet to reach its gateway
 - [reader-3](reader-3-cinder-cut-off-a-host-that-was-arriving.md): one instance's detachment cut its host off from the next
 - [operator-18, operator-16](operator-18-up-took-over-a-directory.md): `up` spoilt the directory of a deployed cluster, and of an older one

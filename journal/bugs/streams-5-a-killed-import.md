@@ -28,4 +28,4 @@ The snapshot `import-lock` and the gateway's own rule about tokens are no longer
 The monitors have `an_import_does_not_begin_if_a_guest_has_come_since_its_check`, `only_its_last_import_opens_a_volume_and_not_once_that_has_finished` and `a_volume_opens_only_if_its_last_import_is_over_whatever_the_backup_knows`.
 
 **Cost.** The monitors' state, the admin API, the map and the nodes' disks each have something new, within format 7. An increment takes two of the 4,096 changes that a backup of the monitors may miss, and a whole import takes one.
-A guest that opens the volume during the check is served, and the import is refused. If a restore forgets the base of an increment that was cut short, the volume can only go back to an earlier snapshot, or be deleted.
+A guest that opens the volume during the check is served, and the import is refused. At first a restore could forget the base of an increment that was cut short, which was [marks-2](marks-2-a-restore-forgot-an-imports-base.md).

@@ -50,8 +50,19 @@ pub enum Rewrite {
         /// Puts in order those of one epoch.
         uses: u64,
         /// The snapshot that it builds on, or nothing if it is over.
-        base: Option<VolumeId>,
+        base: Option<ImportBase>,
     },
+}
+
+/// The snapshot that an import builds on, with enough for a restore to make it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ImportBase {
+    /// Its number.
+    pub id: VolumeId,
+    /// Its highest layer.
+    pub top: u32,
+    /// In bytes.
+    pub size: u64,
 }
 
 /// The latest rewrites, each with its epoch.

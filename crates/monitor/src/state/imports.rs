@@ -9,7 +9,7 @@
 
 use std::borrow::Cow;
 
-use ballast_map::{Rewrite, VolumeId};
+use ballast_map::{ImportBase, Rewrite, VolumeId};
 use ballast_wire::control::AttachError;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ impl State {
         Some(match volume.import?.base.map(|base| self.catalogue.get(base)) {
             None => format!("ballast volume delete {name}"),
             Some(Some(base)) => format!("ballast snapshot rollback {}", base.name),
-            // A restore has forgotten it.
+            // Only after a restore with `--risk-wrong-data`, or with no number left for it.
             Some(None) => format!("ballast snapshot rollback {name}@ANY-SNAPSHOT"),
         })
     }
@@ -146,6 +146,11 @@ impl State {
         volume.uses += 1;
         if std::mem::replace(&mut volume.import, import).is_some() || import.is_some() {
             let (uses, base) = (volume.uses, import.and_then(|import| import.base));
+            let base = base.map(|base| {
+                let Snapshot { layers, size, .. } = &self.forest.trees[&id].snapshots[&base];
+                let top = layers.top().expect("every view has a layer");
+                ImportBase { id: base, top, size: *size }
+            });
             self.note_rewrite(Rewrite::Import { volume: id, uses, base });
         }
     }

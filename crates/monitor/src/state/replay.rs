@@ -3,15 +3,16 @@
 //! A deletion, a flattening or a rollback has let the nodes free or merge layers. A resize has let
 //! guests write past the old end, a rename may have passed a name on to another volume, and an import
 //! may have left one half written. So a catalogue without them would read wrong bytes. What else a
-//! backup misses only adds to what is stored, and can be forgotten.
+//! backup misses only adds to what is stored, and can be forgotten, but for the snapshot to which a
+//! half-written volume must go back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Epoch, LayerSet, Rewrite, Rewrites, VolumeId};
+use ballast_map::{Change, Epoch, ImportBase, LayerSet, Rewrite, Rewrites, VolumeId};
 
 use super::imports::Import;
-use super::tree::Tree;
-use super::{RestoreError, State};
+use super::tree::{Snapshot, Tree};
+use super::{RestoreError, State, Volume};
 use crate::admin::MAX_NAME;
 
 /// Whether `rewrites` say all that has happened to the chunks since a backup of this epoch.
@@ -30,17 +31,28 @@ impl State {
     /// Every volume must already have adopted the layers that it may have gained.
     pub(super) fn replay(&mut self, missed: &Rewrites) {
         let mut rollbacks = BTreeMap::<VolumeId, Vec<(u32, u32)>>::new();
+        let mut imports = BTreeMap::new();
         for rewrite in missed.iter() {
-            if let Rewrite::RolledBack { volume, layer, beneath } = rewrite {
-                rollbacks.entry(volume).or_default().push((layer, beneath));
+            match rewrite {
+                Rewrite::RolledBack { volume, layer, beneath } => {
+                    rollbacks.entry(volume).or_default().push((layer, beneath));
+                }
+                Rewrite::Import { volume, base, .. } => drop(imports.insert(volume, base)),
+                _ => {}
             }
         }
-        for (volume, rollbacks) in rollbacks {
-            if let Some(tree) = self.forest.trees.get_mut(&volume) {
-                replay_rollbacks(tree, &rollbacks);
-                self.settle(volume);
+        let changed = BTreeSet::from_iter(rollbacks.keys().chain(imports.keys()).copied());
+        for &volume in &changed {
+            let Some(tree) = self.forest.trees.get_mut(&volume) else { continue };
+            let branches = replay_rollbacks(tree, &rollbacks.remove(&volume).unwrap_or_default());
+            if let Some(&base) = imports.get(&volume) {
+                let base = base.map(|it| self.revive_base(volume, it, &branches).unwrap_or(it.id));
+                let import = base.map(|_| Import { token: None, base });
+                self.catalogue.get_mut(volume).into_iter().for_each(|it| it.import = import);
             }
         }
+        // Any sooner, a plan could merge an import's writes into its base.
+        changed.into_iter().for_each(|volume| self.settle(volume));
         for rewrite in missed.iter() {
             match rewrite {
                 Rewrite::Flattened(clone) if self.forest.ancestors(clone).next().is_some() => {
@@ -50,13 +62,33 @@ impl State {
                 Rewrite::Resized { volume, size, .. } => {
                     self.catalogue.get_mut(volume).into_iter().for_each(|it| it.size = size);
                 }
-                Rewrite::Import { volume, base, .. } => {
-                    let import = base.map(|_| Import { token: None, base });
-                    self.catalogue.get_mut(volume).into_iter().for_each(|it| it.import = import);
-                }
                 _ => {}
             }
         }
+    }
+
+    /// Makes an unfinished import's base again, if the backup does not know it, and returns its new
+    /// number. The nodes do not know its name. Its layers are as they were, since it cannot be deleted.
+    fn revive_base(
+        &mut self,
+        volume: VolumeId,
+        ImportBase { id, top, size }: ImportBase,
+        branches: &[LayerSet],
+    ) -> Option<VolumeId> {
+        if self.catalogue.get(id).is_some() || top >= self.forest.trees[&volume].last_layer {
+            return None;
+        }
+        let layers = below(branches.iter().find(|branch| branch.contains(top))?, top);
+        let owner = &self.catalogue.get(volume)?.name;
+        let mut names = (id.0..).map(|number| format!("{owner}@before-import-{number}"));
+        let name = names.find(|name| self.catalogue.find_export(name).is_none())?;
+        let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
+        let export = self.catalogue.add_export(volume, export).ok()?;
+        let (fence, unix_ms, clones) = (self.step.epoch, self.step.unix_ms, BTreeSet::new());
+        let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
+        self.forest.tree_mut(volume).snapshots.insert(export, snapshot);
+        self.change(Change::Frozen(volume, top));
+        Some(export)
     }
 
     /// To follow the rollbacks, which go by the snapshots that the backup knows.
@@ -87,14 +119,14 @@ impl State {
     }
 }
 
-/// Each rollback is its new layer and the one beneath that, in order.
+/// Each rollback is its new layer and the one beneath that, in order. Returns every branch that the
+/// volume is known to have had.
 ///
 /// Layers form a tree, so all the sets that hold a layer agree on what lies beneath it. A snapshot
 /// that the backup does not know is therefore the lower part of what the volume once read.
-fn replay_rollbacks(tree: &mut Tree, rollbacks: &[(u32, u32)]) {
-    let Some(head) = &mut tree.head else { return };
+fn replay_rollbacks(tree: &mut Tree, rollbacks: &[(u32, u32)]) -> Vec<LayerSet> {
+    let Some(head) = &mut tree.head else { return Vec::new() };
     let mut branches: Vec<_> = tree.snapshots.values().map(|it| it.layers.clone()).collect();
-    let below = |set: &LayerSet, end: u32| set.without(&set.without(&LayerSet::up_to(end)));
     for &(layer, beneath) in rollbacks {
         // Only the rollbacks of a history that this backup has no part in can fail to fit.
         if !(beneath < layer && layer <= tree.last_layer) {
@@ -107,6 +139,12 @@ fn replay_rollbacks(tree: &mut Tree, rollbacks: &[(u32, u32)]) {
             tree.has_garbage = true;
         }
     }
+    branches.push(head.clone());
+    branches
+}
+
+fn below(set: &LayerSet, end: u32) -> LayerSet {
+    set.without(&set.without(&LayerSet::up_to(end)))
 }
 
 #[cfg(test)]

@@ -183,7 +183,10 @@ impl State {
         let forgets_all = options.forget_snapshots && !are_snapshots_known;
         let mut deleted = VolumeSet::default();
         deleted.extend(inventories.iter().flat_map(|it| it.deleted.iter()));
-        self.delete_snapshots(|id| forgets_all || deleted.contains(id));
+        // No snapshot can be deleted while an import builds on it.
+        let bases =
+            BTreeSet::from_iter(self.catalogue.after(None).filter_map(|it| it.import?.base));
+        self.delete_snapshots(|id| (forgets_all && !bases.contains(&id)) || deleted.contains(id));
         let renamed = self.set_renamed_aside(&missed);
         let formats = inventories.iter().map(|it| it.format);
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
@@ -248,6 +251,7 @@ impl State {
         let written = inventories.iter().flat_map(|it| it.top_layers.0.clone());
         let begun = missed.iter().filter_map(|rewrite| match rewrite {
             Rewrite::RolledBack { volume, layer, .. } => Some((volume, layer)),
+            Rewrite::Import { volume, base, .. } => Some((volume, base?.top.saturating_add(1))),
             _ => None,
         });
         for (volume, layer) in written.chain(begun) {
@@ -374,6 +378,7 @@ fn choose_members<Domain: PartialEq>(
 
 #[cfg(test)]
 mod tests {
+    use ballast_map::LayerSet;
     use ballast_map::MonitorId;
 
     use super::*;
@@ -562,6 +567,75 @@ mod tests {
                 assert_eq!(remedy(backup, &state, name), None);
             }
         }
+    }
+
+    /// Begins an increment on `a@base` that makes the volume larger. Returns what the base reads.
+    fn begin_increment(state: &mut State) -> (LayerSet, u64) {
+        let import = |step| Order::Import { volume: "a".into(), token: 7, step };
+        let uses = state.catalogue.find("a").unwrap().1.uses;
+        let (_, id, base) = state.find_snapshot("a", "base").unwrap();
+        let reads = (base.layers.clone(), base.size);
+        let steps = [ImportStep::Begin { base: id.0, uses }, ImportStep::Resize(9 << 20)];
+        give(state, steps.map(import));
+        reads
+    }
+
+    /// `a` must be closed, and following the advice must open it as `base`.
+    fn assert_goes_back(mut state: State, (layers, size): &(LayerSet, u64)) {
+        let (id, volume) = state.catalogue.find("a").unwrap();
+        assert!(volume.admits(None).is_err());
+        let remedy = state.import_remedy(volume).unwrap();
+        let name = remedy.strip_prefix("ballast snapshot rollback a@").unwrap();
+        assert_eq!(state.find_snapshot("a", name).unwrap().2.layers, *layers);
+        if let Some(plan) = state.forest.plans.get(&id) {
+            assert_eq!(layers.without(&plan.dead), *layers);
+            let is_whole =
+                |run: &LayerSet| [run, &LayerSet::default()].contains(&&run.without(layers));
+            assert!(plan.runs.iter().all(is_whole), "the import's writes are merged into it");
+        }
+        give(&mut state, [snapshot("a", name, SnapshotOrder::Rollback)]);
+        let (_, volume) = state.catalogue.find("a").unwrap();
+        assert_eq!((volume.admits(None), volume.size), (Ok(()), *size));
+    }
+
+    #[test]
+    fn an_unfinished_increment_can_be_undone_though_the_backup_is_older_than_its_base() {
+        let [create, rollback] = [SnapshotOrder::Create, SnapshotOrder::Rollback]
+            .map(|order| move |name| snapshot("a", name, order.clone()));
+        for history in [
+            vec![create("base")],
+            vec![create("old"), change("a", VolumeOrder::Resize(2 << 20)), create("base")],
+            vec![create("old"), create("other"), rollback("old"), create("base")],
+            // The volume reads as a snapshot that is on another branch.
+            vec![create("old"), create("base"), rollback("old")],
+        ] {
+            let (mut state, mut backups) = (cluster(), Vec::new());
+            for order in history {
+                backups.push(state.clone());
+                give(&mut state, [order]);
+            }
+            let base = begin_increment(&mut state);
+            for backup in backups {
+                let (restored, _) = restore(backup.clone(), &state).unwrap();
+                assert_goes_back(restore(backup, &restored).unwrap().0, &base);
+                assert_goes_back(restored, &base);
+            }
+        }
+    }
+
+    #[test]
+    fn and_though_the_restore_forgets_every_other_snapshot() {
+        let mut state = cluster();
+        give(&mut state, ["gone", "base"].map(|name| snapshot("a", name, SnapshotOrder::Create)));
+        let backup = state.clone();
+        give(&mut state, [snapshot("a", "gone", SnapshotOrder::Delete)]);
+        let base = begin_increment(&mut state);
+        let mut inventories = inventories(&state);
+        inventories.iter_mut().for_each(|it| forget_until(it, &state));
+        let options = RestoreOptions { forget_snapshots: true, ..RestoreOptions::default() };
+        let (restored, _) = restore_from(backup, &inventories, options).unwrap();
+        assert!(restored.find_snapshot("a", "gone").is_err());
+        assert_goes_back(restored, &base);
     }
 
     #[test]
