@@ -52,6 +52,8 @@ pub enum Rewrite {
         /// The snapshot that it builds on, or nothing if it is over.
         base: Option<ImportBase>,
     },
+    /// An operator has given writes up, so [`Settings::given_up`](crate::Settings::given_up) became this.
+    GivenUp(Epoch),
 }
 
 /// The snapshot that an import builds on, with enough for a restore to make it again.

@@ -354,7 +354,7 @@ fn what_a_killed_import_leaves_is_refused_everywhere_and_the_advice_works() {
         let stream = fs::read(cluster.scratch(file)).unwrap();
         let mut import = here(&cluster, &format!("snapshot import - {target}"));
         let mut import = import.stdin(Stdio::piped()).spawn().unwrap();
-        import.stdin.as_ref().unwrap().write_all(&stream[..4 << 20]).unwrap();
+        import.stdin.as_ref().unwrap().write_all(&stream[..24 << 20]).unwrap();
         import.kill().unwrap();
         import.wait().unwrap();
 

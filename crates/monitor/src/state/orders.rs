@@ -303,7 +303,10 @@ impl State {
     /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left.
     pub(super) fn give_up_writes(&mut self) {
         let epoch = self.step.epoch;
-        self.change_settings(|settings| settings.given_up = epoch);
+        if self.map.settings.given_up != epoch {
+            self.change_settings(|settings| settings.given_up = epoch);
+            self.note_rewrite(Rewrite::GivenUp(epoch));
+        }
     }
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {

@@ -59,6 +59,8 @@ impl State {
                     self.finish_flattening(clone);
                 }
                 Rewrite::Deleted(id) if self.catalogue.get(id).is_some() => self.delete_volume(id),
+                // Otherwise the gateways' proofs of those writes would be good again.
+                Rewrite::GivenUp(epoch) => self.change_settings(|it| it.given_up = epoch),
                 Rewrite::Resized { volume, size, .. } => {
                     self.catalogue.get_mut(volume).into_iter().for_each(|it| it.size = size);
                 }

@@ -658,6 +658,24 @@ mod tests {
     }
 
     #[test]
+    fn writes_that_were_given_up_since_the_backup_stay_so() {
+        let (backup, mut state) = (cluster(), cluster());
+        state.apply(Proposal {
+            unix_ms: 0,
+            commands: vec![Command::Node(
+                NodeId(0),
+                state.incarnation_of(NodeId(0)).unwrap(),
+                crate::state::NodeCommand::Down { reason: String::new() },
+            )],
+        });
+        let name = state.name_of(NodeId(0).into());
+        give(&mut state, [Order::Node { name, order: NodeOrder::DeclareLost }]);
+        assert!(state.map.settings.given_up > backup.map.settings.given_up);
+        let (restored, _) = restore(backup, &state).unwrap();
+        assert_eq!(restored.map.settings.given_up, state.map.settings.given_up);
+    }
+
+    #[test]
     fn gateways_proofs_are_void_only_if_a_node_is_forgotten() {
         let backup = cluster();
         let options = RestoreOptions { forget_missing: true, ..RestoreOptions::default() };
