@@ -189,7 +189,6 @@ impl State {
                     }
                 }
                 doubts.stale.retain(|stale| *stale != node);
-                doubts.remnants.clear();
                 doubts.salvage_in = self.step.epoch;
                 return true;
             }
@@ -282,7 +281,11 @@ impl State {
     pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
         let doubts = &self.doubts[id.0 as usize];
         let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
-        let outside = doubts.remnants.iter().copied().filter(|node| !group.acting.contains(node));
+        let outside = doubts
+            .remnants
+            .iter()
+            .copied()
+            .filter(|node| !group.acting.contains(node) && !group.acting.is_full());
         dropped.into_iter().chain(outside).chain(group.acting.clone())
     }
 
@@ -296,11 +299,16 @@ impl State {
         self.best_remnant(id).is_some_and(|best| best != node)
     }
 
-    /// The node that a restore has found to hold the most of a stranded group, unless it is now blank.
+    /// The node that a restore has found to hold the most of a stranded group, unless disks have been changed since.
     pub fn best_remnant(&self, id: GroupId) -> Option<NodeId> {
-        let has_disk = |node: &Node| node.stale_as != DiskAge::Blank;
-        let mut remnants = self.doubts[id.0 as usize].remnants.iter().copied();
-        remnants.find(|node| self.nodes.get(node).is_some_and(has_disk))
+        let remnants = &self.doubts[id.0 as usize].remnants;
+        remnants.first()?;
+        let all = remnants.iter().chain(&self.map.groups[id.0 as usize].acting);
+        let all = all.filter_map(|id| Some((*id, self.nodes.get(id)?)));
+        let with_data = all.filter(|(id, node)| {
+            node.stale_as != DiskAge::Blank && (node.is_put_back || remnants.contains(id))
+        });
+        with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
     }
 
     /// The last entry's, if nothing but lagging has changed since.

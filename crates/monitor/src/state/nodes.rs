@@ -166,6 +166,14 @@ impl Node {
         !self.draining && !self.out
     }
 
+    /// A restore has found its disk, as of the life `found`, in a group with no current copy. What the
+    /// backup says of it is out of date. If it starts on one from an earlier life, that has been put back.
+    pub(super) fn note_stranded(&mut self, found: Incarnation) {
+        (self.stale_as, self.is_put_back) = (DiskAge::Old, false);
+        self.put_back_beyond = Mark::default();
+        self.put_back_until = Incarnation(found.0.saturating_sub(1));
+    }
+
     fn judge_disk(
         &mut self,
         boot: &Boot,
@@ -182,7 +190,7 @@ impl Node {
                 && boot.mark > self.put_back_beyond
                 && boot.mark.incarnation <= self.put_back_until;
         }
-        if self.age == DiskAge::Current && !is_still_stale {
+        if !is_still_stale {
             let below_saved = Mark { records: mark.records.saturating_sub(1), ..mark };
             (self.put_back_beyond, self.put_back_until) = (boot.mark.max(below_saved), last);
         }
@@ -235,7 +243,9 @@ impl State {
         let round = self.map.settings.scrub_round;
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
         let is_still_stale = node.stale_as != DiskAge::Current
-            && self.doubts.iter().any(|it| it.stale.contains(&id) || it.dropped_stale == Some(id));
+            && self.doubts.iter().any(|it| {
+                it.stale.contains(&id) || it.dropped_stale == Some(id) || it.remnants.contains(&id)
+            });
         let continuity =
             node.judge_disk(&boot, [last, incarnation], self.step.epoch, is_still_stale);
         let copied = std::mem::take(&mut node.progress.bytes_copied);

@@ -304,6 +304,7 @@ impl State {
                 children(group).for_each(|at| with_remnants[at].push(remnant));
             }
         }
+        let mut stranded = BTreeSet::new();
         for (id, (mut holders, mut remnants)) in
             (0..).map(GroupId).zip(holders.into_iter().zip(with_remnants))
         {
@@ -340,6 +341,7 @@ impl State {
                 // A place is left for whichever node is salvaged.
                 acting.truncate(COPIES - 1);
                 stale = acting.clone();
+                stranded.extend(acting.iter().chain(&ranked).copied());
             }
             self.doubts[id.0 as usize] =
                 Doubts { stale, unproved: acting.clone(), remnants: ranked, ..Doubts::default() };
@@ -347,6 +349,9 @@ impl State {
             let interval = self.step.epoch;
             let group = Group { home, acting, former_holders, interval, ..Group::default() };
             self.change(Change::Group(id, group));
+        }
+        for it in inventories.iter().filter(|it| stranded.contains(&it.node)) {
+            self.node_mut(it.node).note_stranded(it.boot.mark.incarnation);
         }
         Ok(())
     }
@@ -499,6 +504,50 @@ mod tests {
         let name = state.name_of(node.into());
         give(&mut state, [Order::Node { name, order: NodeOrder::Salvage }]);
         assert_eq!(Vec::from_iter(state.stranded().map(|(id, _)| id)), [GroupId(1)]);
+    }
+
+    const FOUND: Mark = Mark { incarnation: Incarnation(50), records: 9 };
+
+    /// Node 2 has the better remnant of both groups, and node 0 the worse.
+    fn restore_with_two_remnants(backup: State) -> State {
+        let mut all = inventories(&cluster());
+        for (inventory, sequence) in all.iter_mut().zip([3, 0, 5]) {
+            inventory.boot.mark = FOUND;
+            inventory.copies.retain(|(group, _)| group.0 > 1);
+            let remnants = [0, 1].map(|id| (GroupId(id), CopyState::Incomplete, at(sequence)));
+            inventory.remnants.extend(remnants.into_iter().filter(|_| sequence > 0));
+        }
+        restore_from(backup, &all, RestoreOptions::default()).unwrap().0
+    }
+
+    fn boot(state: &mut State, node: NodeId, mark: Mark) {
+        let boot = Box::new(boot_of(node, mark, 100 + state.entries));
+        state.apply(Proposal { unix_ms: 0, commands: vec![Command::Boot(node, boot)] });
+    }
+
+    #[test]
+    fn a_disk_that_is_put_back_after_the_restore_is_the_best() {
+        let mut state = restore_with_two_remnants(cluster());
+        boot(&mut state, NodeId(0), FOUND);
+        assert_eq!(state.best_remnant(GroupId(0)), Some(NodeId(2)));
+        boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
+        assert_eq!(state.best_remnant(GroupId(0)), Some(NodeId(0)));
+    }
+
+    #[test]
+    fn a_node_that_was_blank_in_the_backup_can_be_the_best() {
+        let mut backup = cluster();
+        backup.node_mut(NodeId(2)).stale_as = ballast_wire::control::DiskAge::Blank;
+        backup.doubts[0].dropped_stale = Some(NodeId(2));
+        assert_eq!(restore_with_two_remnants(backup).best_remnant(GroupId(0)), Some(NodeId(2)));
+    }
+
+    #[test]
+    fn the_order_of_remnants_outlasts_a_salvage_that_is_not_carried_out() {
+        let mut state = restore_with_two_remnants(cluster());
+        let name = state.name_of(NodeId(2).into());
+        give(&mut state, [Order::Node { name, order: NodeOrder::Salvage }]);
+        assert_eq!(state.best_remnant(GroupId(0)), Some(NodeId(2)));
     }
 
     #[test]

@@ -257,6 +257,32 @@ fn a_node_that_was_being_rebuilt_is_listed_after_the_members_when_all_go_back() 
 }
 
 #[test]
+fn a_disk_that_was_blank_when_its_node_last_started_can_be_put_back() {
+    let mut s = Script::exclusive();
+    let members = [s.cast[0], s.cast[1], s.cast[2]];
+    let rebuilt = members.into_iter().max().expect("there are three");
+    s.kill(rebuilt);
+    s.replace_disk(rebuilt, None);
+    s.start(rebuilt);
+    s.run_for(seconds(10));
+    let images = members.map(|node| s.image(node));
+    s.write(block(0, 0));
+    s.run_for(seconds(10));
+    members.into_iter().for_each(|node| s.power_off(node));
+    let current = s.image(rebuilt);
+    for (node, image) in members.into_iter().zip(images) {
+        s.replace_disk(node, Some(image));
+        s.start(node);
+    }
+    s.run_for(seconds(5));
+    s.power_off(rebuilt);
+    s.replace_disk(rebuilt, Some(current));
+    s.start(rebuilt);
+    s.run_for(seconds(5));
+    assert_eq!(s.status().expect("there is a quorum").salvageable[0], name_of(rebuilt));
+}
+
+#[test]
 fn it_resumes_without_cutting_the_write_that_the_two_will_forget() {
     let mut s = Script::retaining(1 << 20);
     let c = s.cast[2];

@@ -113,7 +113,7 @@ impl Doubts {
     /// In `epoch` the acting set goes from `before` to `acting`, which may be the same.
     pub fn note_members(&mut self, before: &Members, acting: &Members, epoch: Epoch) {
         if acting.is_full() {
-            (self.former, self.dropped_stale, self.remnants) = Default::default();
+            (self.former, self.dropped_stale) = (None, None);
         } else if let Some(&node) = before.iter().find(|node| !acting.contains(node)) {
             let may_be_needed = acting.iter().any(|node| self.unproved.contains(node));
             let former = Former { node, dropped_in: epoch, may_be_needed };
