@@ -3,11 +3,11 @@
 use std::thread;
 use std::time::Duration;
 
-use ballast_verify::cluster::Cluster;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::raw::Raw;
 use crate::restart::boot;
-use crate::{MIB, eventually, nvme, refused, start};
+use crate::{MIB, eventually, nvme, options, refused, start};
 
 const REFUSAL: &str = "disk was in use when gateway-0 went away";
 
@@ -53,6 +53,27 @@ fn an_nvme_host_is_awaited_and_its_deleted_volumes_name_is_not_reused_until_an_o
     refused(&mut cluster.command("volume create disk --size 1M"), "volume forget-guests disk");
     cluster.run("volume forget-guests disk").unwrap();
     cluster.run("volume create disk --size 1M").unwrap();
+}
+
+#[test]
+fn no_increment_is_imported_under_an_awaited_guest() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let (base, change) = (cluster.scratch("base"), cluster.scratch("change"));
+    let (base, change) = (base.display(), change.display());
+    let source = cluster.create_volume("source", MIB).unwrap();
+    cluster.run("snapshot create source@1").unwrap();
+    assert_eq!(Raw::open(&source).unwrap().write(0, b"other"), 0);
+    for line in [
+        "create source@2".into(),
+        format!("export source@1 {base}"),
+        format!("export source@2 {change} --from source@1"),
+        format!("import {base} disk"),
+    ] {
+        cluster.run(&format!("snapshot {line}")).unwrap();
+    }
+    let _guest = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    cluster.terminate("gateway-1").unwrap();
+    refused(&mut cluster.command(&format!("snapshot import {change} disk")), "went away");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use ballast_map::{GatewayId, Peer, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::admin::{Error, EventKind, Order, SnapshotOrder, VolumeOrder};
+use crate::admin::{Error, EventKind, ImportStep, Order, SnapshotOrder, VolumeOrder};
 
 /// How many awaited names are kept that lead to nothing. The others are bounded as holders are.
 const DELETED_KEPT: usize = 4096;
@@ -105,6 +105,9 @@ impl State {
                 names.try_for_each(|name| self.check_guests(name))
             }
             Order::Snapshot { volume, order: SnapshotOrder::Rollback, .. } => {
+                self.check_guests(volume)
+            }
+            Order::Import { volume, step: ImportStep::Begin { .. }, .. } => {
                 self.check_guests(volume)
             }
             Order::Snapshot { order: SnapshotOrder::Clone(names), .. } => {

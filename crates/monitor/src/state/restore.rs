@@ -230,6 +230,10 @@ impl State {
             self.catalogue.skip_lost_ids();
             self.members.skip_lost_numbers();
         }
+        // A guest that has stayed up remembers the revision at which it was served.
+        for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
+            self.catalogue.get_mut(id).into_iter().for_each(|it| it.revision += leaps * LEAP);
+        }
         let known = std::mem::take(&mut self.monitors);
         self.start_at(epoch, config);
         // A configuration gives only a monitor's number and address.
@@ -722,6 +726,15 @@ mod tests {
         assert!(state.map.settings.given_up > backup.map.settings.given_up);
         let (restored, _) = restore(backup, &state).unwrap();
         assert_eq!(restored.map.settings.given_up, state.map.settings.given_up);
+    }
+
+    #[test]
+    fn a_volumes_revision_does_not_go_back() {
+        let (backup, mut state) = (cluster(), cluster());
+        give(&mut state, [true, false, true].map(|it| change("a", VolumeOrder::Share(it))));
+        let (restored, _) = restore(backup, &state).unwrap();
+        let revision = |state: &State| state.catalogue.find("a").unwrap().1.revision;
+        assert!(revision(&restored) > revision(&state));
     }
 
     #[test]

@@ -98,6 +98,10 @@ impl State {
     }
 
     pub(super) fn check_obstacles(&self, order: &Order) -> Result<(), Error> {
+        // It has waited only for the holders that are silent to be ended.
+        if matches!(order, Order::Volume { order: VolumeOrder::ForgetGuests, .. }) {
+            return Ok(());
+        }
         let obstacles = self.obstacles(order);
         let Some(&(id, _)) = obstacles.first() else { return Ok(()) };
         let users = obstacles.iter().filter(|(held, _)| *held == id);

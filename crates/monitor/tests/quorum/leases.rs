@@ -601,6 +601,35 @@ fn guests_are_forgotten_at_the_first_try_though_their_dead_gateway_still_holds_t
 }
 
 #[test]
+fn a_snapshots_readers_are_forgotten_though_its_volume_is_in_use() {
+    let quorum = &mut cluster();
+    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
+    stop_under_guest(quorum, "v@s");
+    about_snapshot(quorum, SnapshotOrder::Delete).unwrap();
+    let user = Gateway::boot(quorum, 2);
+    user.attach(quorum, 1).unwrap().unwrap();
+    let forget = Order::Volume { name: "v".into(), order: VolumeOrder::ForgetGuests };
+    let asked = Key(quorum.random().into());
+    quorum.submit(1, asked, Request::Order(forget));
+    user.renew_for(quorum, seconds(3));
+    assert!(matches!(quorum.answer(asked), Some(Ok(_))));
+}
+
+#[test]
+#[should_panic = "known issue awaited-1"]
+fn a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it() {
+    let quorum = &mut cluster();
+    let first = Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    assert!(Gateway::boot(quorum, 2).attach(quorum, 1).is_none());
+    quorum.run(seconds(30));
+    let back = Gateway::boot(quorum, 1);
+    back.attach(quorum, 1);
+    back.renew_for(quorum, seconds(2));
+    let taken_at = back.outcome(quorum, 1).unwrap().unwrap().taken_at;
+    assert!(taken_at <= first.revision, "known issue awaited-1: its vhost guest is shut out");
+}
+
+#[test]
 fn a_revoked_gateway_has_no_guests_to_await() {
     let quorum = &mut cluster();
     stop_under_guest(quorum, "v");

@@ -1,0 +1,20 @@
+# awaited-1, awaited-2, awaited-3, awaited-4: flaws in awaiting and in shutting out guests
+
+An independent tester found these with real guests, while trying to break the fixes of [clients-2](clients-2-a-waiting-guest-looked-closed.md) and [clients-6](clients-6-a-replaced-guest-came-back.md).
+
+| id | how it showed | cause | fix | test |
+| --- | --- | --- | --- | --- |
+| awaited-4 | After a restore of the monitors, a replaced vhost guest's old write landed on its successor's again. | The volume's revision went back to the backup's, below the one that the guest's keeper remembered. | A restore makes revisions leap, as it does epochs. | `a_volumes_revision_does_not_go_back` |
+| awaited-3 | An increment was imported under a guest that waited for its gateway, which then read the stream's data. | An import was not among the orders that an awaited name refuses. | Now it is. | `no_increment_is_imported_under_an_awaited_guest` |
+| awaited-2 | A snapshot's name could not be used again, and `forget-guests`, which the refusal named, was refused while the volume's VM ran. | The order needs silent holders to be ended, but was refused for live ones too. | It only waits for the silent. | `a_snapshots_readers_are_forgotten_though_its_volume_is_in_use` |
+
+Each test fails without its fix, and the tester's three scripts now pass. They cost nothing. A restore still forgets the takeovers and awaited names since its backup, as the runbook now says.
+
+## awaited-1 is open
+
+**How it shows.** A vhost guest's gateway dies. A client asks another gateway for the volume, and that one dies too while the first one's lease is waited out. The monitors grant it the volume all the same, and when it is ended they must
+assume that it has written. So the guest is shut out, and its VM must be restarted. No data is harmed. The fix of clients-6 caused this, and stays, since that bug lost data.
+
+**No fix has been tried,** for want of time. Granting a volume only to a gateway that has been heard within a second or two would narrow it. It cannot be closed that way, since a gateway may die just after its grant.
+
+**Test.** `a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it` is expected to fail.
