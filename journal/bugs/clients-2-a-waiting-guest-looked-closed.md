@@ -20,7 +20,7 @@ A revoked gateway's guests count for nothing, so a stolen credential holds up no
 
 **Afterwards.** In each of the tester's three cases the order was refused.
 
-**Cost.** After a host has died, a volume that it had open needs one more command before a rollback, a rename or the reuse of its name, unless it has been opened since. `Detach` and the monitors' state have a new field.
+**Cost.** After a host has died, a volume that it had open needs one more command before a rollback, a rename or the reuse of its name, unless it has been opened since or the gateway has been back for 20 s. So does a shared volume whose client has moved to another gateway, and one whose client closed it while its gateway was paused. Only the refusal shows that a name is awaited. `Detach` and the monitors' state have a new field.
 
 ## What is left: clients-2b
 

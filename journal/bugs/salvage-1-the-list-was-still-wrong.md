@@ -12,6 +12,8 @@ In each, no member of a group had a current copy, and following the list lost 64
 
 Each test fails without its fix, and the tester's four scripts now pass.
 
+The tester also read that a copy which is half removed would rank as a whole old one. It now counts as unfinished, as `a_large_group_is_removed_in_steps…` checks. Nobody showed that on real processes.
+
 **Cost.** After a restore, an older image that is put in place of an inventoried disk is listed first too, since nothing tells it from a current one.
 
 This list has been found wrong three times running, so treat it as advice: copy the disks before a salvage if you can.

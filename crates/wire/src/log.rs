@@ -155,7 +155,7 @@ pub enum CopyState {
     Incomplete,
     /// Every chunk is as the log's commit point says.
     Complete,
-    /// Being caught up. It counts as incomplete, and its chunks may be far behind its commit point.
+    /// Being caught up, or removed. It counts as incomplete, and its chunks may be far behind its commit point.
     Unfinished,
 }
 

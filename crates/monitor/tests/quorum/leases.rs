@@ -454,6 +454,25 @@ fn a_silent_source_is_waited_for_as_long_as_its_qemu_waits_and_no_longer() {
 }
 
 #[test]
+fn so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded() {
+    let quorum = &mut cluster();
+    let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
+    let Grant { volume, revision, .. } = source.attach(quorum, 1).unwrap().unwrap();
+    target.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin });
+    let (incarnation, revision) = (source.1, revision + 1);
+    source.say(quorum, FromGateway::Heeded { incarnation, volume, revision });
+    target.attach(quorum, 1).unwrap().unwrap();
+    let (is_awaited, has_written) = (true, true);
+    source.say(
+        quorum,
+        FromGateway::Detach { incarnation, token: 2, volume, is_awaited, has_written },
+    );
+    target.renew_for(quorum, seconds(70));
+    Gateway::boot(quorum, 2);
+    assert!(is_shared(quorum));
+}
+
+#[test]
 fn a_grant_says_when_another_gateway_last_took_the_volume_and_wrote() {
     let quorum = &mut cluster();
     let gateways = [1, 2, 3].map(|number| Gateway::boot(quorum, number));

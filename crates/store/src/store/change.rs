@@ -179,7 +179,7 @@ impl Store {
             self.remove(group);
             return true;
         }
-        self.set_state(group, CopyState::Incomplete);
+        self.set_state(group, CopyState::Unfinished);
         self.free(&keys);
         false
     }

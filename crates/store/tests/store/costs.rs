@@ -131,7 +131,7 @@ fn a_large_group_is_removed_in_steps_and_is_incomplete_meanwhile() {
     let mut rig = roomy();
     (0..5).for_each(|index| drop(rig.write(ChunkKey { index, ..KEY }, Span::block(0), 1)));
     assert!(!rig.store.remove_gradually(GROUP, 3));
-    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
+    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Unfinished);
     assert!(rig.store.remove_gradually(GROUP, 3) && rig.store.log(GROUP).is_none());
     assert_eq!(rig.store.free_segments(), rig.store.capacity_segments());
 }
