@@ -184,6 +184,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls still slow some rebuilds by more than half; it is open
 - [core-1](core-1-a-stall-of-every-disk.md): a stall of every disk sidelined whoever met it first
 - [core-2](core-2-probation-on-a-starved-fleet.md): a slow disk passed its probation on a starved fleet
+- [hosts-1](hosts-1-a-healed-node-among-slower-disks.md): a healed node was kept out when every disk had become slower
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors

@@ -6,7 +6,7 @@
 
 **Cause.** A probation ended once nothing had been proved against the node for long enough. On a starved fleet lags are excused, and trials of the disk prove nothing while many seem slow ([verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md)), or once the median has risen.
 
-**Fix.** Less is needed to keep a node out than to put it out. A probation does not end while the node's latest report shows no quick operation (`health/trials.rs`). Quick is measured by what the median node's probe takes when all is well, which a shortage raises only slowly.
+**Fix.** Less is needed to keep a node out than to put it out. A probation does not end while the node's latest report shows no quick operation (`health/trials.rs`). Quick is measured by what the median node's probe takes when all is well, which a shortage raises only slowly. That alone caused [hosts-1](hosts-1-a-healed-node-among-slower-disks.md).
 
 **Test.** `a_slow_disk_does_not_pass_its_probation_among_starved_hosts` fails without the fix. It also shows that the disk returns once it has healed, though the shortage goes on.
 

@@ -200,6 +200,20 @@ fn a_disk_stays_out_while_it_is_sick_and_returns_unaided_when_it_is_not() {
     assert_eq!(rig.verdicts().len(), 1);
 }
 
+#[test]
+fn a_healed_disk_returns_though_every_disk_has_become_slower() {
+    for (nodes, delay) in [(5, millis(15)), (9, millis(50))] {
+        let profile = Profile { requests_per_second: 100.0, ..Profile::default() };
+        let mut rig = Rig::new(Hardware::Fast, 1, nodes, profile);
+        rig.sicken(SLOW);
+        time_until(&mut rig, true, seconds(5));
+        (0..nodes).for_each(|node| rig.cluster.afflict(NodeId(node), Some(DiskFault::Slow(delay))));
+        time_until(&mut rig, false, seconds(50));
+        rig.run(seconds(10), |_, _| {});
+        assert_eq!(rig.verdicts().len(), 1);
+    }
+}
+
 /// With no copies it has no work, and passes nearly every probe.
 #[test]
 fn a_sick_disk_whose_copies_were_rebuilt_stays_out_until_it_is_readmitted() {

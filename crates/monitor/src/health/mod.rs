@@ -388,8 +388,10 @@ impl Health {
         self.norms =
             self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
         self.standard = Standard::of(peers().map(|(_, record)| &record.proof));
-        self.limits = Limits::of(now, self.norms.past, peers().map(|(_, record)| &record.trials));
-        let trials_tell = trials::are_telling(now, peers().map(|(_, record)| &record.trials));
+        let trials = peers().map(|(_, record)| &record.trials);
+        self.limits = Limits::of(now, self.norms.past, trials.clone());
+        let return_limits = Limits::for_return(now, self.norms.past, trials.clone());
+        let trials_tell = trials::are_telling(now, trials);
         self.usual_delay = median(peers().map(|(_, record)| record.account.corroborated()));
         let usual_lag = median(peers().map(|(_, record)| record.conduct.total()));
         // Only the first to meet such a stall lag, since the rest have no control to be compared with.
@@ -433,7 +435,7 @@ impl Health {
                     }
                     Some(Verdict::Readmit)
                         if node.state() == NodeState::Sidelined
-                            && !record.trials.seems_slow(now, self.norms.past) =>
+                            && !record.trials.seems_slow(now, return_limits) =>
                     {
                         NodeCommand::Readmit
                     }

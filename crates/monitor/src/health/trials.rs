@@ -13,8 +13,8 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_wire::vitals::{Bounds, Vitals};
 
-use super::median;
 use super::reflex::SLOWEST_KIND;
+use super::{median, quantile};
 
 /// What a disk may take beyond the slowest healthy kind.
 const SLACK: Duration = Duration::from_millis(5);
@@ -41,11 +41,26 @@ impl Limits {
         nodes: impl Iterator<Item = &'a Trials> + Clone,
     ) -> Self {
         Self([0, 1].map(|kind| {
-            let latest = nodes.clone().filter_map(|node| node.0[kind].latest);
-            let fresh = latest.filter(|(at, _)| now - *at < FRESH).map(|(_, quickest)| quickest);
+            let fresh = nodes.clone().filter_map(|node| node.0[kind].fresh(now));
             let has_quorum = fresh.clone().count() >= QUORUM;
             let typical = median(fresh).max(usual);
             has_quorum.then(|| limit(typical))
+        }))
+    }
+
+    /// Those for the end of a probation. A shortage of processors raises the median, but spares some
+    /// nodes. So a disk is allowed only for what has slowed the quickest quarter too, and twice that.
+    pub fn for_return<'a>(
+        now: Time,
+        usual: Duration,
+        nodes: impl Iterator<Item = &'a Trials> + Clone,
+    ) -> Self {
+        Self([0, 1].map(|kind| {
+            let fresh = nodes.clone().filter_map(|node| node.0[kind].fresh(now));
+            // A single report may be of the very disk in question.
+            let shared =
+                if fresh.clone().count() > 1 { quantile(fresh, 4) } else { Duration::ZERO };
+            Some(limit(usual).saturating_add(shared.saturating_mul(2)))
         }))
     }
 }
@@ -75,6 +90,13 @@ struct Series {
     suspect_until: Time,
 }
 
+impl Series {
+    /// The quickest operation of the last report, unless that is too old.
+    fn fresh(&self, now: Time) -> Option<Duration> {
+        self.latest.filter(|(at, _)| now - *at < FRESH).map(|(_, quickest)| quickest)
+    }
+}
+
 impl Trials {
     pub fn add(&mut self, now: Time, vitals: &Vitals, limits: Limits) {
         let reports = [vitals.reads.alone, vitals.writes.alone];
@@ -92,18 +114,18 @@ impl Trials {
         }
     }
 
-    /// Whether its last report showed nothing quick, where a probe takes the median node `usual` when
-    /// all is well. That may be for want of a processor, so it only puts off the end of a probation.
-    pub fn seems_slow(&self, now: Time, usual: Duration) -> bool {
-        let mut latest = self.0.iter().filter_map(|series| series.latest);
-        latest.any(|(at, quickest)| now - at < FRESH && quickest > limit(usual))
+    /// Whether its last report showed nothing quick. That may be for want of a processor, so it only
+    /// puts off the end of a probation.
+    pub fn seems_slow(&self, now: Time, limits: Limits) -> bool {
+        let mut pairs =
+            self.0.iter().zip(limits.0).filter_map(|(it, limit)| it.fresh(now).zip(limit));
+        pairs.any(|(quickest, limit)| quickest > limit)
     }
 
     /// What the disk lately took at its quickest, if it has been shown to be slow.
     pub fn slowness(&self, now: Time) -> Option<Duration> {
         let proven = self.0.iter().filter(|series| series.slow >= REPORTS);
-        let fresh = proven.filter_map(|series| series.latest).filter(|(at, _)| now - *at < FRESH);
-        fresh.map(|(_, quickest)| quickest).max()
+        proven.filter_map(|series| series.fresh(now)).max()
     }
 }
 
