@@ -5,6 +5,34 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The eleventh check: `50a30b71` and `49ff2a2e`
+
+A tester who wrote none of the code made a new check of 109 plays, with a judge that is itself checked by planted faults, and ran it on release builds with fresh seeds. The first reproducers of 47 known bugs are among the plays.
+
+On `50a30b71` and `ca5991f3`, at a load of 50 to 190 on 32 cores, none of 16 million judged answers was wrong. Aimed plays found [core-3](bugs/core-3-eio-after-a-rebuild.md) (P20, P56), core-1 (P60) and core-2 (P12), which are now mended.
+At a load over 100, four plays missed a limit of time once each, and were not traced: a starved rack beside a paused one held a write for 31 s (P63), a rebuild among stalls took 175 s (P48), a backlog lasted 30 s after a cut (P45), and one rebuild raised p99 27-fold (P8).
+Three storms also kept large writes waiting for up to 53 s. No limit was changed.
+
+The same plays were then run on `49ff2a2e`, with seed 1427000, though not by their author. **106 passed, and none of 3.7 million judged answers was wrong.** There were 1,294 kills, 3,263 pauses, 224 power cuts, 163 cuts and 23 restores.
+Two plays showed known issues. The third, the reproducer of guests-2, could not set itself up, since the order that it needs is now [refused](bugs/clients-2-a-waiting-guest-looked-closed.md).
+
+| result | rows |
+| --- | --- |
+| held in these plays | P1, P2, P4 to P17, P19 to P27, P29 to P60, P62 to P76, P78 to P82, P84 to P94, P98 to P101, P103. Of these, P34, P45, P64, P75, P81, P86, P88 to P90, P94, P98 to P101 and P103 were tried only in part |
+| **broken** in these plays | P3 and P18 (own-2). P28 (guests-8b) |
+| not checked | P61, P77, P83, P95 to P97, P102, P104 to P111 |
+
+The plays do not try the other [known issues](../README.md#known-issues), so the rows that those break are broken still.
+
+Other testers each took one part: the clients and connectors with real guests, the operator's tools, or the latest fixes. They found the bugs named clients, tools, recent, restores, marks, salvage, awaited and hosts in [the index](bugs/README.md).
+Nearly every round of them found something in the fixes of the round before, most often in restores and in the advice for a salvage. **So more bugs are likely to be there.** These leads were not followed:
+
+- An empty member that a restore has chosen writes a complete log, so a second restore without the real holder might go on empty with no refusal. If the real holders return after `--give-up-lost-groups`, `status` offers only the empty members.
+- If the best node is down, a salvage of the next takes its groups with no warning.
+- `init` overwrites the monitors' signing key if the rest of its directory is gone, and two at once both succeed. A scrub does not count the twins that it mends.
+- With 10 nodes of 24 starved of processors, most of those were sidelined, and a slow disk twice was not.
+- One NBD migration under QEMU 7.2's emulation gave a guest a wrong sector, though the disk was right. QEMU seems to have lost dirty pages, but no control was run.
+
 ## The tenth check: `c164cf2c`
 
 The ninth check's 67 plays were run again, unchanged, with seed 79363, in a debug build and beside the whole suite. **65 passed.** The two that failed are known issues: a proxy that has not been declared (guests-8b: the late write landed),

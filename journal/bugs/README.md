@@ -26,7 +26,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
-- [salvage-1 to salvage-4](salvage-1-the-list-was-still-wrong.md): in four more cases `status` listed a worse disk first
+- [salvage-1 to salvage-5](salvage-1-the-list-was-still-wrong.md): in five more cases `status` listed a worse disk first
 - [awaited-1 to awaited-5](awaited-1-flaws-in-awaiting-guests.md): flaws in awaiting and in shutting out guests; awaited-1 is open
 - [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
@@ -219,6 +219,16 @@ At a steady rate, p99 is about a fifth higher and the daemons use 3% more proces
 | writes' p99 at 20,000 requests a second, in ms | 0.87; 0.87; 0.92 | 1.10; 1.06; 0.91 |
 | cores used at that rate | 5.14; 5.11; 5.25 | 5.38; 5.33; 5.33 |
 
+It was taken once more after all but the last few fixes, again for 12 s and without LTO. The median peak is 3% lower, and 4% for each core, which is within the spread of the runs.
+
+| | 165251f | 830c78de |
+| --- | --- | --- |
+| small requests a second, at the peak | 168,650; 190,044; 177,396 | 175,852; 172,680; 167,537 |
+| the same for each core | 19,695; 21,565; 20,357 | 19,912; 19,547; 19,263 |
+| writes' p99 at that peak, in ms | 11.3; 7.0; 7.1 | 7.0; 7.1; 7.3 |
+| `rebuild-weak-20`: the worst window's p99, against healthy | not run again | 1.60; 1.64; 1.67 |
+| and the seconds until it is clean | not run again | 78; 83; 77 |
+
 These are the costs that an operator is most likely to meet.
 
 | fix | cost |
@@ -229,3 +239,8 @@ These are the costs that an operator is most likely to meet.
 | [streams-1](streams-1-another-base-of-the-same-name.md) | Exporting or importing an increment reads its whole base, unless the export says `--by-name`. |
 | [node2-5](node2-5-a-block-without-its-checksum.md) | Checksums are written twice, which takes 0.4% of each disk. |
 | [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. The monitors keep a proof for each group that has been wholly silent, and a read of a shared volume brings one. |
+| [clients-2](clients-2-a-waiting-guest-looked-closed.md) | After a gateway has stopped under a client, a rollback, a rename or the reuse of that name waits until it has been back for 20 s, or for `volume forget-guests`. |
+| [clients-6](clients-6-a-replaced-guest-came-back.md) | A vhost guest must be restarted if another gateway may have written to its volume while its own was away. |
+| [streams-5](streams-5-a-killed-import.md) | The volume of a killed import must be deleted or rolled back before it opens. |
+| [core-3](core-3-eio-after-a-rebuild.md) | A read waits for a dead or hung node that may have a block's one good copy, even after its rebuild, until it is declared lost. |
+| [verdicts-3](verdicts-3-a-sudden-shortage.md) | Six or more nodes that go silent at once in three or more domains are marked down after 1.0 s, where it was 0.36 s. |

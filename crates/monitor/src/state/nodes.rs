@@ -184,8 +184,11 @@ impl Node {
         let Self { disk, lineage, progress: Progress { mark, .. }, .. } = *self;
         let (age, continuity) = judge(LastSeen { disk, mark, lineage, incarnation: last }, boot);
         if age != DiskAge::Current || !is_still_stale {
+            // The disk that it had before it went stale is then no longer the latest.
+            let has_caught_up = self.stale_as != DiskAge::Current && !is_still_stale;
             self.stale_as = age;
             self.is_put_back = age != DiskAge::Current
+                && !has_caught_up
                 && boot.mark.incarnation < last
                 && boot.mark > self.put_back_beyond
                 && boot.mark.incarnation <= self.put_back_until;

@@ -539,6 +539,15 @@ mod tests {
     }
 
     #[test]
+    fn but_not_once_its_node_has_caught_up() {
+        let mut state = restore_with_two_remnants(cluster());
+        boot(&mut state, NodeId(0), FOUND);
+        state.doubts.iter_mut().for_each(|doubts| *doubts = doubts.settled());
+        boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
+        assert!(!state.nodes[&NodeId(0)].is_put_back);
+    }
+
+    #[test]
     fn a_node_that_was_blank_in_the_backup_can_be_the_best() {
         let mut backup = cluster();
         backup.node_mut(NodeId(2)).stale_as = ballast_wire::control::DiskAge::Blank;
