@@ -22,6 +22,9 @@ Two plays showed known issues. The third, the reproducer of guests-2, could not 
 | **broken** in these plays | P3 and P18 (own-2). P28 (guests-8b) |
 | not checked | P61, P77, P83, P95 to P97, P102, P104 to P111 |
 
+Of the 98 reproducers, on `f6c20773` and a busy machine, guests-8b showed its bug, and **so did promises-6:** with a starved rack beside a paused one, a request waited 45 s (P63). That is the second time, and it has not been traced.
+Three were skipped, and four no longer fit the program: store-4, vms-2, operator-11 and guests-2.
+
 The plays do not try the other [known issues](../README.md#known-issues), so the rows that those break are broken still.
 
 Other testers each took one part: the clients and connectors with real guests, the operator's tools, or the latest fixes. They found the bugs named clients, tools, recent, restores, marks, salvage, awaited and hosts in [the index](bugs/README.md).

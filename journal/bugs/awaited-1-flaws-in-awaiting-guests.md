@@ -1,4 +1,4 @@
-# awaited-1, awaited-2, awaited-3, awaited-4, awaited-5: flaws in awaiting and in shutting out guests
+# awaited-1, awaited-2, awaited-3, awaited-4, awaited-5, awaited-6: flaws in awaiting and in shutting out guests
 
 An independent tester found these with real guests, while trying to break the fixes of [clients-2](clients-2-a-waiting-guest-looked-closed.md) and [clients-6](clients-6-a-replaced-guest-came-back.md).
 
@@ -7,9 +7,10 @@ An independent tester found these with real guests, while trying to break the fi
 | awaited-4 | After a restore of the monitors, a replaced vhost guest's old write landed on its successor's again. | The volume's revision went back to the backup's, below the one that the guest's keeper remembered. | A restore makes revisions leap, as it does epochs. | `a_volumes_revision_does_not_go_back` |
 | awaited-3 | An increment was imported under a guest that waited for its gateway, which then read the stream's data. | An import was not among the orders that an awaited name refuses. | Now it is. | `no_increment_is_imported_under_an_awaited_guest` |
 | awaited-2 | A snapshot's name could not be used again, and `forget-guests`, which the refusal named, was refused while the volume's VM ran. | The order needs silent holders to be ended, but was refused for live ones too. | It only waits for the silent. | `a_snapshots_readers_are_forgotten_though_its_volume_is_in_use` |
-| awaited-5 | [clients-5](clients-5-a-source-was-locked-out.md) still happened if the source's gateway had stopped in good order, and the target's was then reloaded. | For that instant only the target seemed silent, so the shorter limit applied. | It applies only while every source is live. | `so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded` |
+| awaited-5 | [clients-5](clients-5-a-source-was-locked-out.md) still happened if the source's gateway had stopped in good order, and the target's was then reloaded. | For that instant only the target seemed silent, so the shorter limit applied. | It applies only once the target has itself been silent for that long. | `so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded` |
+| awaited-6 | If the source had closed the volume and the target then died, it stayed shared for ten minutes, not one. Another independent tester found it. | The first fix of awaited-5 applied the shorter limit only while every source was live. | As above. | `but_not_once_the_target_has_been_silent_for_a_minute` |
 
-Each test fails without its fix, and the tester's four scripts now pass. They cost nothing. A restore still forgets the takeovers and awaited names since its backup, as the runbook now says.
+Each test fails without its fix, and the testers' five scripts now pass. They cost nothing. A restore still forgets the takeovers and awaited names since its backup, as the runbook now says.
 
 ## awaited-1 is open
 

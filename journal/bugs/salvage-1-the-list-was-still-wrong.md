@@ -1,4 +1,4 @@
-# salvage-1, salvage-2, salvage-3, salvage-4, salvage-5: `status` still listed a worse disk first
+# salvage-1, salvage-2, salvage-3, salvage-4, salvage-5, salvage-6: `status` still listed a worse disk first
 
 An independent tester found these while trying to break the fixes of [restores-1](restores-1-a-salvage-after-a-restore.md) and [restores-4](restores-4-a-half-built-copy-was-salvaged.md).
 In each, no member of a group had a current copy, and following the list lost every write since the older image.
@@ -10,8 +10,9 @@ In each, no member of a group had a current copy, and following the list lost ev
 | salvage-3 | A node that was being rebuilt at the time of the backup was passed over. | The backup still called its disk blank. | The restore forgets that. | `a_node_that_was_blank_in_the_backup_can_be_the_best` |
 | salvage-4 | After a salvage that its node never carried out, the order was gone. | It was cleared when the salvage was ordered. | It is cleared once the group has been active. | `the_order_of_remnants_outlasts_a_salvage_that_is_not_carried_out` |
 | salvage-5 | Long after a restore and a salvage, any image from before them counted as put back. The fix of salvage-2 caused this, and another independent tester found it. | Nothing ended that rule when the node caught up. | No disk counts as put back at the first boot after its node has caught up. | `but_not_once_its_node_has_caught_up` |
+| salvage-6 | So did a disk that had been replaced long before, with no restore. That tester found this too. | The same. | The same. | The same. |
 
-Each test fails without its fix, and the testers' five scripts now pass.
+Each test fails without its fix, and the testers' six scripts now pass.
 
 The tester also read that a copy which is half removed would rank as a whole old one. It now counts as unfinished, as `a_large_group_is_removed_in_steps…` checks. Nobody showed that on real processes.
 

@@ -341,6 +341,11 @@ fn nor_one_that_a_killed_import_has_left_half_written() {
 
 #[test]
 fn what_a_killed_import_leaves_is_refused_everywhere_and_the_advice_works() {
+    // It has written nothing by the first of these, and something by the second.
+    [4 << 20, 24 << 20].into_iter().for_each(kill_imports_after);
+}
+
+fn kill_imports_after(bytes: usize) {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     two_snapshots(&cluster);
     fs::write(cluster.scratch("3"), noise(3, 32 * MIB)).unwrap();
@@ -354,7 +359,7 @@ fn what_a_killed_import_leaves_is_refused_everywhere_and_the_advice_works() {
         let stream = fs::read(cluster.scratch(file)).unwrap();
         let mut import = here(&cluster, &format!("snapshot import - {target}"));
         let mut import = import.stdin(Stdio::piped()).spawn().unwrap();
-        import.stdin.as_ref().unwrap().write_all(&stream[..24 << 20]).unwrap();
+        import.stdin.as_ref().unwrap().write_all(&stream[..bytes]).unwrap();
         import.kill().unwrap();
         import.wait().unwrap();
 

@@ -47,9 +47,9 @@ impl Migrations {
                 *seen = now;
             }
             let is_over = volume.migration == Some(Migration::End);
-            let is_live = |number: &u32| live.iter().any(|(id, _)| id.number == *number);
+            let is_long_gone = |life: &_| gateways.silence(now, *life) >= RETURN_LIMIT;
             let is_target_silent = !silent.is_empty()
-                && volume.sources.iter().all(is_live)
+                && silent.iter().all(is_long_gone)
                 && silent.iter().all(|(id, _)| !volume.sources.contains(&id.number));
             let limit = if is_target_silent { RETURN_LIMIT } else { ARRIVAL_LIMIT };
             if is_over {

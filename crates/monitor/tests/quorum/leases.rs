@@ -453,9 +453,8 @@ fn a_silent_source_is_waited_for_as_long_as_its_qemu_waits_and_no_longer() {
     }
 }
 
-#[test]
-fn so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded() {
-    let quorum = &mut cluster();
+/// Returns the target, a minute after the source has let go.
+fn migrate_from_absent_source(quorum: &mut Quorum) -> Gateway {
     let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
     let Grant { volume, revision, .. } = source.attach(quorum, 1).unwrap().unwrap();
     target.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin });
@@ -468,8 +467,23 @@ fn so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded() {
         FromGateway::Detach { incarnation, token: 2, volume, is_awaited, has_written },
     );
     target.renew_for(quorum, seconds(70));
-    Gateway::boot(quorum, 2);
+    target
+}
+
+#[test]
+fn so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded() {
+    let quorum = &mut cluster();
+    let target = migrate_from_absent_source(quorum);
+    Gateway::boot_lane(quorum, target.0);
     assert!(is_shared(quorum));
+}
+
+#[test]
+fn but_not_once_the_target_has_been_silent_for_a_minute() {
+    let quorum = &mut cluster();
+    migrate_from_absent_source(quorum);
+    quorum.run(seconds(65));
+    assert!(!is_shared(quorum));
 }
 
 #[test]
