@@ -68,7 +68,7 @@ def _translated(method):
 class BallastDriver(driver.VolumeDriver):
     """Volumes in a Ballast cluster."""
 
-    VERSION = "0.2.0"
+    VERSION = "0.3.0"
     SUPPORTS_ACTIVE_ACTIVE = True
 
     def __init__(self, *args, **kwargs):
