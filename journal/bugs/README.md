@@ -27,6 +27,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
 - [salvage-1 to salvage-6](salvage-1-the-list-was-still-wrong.md): in six more cases `status` listed a worse disk first
+- [serial numbers](serial-numbers.md): two disks of one guest had the same serial number
 - [awaited-1 to awaited-6](awaited-1-flaws-in-awaiting-guests.md): flaws in awaiting and in shutting out guests; awaited-1 is open
 - [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts

@@ -207,7 +207,7 @@ impl Stage {
             return Self::Io;
         }
         let namespace = |name: &str| Namespace {
-            name: name.into(),
+            serial: name.into(),
             size: 1 << 32,
             is_read_only: false,
             cluster: 1,

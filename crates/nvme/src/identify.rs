@@ -31,8 +31,8 @@ mod structure {
 /// A volume or snapshot, as a host sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Namespace {
-    /// Its first 20 bytes are the serial number.
-    pub name: String,
+    /// Up to 20 bytes.
+    pub serial: String,
     /// In bytes.
     pub size: u64,
     /// Whether it is a snapshot.
@@ -76,7 +76,7 @@ pub(crate) fn page(
 
 /// The comments give the specification's names for the fields.
 fn controller(page: &mut [u8], subsystem: &str, namespace: Option<&Namespace>) {
-    page.set_text(4, 20, namespace.map_or("discovery", |it| &it.name)); // SN
+    page.set_text(4, 20, namespace.map_or("discovery", |it| &it.serial)); // SN
     page.set_text(24, 40, "Ballast"); // MN
     page.set_text(64, 8, env!("CARGO_PKG_VERSION")); // FR
     page.set(77, [MAX_BYTES_SHIFT]); // MDTS

@@ -13,7 +13,6 @@ const SECTORS_IN_BLOCK: u16 = 8;
 const MAX_SEGMENTS: u32 = 126;
 const MAX_SEGMENT_BYTES: u32 = 256 << 10;
 const MAX_DISCARD_SECTORS: u32 = 1 << 21;
-const SERIAL_LEN: usize = 20;
 const MAY_UNMAP: u32 = 1;
 
 /// Flush is not among them. The guest then knows that every answered write is durable, and saves
@@ -189,11 +188,9 @@ fn data_len(len: u64) -> Result<u32, Status> {
     if is_valid { Ok(len.clamped::<u32>()) } else { Err(Status::Failed) }
 }
 
-/// As much of the volume's name as fits. A guest shows it in `/dev/disk/by-id`.
-pub fn put_serial(name: &str, writable: &mut Buffers, memory: &Memory) -> Result<(), Status> {
-    let mut serial = name.as_bytes().to_vec();
-    serial.resize(SERIAL_LEN.min(writable.len.exact::<usize>()), 0);
-    Ok(writable.write(memory, &serial)?)
+/// As much as fits.
+pub fn put_serial(serial: &[u8], writable: &mut Buffers, memory: &Memory) -> Result<(), Status> {
+    Ok(writable.write(memory, &serial[..serial.len().min(writable.len.exact::<usize>())])?)
 }
 
 pub fn put_data(

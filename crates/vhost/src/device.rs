@@ -21,6 +21,8 @@ use crate::withheld::{Completion, Withheld};
 /// One virtual machine's disk: its control socket, its memory and its queues.
 pub struct Device {
     pub(crate) name: String,
+    /// The disk's serial number, padded with zeroes.
+    pub serial: [u8; 20],
     is_read_only: bool,
     /// Nothing until the volume is open.
     pub(crate) size: Option<u64>,
@@ -106,6 +108,7 @@ impl Device {
             // Only a snapshot's name has one.
             is_read_only: name.contains('@'),
             name,
+            serial: [0; 20],
             size: None,
             postponed: None,
             slots,
@@ -282,7 +285,7 @@ impl Device {
                 return Ok(Taken::Command(self.pending.insert(pending) as u64, command));
             }
             Ok(None) if matches!(request, Ok(Request::GetSerial)) => {
-                block::put_serial(&self.name, &mut pending.writable, memory)
+                block::put_serial(&self.serial, &mut pending.writable, memory)
             }
             result => result.map(|_| ()),
         };

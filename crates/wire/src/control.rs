@@ -759,6 +759,8 @@ pub struct Grant {
     pub revision: u64,
     /// Its size in bytes.
     pub size: u64,
+    /// What a guest sees as its disk's serial number.
+    pub serial: crate::Serial,
     /// Goes with each request to a node. With a view it opens nothing, and each level has its own.
     pub pass: Pass,
     /// The gateway waits for this map before it acts on the grant.

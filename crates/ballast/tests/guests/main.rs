@@ -29,6 +29,7 @@ mod reconnect;
 mod reload;
 mod restart;
 mod rings;
+mod serials;
 mod snapshots;
 mod space;
 mod takeover;

@@ -130,10 +130,11 @@ impl Guest for Connection {
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
         self.handle_messages()?;
-        if let Some(grant) = intake.gateway.grant_of(intake.client)
-            && let Err(error) = self.note.update(&self.device, grant)
-        {
-            tracing::error!("cannot note which vhost-user-blk guest has a volume: {error}");
+        if let Some(grant) = intake.gateway.grant_of(intake.client) {
+            self.device.serial = grant.serial.0;
+            if let Err(error) = self.note.update(&self.device, grant) {
+                tracing::error!("cannot note which vhost-user-blk guest has a volume: {error}");
+            }
         }
         if self.is_succeeding() {
             return Ok(match std::mem::replace(&mut self.succession, Succession::Begun) {

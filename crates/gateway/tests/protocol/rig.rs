@@ -32,6 +32,7 @@ pub fn grant() -> Grant {
         volume: VolumeId(1),
         revision: 1,
         size: 1 << 30,
+        serial: Default::default(),
         pass: Default::default(),
         epoch: Epoch(5),
         exclusive: true,

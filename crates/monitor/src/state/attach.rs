@@ -152,6 +152,7 @@ impl State {
             volume: id,
             revision: volume.revision,
             size: volume.size,
+            serial: volume.serial(),
             pass: pass.unwrap_or_default(),
             epoch: self.map.epoch,
             exclusive: !volume.is_shared(),

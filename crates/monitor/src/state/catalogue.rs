@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use ballast_map::{Epoch, GatewayId, Incarnation, VolumeId};
+use ballast_wire::Serial;
 use ballast_wire::control::{Limits, Migration};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,9 @@ pub struct Catalogue {
 pub struct Volume {
     pub name: String,
     pub size: u64,
+    /// Set for those that format 7 stored, whose guests know them by [`Serial::cut`].
+    #[serde(default = "is_from_format_7")]
+    pub has_cut_serial: bool,
     pub limits: Limits,
     pub granted_to: Option<Vec<String>>,
     /// The NVMe hosts that may use it and its snapshots.
@@ -59,7 +63,16 @@ pub struct Volume {
     pub uses: u64,
 }
 
+/// Only format 7 lacks the field.
+fn is_from_format_7() -> bool {
+    true
+}
+
 impl Volume {
+    pub fn serial(&self) -> Serial {
+        if self.has_cut_serial { Serial::cut(&self.name) } else { Serial::of(&self.name) }
+    }
+
     pub fn is_shared(&self) -> bool {
         self.shared_since.is_some()
     }
@@ -186,7 +199,9 @@ impl Catalogue {
             let id = ids.remove(&name).expect("it is listed");
             let renamed = format!("{new}{}", &name[old.len()..]);
             ids.insert(renamed.clone(), id);
-            self.volumes.get_mut(&id).expect("it is listed").name = renamed;
+            let volume = self.volumes.get_mut(&id).expect("it is listed");
+            volume.has_cut_serial &= Serial::cut(&renamed) == Serial::cut(&name);
+            volume.name = renamed;
         }
         Ok(())
     }

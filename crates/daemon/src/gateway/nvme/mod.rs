@@ -202,8 +202,8 @@ impl Target {
         let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
         // Only a snapshot's name has one.
         let is_read_only = name.contains('@');
-        let (cluster, volume) = (self.cluster.0, grant.volume.0);
-        Ok((claim, Namespace { name, size: grant.size, is_read_only, cluster, volume }))
+        let (cluster, volume, serial) = (self.cluster.0, grant.volume.0, grant.serial.to_string());
+        Ok((claim, Namespace { serial, size: grant.size, is_read_only, cluster, volume }))
     }
 }
 
