@@ -1,0 +1,287 @@
+//! Which gateways have which volumes open.
+//!
+//! A gateway that holds a lease reads without confirming, so nobody else may write until it has
+//! let go: by detaching, by heeding the news that the volume is shared, or by being ended once the
+//! leader has waited its lease out. A gateway's boot ends its last incarnation at once, but that
+//! one's holdings stay, and bar *other* gateways until they too have been waited out: the boot may
+//! have been a stray, with the incarnation still alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::map::{Change, GatewayId, Incarnation, Peer, Version, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::writers::GivenBack;
+use super::{GatewayCommand, State, Volume};
+use crate::admin::EventKind;
+
+const DETACHES_KEPT: usize = 1024;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Gateway {
+    pub name: String,
+    /// Of the latest boot.
+    pub nonce: u64,
+    pub version: Version,
+    /// Its latest life, even if that has ended, and the one before.
+    pub latest: Incarnation,
+    pub previous: Incarnation,
+    pub volumes: BTreeSet<VolumeId>,
+    pub given_back: GivenBack,
+    /// The token of each volume's last detach, and the highest such token that has been forgotten.
+    pub detached: BTreeMap<VolumeId, u64>,
+    pub forgotten: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub incarnation: Incarnation,
+    pub token: u64,
+    /// The latest revision of the volume that the gateway is known to act on.
+    pub heeded: u64,
+    /// The gateway has said that it has the grant. It may have given up before that came.
+    pub accepted: bool,
+    /// The token with which it last said that the volume has no clients.
+    pub deserted: u64,
+    /// The revision at which it attached the volume, unless that was shared.
+    pub took_at: Option<u64>,
+}
+
+impl Gateway {
+    /// Whether a request with this token has been overtaken by a detach.
+    pub(crate) fn has_detached(&self, volume: VolumeId, token: u64) -> bool {
+        self.detached.get(&volume).copied().max(self.forgotten) >= Some(token)
+    }
+
+    fn note_detach(&mut self, volume: VolumeId, token: u64) {
+        let last = self.detached.entry(volume).or_default();
+        *last = token.max(*last);
+        if self.detached.len() > DETACHES_KEPT {
+            let oldest = self.detached.values().copied().min();
+            self.detached.retain(|_, token| Some(*token) != oldest);
+            self.forgotten = self.forgotten.max(oldest);
+        }
+    }
+}
+
+impl Holder {
+    /// Whether it has the volume only for the writes of clients that have gone.
+    pub(crate) fn is_deserted(&self) -> bool {
+        self.deserted > self.token
+    }
+}
+
+impl Volume {
+    /// The lane of `gateway`'s machine on which `life` holds the volume, if it still does.
+    pub(crate) fn lane_of(&self, gateway: GatewayId, life: Incarnation) -> Option<GatewayId> {
+        let mut lanes = self.holders.iter().filter(|(id, _)| id.number == gateway.number);
+        lanes.find(|(_, holder)| holder.incarnation == life).map(|(id, _)| *id)
+    }
+
+    fn remove_holder(&mut self, id: GatewayId) {
+        let Some(took_at) = self.holders.remove(&id).and_then(|it| it.took_at) else { return };
+        let latest = self.takers.entry(id.number).or_default();
+        *latest = took_at.max(*latest);
+        if self.takers.len() > 2 {
+            let oldest = self.takers.values().copied().min();
+            self.takers.retain(|_, at| Some(*at) != oldest);
+        }
+    }
+}
+
+impl State {
+    pub(crate) fn is_current(&self, gateway: GatewayId, incarnation: Incarnation) -> bool {
+        self.map.gateways.get(&gateway) == Some(&incarnation)
+    }
+
+    /// The gateways that have `volume` open, as far as the monitor knows.
+    pub(crate) fn users_of(&self, volume: &Volume) -> impl Iterator<Item = GatewayId> {
+        let live = volume.holders.iter().filter(|(id, it)| self.is_current(**id, it.incarnation));
+        live.map(|(id, _)| *id)
+    }
+
+    /// The holders that keep `gateway` from attaching `volume`.
+    pub(crate) fn rivals(
+        &self,
+        volume: &Volume,
+        gateway: GatewayId,
+    ) -> Vec<(GatewayId, Incarnation)> {
+        let rivals = volume.holders.iter().filter(|(id, holder)| {
+            let is_predecessor =
+                id.number == gateway.number && !self.is_current(**id, holder.incarnation);
+            let has_lease = volume.shared_since.is_none_or(|since| holder.heeded < since);
+            **id != gateway && !is_predecessor && (has_lease || !volume.is_shared_with(gateway))
+        });
+        rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
+    }
+
+    pub(super) fn boot_gateway(
+        &mut self,
+        id: GatewayId,
+        nonce: u64,
+        name: String,
+        version: Version,
+    ) {
+        if !version.knows(self.map.settings.format) {
+            return;
+        }
+        let previous = self.map.gateways.get(&id).copied();
+        if let Some(previous) = previous {
+            if self.gateways[&id].nonce == nonce {
+                return;
+            }
+            self.fence(id, previous);
+        }
+        let incarnation = self.next_incarnation();
+        let gateway = self.gateways.entry(id).or_default();
+        (gateway.name, gateway.nonce, gateway.version) = (name, nonce, version);
+        (gateway.previous, gateway.latest) = (gateway.latest, incarnation);
+        (gateway.detached, gateway.forgotten) = Default::default();
+        self.change(Change::Gateway(id, Some(incarnation)));
+    }
+
+    pub(super) fn command_gateway(
+        &mut self,
+        id: GatewayId,
+        life: Incarnation,
+        command: GatewayCommand,
+    ) {
+        match command {
+            GatewayCommand::End => self.end_gateway(id, life),
+            _ if !self.is_current(id, life) => {}
+            GatewayCommand::Retire => self.retire(id, life),
+            GatewayCommand::Attach { volume, token, resumes } => {
+                let is_held = |old| self.catalogue.get(volume)?.lane_of(id, old);
+                if resumes.is_none_or(|old| is_held(old).is_some())
+                    || self.holder(id, life, volume).is_some()
+                {
+                    self.attach(id, life, volume, token);
+                }
+            }
+            GatewayCommand::Detach { volume, token, is_awaited, has_written } => {
+                self.gateway_mut(id).note_detach(volume, token);
+                if let Some(holder) =
+                    self.holder_mut(id, life, volume).filter(|it| it.token <= token)
+                {
+                    holder.took_at.take_if(|_| !has_written);
+                    if is_awaited {
+                        self.await_guests(id, volume);
+                    }
+                    self.release(id, volume);
+                    self.review_passes(volume);
+                }
+            }
+            GatewayCommand::Deserted { volume, token } => {
+                if let Some(holder) = self.holder_mut(id, life, volume) {
+                    holder.deserted = holder.deserted.max(token);
+                }
+            }
+            GatewayCommand::Flattened { volume, done } => {
+                if self.may_flatten(id, life, volume) {
+                    self.note_flattened(volume, done);
+                }
+            }
+            GatewayCommand::Heeded { volume, revision } => {
+                let latest = self.catalogue.get(volume).map_or(0, |volume| volume.revision);
+                if let Some(holder) = self.holder_mut(id, life, volume) {
+                    holder.accepted |= revision >= holder.heeded;
+                    holder.heeded = holder.heeded.max(revision.min(latest));
+                }
+            }
+        }
+    }
+
+    fn attach(&mut self, id: GatewayId, incarnation: Incarnation, volume_id: VolumeId, token: u64) {
+        let (Some(volume), gateway) = (self.catalogue.get(volume_id), &self.gateways[&id]) else {
+            return;
+        };
+        let is_barred = !volume.is_granted_to(&gateway.name) || !self.rivals(volume, id).is_empty();
+        if is_barred || gateway.has_detached(volume_id, token) {
+            return;
+        }
+        self.awaited.note_opened(&volume.name, id, volume.is_shared());
+        if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
+            holder.token = holder.token.max(token);
+            return;
+        }
+        self.gateway_mut(id).volumes.insert(volume_id);
+        let volume = self.catalogue.get_mut(volume_id).expect("just seen");
+        volume.uses += 1;
+        // A stray grant from an earlier attachment must be older than this one.
+        volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
+        volume.remove_holder(id);
+        let took_at = (!volume.is_shared()).then_some(volume.revision);
+        volume.holders.insert(
+            id,
+            Holder {
+                incarnation,
+                token,
+                heeded: volume.revision,
+                accepted: false,
+                deserted: 0,
+                took_at,
+            },
+        );
+        self.review_passes(volume_id);
+    }
+
+    fn end_gateway(&mut self, id: GatewayId, incarnation: Incarnation) {
+        if self.is_current(id, incarnation) {
+            self.retire(id, incarnation);
+            let detail = "it stopped answering, and its volumes were taken from it";
+            self.record(EventKind::Takeover, self.name_of(Peer::Gateway(id)), detail);
+        }
+        self.held_by(id, incarnation).into_iter().for_each(|volume| self.release(id, volume));
+    }
+
+    fn retire(&mut self, id: GatewayId, incarnation: Incarnation) {
+        self.fence(id, incarnation);
+        self.change(Change::Gateway(id, None));
+    }
+
+    fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
+        for volume in self.held_by(id, incarnation) {
+            self.await_guests(id, volume);
+            self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
+            self.forest.note_fence(volume, self.step.epoch);
+        }
+    }
+
+    fn held_by(&self, id: GatewayId, incarnation: Incarnation) -> Vec<VolumeId> {
+        let volumes = self.gateways.get(&id).into_iter().flat_map(|gateway| &gateway.volumes);
+        volumes.copied().filter(|&volume| self.holder(id, incarnation, volume).is_some()).collect()
+    }
+
+    pub(crate) fn holder(
+        &self,
+        id: GatewayId,
+        life: Incarnation,
+        volume: VolumeId,
+    ) -> Option<&Holder> {
+        let holder = self.catalogue.get(volume)?.holders.get(&id);
+        holder.filter(|holder| holder.incarnation == life)
+    }
+
+    fn holder_mut(
+        &mut self,
+        id: GatewayId,
+        life: Incarnation,
+        volume: VolumeId,
+    ) -> Option<&mut Holder> {
+        let holder = self.catalogue.get_mut(volume)?.holders.get_mut(&id);
+        holder.filter(|holder| holder.incarnation == life)
+    }
+
+    pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
+        if let Some(written) = self.written_through(volume) {
+            let unix_ms = self.step.unix_ms;
+            self.gateway_mut(id).given_back.note(written, unix_ms);
+        }
+        self.gateway_mut(id).volumes.remove(&volume);
+        self.catalogue.get_mut(volume).expect("it is held").remove_holder(id);
+    }
+
+    fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {
+        self.gateways.get_mut(&id).expect("the gateway has booted")
+    }
+}

@@ -1,0 +1,415 @@
+//! The last step of applying an entry: plans every group that it may have touched.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
+use crate::wire::{DiskAge, Promotion};
+use ballast_cast::Cast;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::homes::FULLEST;
+use super::nodes::nodes_of;
+use super::plan::{self, Fitness, Fleet, Standing};
+use super::{Doubts, GroupCommand, Node, Presence, State};
+
+/// A node that cannot talk with this many others is itself the problem.
+const ISOLATED: usize = 2;
+/// The percentage of a disk that repair can fill.
+const USABLE: i64 = 98;
+
+impl State {
+    /// So many nodes have just gone silent that the cause is surely one that will pass, and that
+    /// copying their data would swamp the rest.
+    pub(crate) fn is_blackout(&self) -> bool {
+        let homes = || self.nodes.values().filter(|node| node.takes_data());
+        let down = homes().filter(|node| node.state() == NodeState::Down).count();
+        down >= 4 && down * 5 >= homes().count() * 2
+    }
+
+    pub(super) fn plan_groups(&mut self) {
+        if self.step.cuts_changed {
+            // One cut can change the standing of any node that has another.
+            for &(from, to) in &self.cuts {
+                self.step.nodes.extend(nodes_of(from, to));
+            }
+        }
+        let homes = self.step.homes_outdated.then(|| self.place_homes());
+        let mut commands = BTreeMap::<GroupId, Vec<GroupCommand>>::new();
+        for (id, interval, command) in std::mem::take(&mut self.step.groups) {
+            if self.map.group(id).is_some_and(|group| group.interval == interval) {
+                commands.entry(id).or_default().push(command);
+            }
+        }
+        let mut ids = self.unsettled_groups(homes.as_deref());
+        ids.extend(commands.keys());
+        ids.extend(self.step.lag_changed.iter().flat_map(|node| self.groups_of(*node)));
+        ids.sort_unstable();
+        ids.dedup();
+        if ids.is_empty() && self.fleet.is_none() {
+            return;
+        }
+        let mut fleet = self.take_fleet();
+        for id in ids {
+            let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
+            fleet.credit_substitutes(&self.map.groups[id.0 as usize], 1);
+            self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
+            fleet.credit_substitutes(&self.map.groups[id.0 as usize], -1);
+        }
+        self.fleet = Some(fleet);
+    }
+
+    /// A group that is not at rest may be waiting for any node, so any news concerns it.
+    fn unsettled_groups(&self, homes: Option<&[Members]>) -> Vec<GroupId> {
+        if self.step.nodes.is_empty() && homes.is_none() {
+            return Vec::new();
+        }
+        let is_quiet = |node: &NodeId| self.map.is_alive(*node) && !self.step.nodes.contains(node);
+        let quiet: FxHashSet<_> = self.nodes.keys().copied().filter(is_quiet).collect();
+        let unsettled = self.map.all_groups().filter(|(id, group)| {
+            let index = id.0 as usize;
+            let at_home = |node| group.home.contains(node) && quiet.contains(node);
+            let at_rest = group.acting.is_full() && group.acting.iter().all(at_home);
+            let moved = homes.is_some_and(|homes| homes[index] != group.home);
+            let has_outsiders = !group.learners.is_empty() || !group.former_holders.is_empty();
+            !at_rest || moved || has_outsiders || !self.doubts[index].stale.is_empty()
+        });
+        unsettled.map(|(id, _)| id).collect()
+    }
+
+    fn plan_group(
+        &mut self,
+        id: GroupId,
+        home: Option<Members>,
+        commands: Vec<GroupCommand>,
+        fleet: &Fleet,
+    ) {
+        let mut group = self.map.groups[id.0 as usize].clone();
+        let mut doubts = std::mem::take(&mut self.doubts[id.0 as usize]);
+        let old_acting = group.acting.clone();
+        group.home = home.unwrap_or(group.home);
+        // A restart ends the interval, and with it whatever the primary said in that interval.
+        let mut new_interval = self.note_restarts(&group, &mut doubts);
+        let is_witnessed = !new_interval && commands.contains(&GroupCommand::HeldUp);
+        for command in commands {
+            if !new_interval {
+                new_interval = self.command_group(&mut group, &mut doubts, command, fleet);
+            }
+        }
+        let members = group.acting.clone();
+        group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
+        assert_plan_is_safe(&members, &group, &doubts);
+        doubts.note_members(&members, &group.acting, self.step.epoch);
+        self.note_former_holders(id, &mut group, fleet);
+        doubts.last_hopes.retain(|node| group.former_holders.contains(node));
+        if new_interval || group.acting != old_acting {
+            group.interval = self.step.epoch;
+        }
+        group.emergency = self.is_emergency(&group, &doubts);
+        self.doubts[id.0 as usize] = doubts;
+        if group != self.map.groups[id.0 as usize] {
+            if group.has_same_nodes(&self.map.groups[id.0 as usize]) {
+                self.step.recast.push(id);
+            }
+            assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
+            self.change(Change::Group(id, group));
+        }
+    }
+
+    /// Whoever the planned `group` has no more place for may still hold a copy.
+    fn note_former_holders(&self, id: GroupId, group: &mut Group, fleet: &Fleet) {
+        let old = &self.map.groups[id.0 as usize];
+        let kept = std::mem::take(&mut group.former_holders);
+        for node in kept.into_iter().chain(old.nodes()).chain(old.home.clone()) {
+            if !group.informs(node) && !fleet.is_lost(node) {
+                group.former_holders.push(node);
+            }
+        }
+    }
+
+    /// The groups that keep `node` only for their lost blocks do without it from now on.
+    pub(super) fn give_up_last_hope(&mut self, node: NodeId) {
+        let groups = self.map.all_groups().zip(&self.doubts);
+        let kept = groups.filter(|(_, doubts)| doubts.last_hopes.contains(&node));
+        let kept: Vec<_> = kept.map(|((id, group), _)| (id, group.clone())).collect();
+        for (id, mut group) in kept {
+            group.former_holders.retain(|it| *it != node);
+            self.doubts[id.0 as usize].last_hopes.retain(|it| *it != node);
+            self.change(Change::Group(id, group));
+        }
+    }
+
+    fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
+        let mut restarted = false;
+        for &node in &group.acting {
+            let Some(&continuity) = self.step.booted.get(&node) else { continue };
+            restarted = true;
+            doubts.note_restart(node, continuity, self.nodes[&node].progress.marked_in);
+        }
+        restarted
+    }
+
+    /// Says whether the interval is over.
+    fn command_group(
+        &mut self,
+        group: &mut Group,
+        doubts: &mut Doubts,
+        command: GroupCommand,
+        fleet: &Fleet,
+    ) -> bool {
+        match command {
+            GroupCommand::Active => *doubts = doubts.settled(),
+            GroupCommand::HeldUp => {}
+            GroupCommand::Stale(nodes) => {
+                let members = nodes.into_iter().filter(|node| group.acting.contains(node));
+                members.for_each(|node| doubts.note_stale(node));
+            }
+            GroupCommand::Full(node) if group.acting.contains(&node) => {
+                doubts.note_full(node, &group.acting)
+            }
+            GroupCommand::Full(_) => {}
+            GroupCommand::NewInterval => return true,
+            GroupCommand::Spare(nodes) => group.former_holders.retain(|it| !nodes.contains(it)),
+            GroupCommand::LastHopes(nodes) => doubts.last_hopes = nodes,
+            GroupCommand::Slow(node) => doubts.note_slow(node, group),
+            GroupCommand::PassOver(node) if group.acting.contains(&node) => doubts.pass_over(node),
+            GroupCommand::PassOver(_) => {}
+            GroupCommand::Forgive(node) => doubts.forgive(node),
+            GroupCommand::Sound(nodes) => {
+                if self.is_sound(group.primary(), doubts) {
+                    doubts.stale.retain(|node| !nodes.contains(node));
+                }
+            }
+            GroupCommand::Salvage(node) => {
+                if !group.acting.contains(&node) {
+                    let mut members = group.acting.iter();
+                    let rival = members.position(|other| fleet.clash(group, node, *other));
+                    match rival {
+                        Some(at) => group.acting[at] = node,
+                        None => group.acting.push(node),
+                    }
+                }
+                doubts.stale.retain(|stale| *stale != node);
+                doubts.salvage_in = self.step.epoch;
+                return true;
+            }
+            GroupCommand::Promote(promotion) => {
+                self.promote(group, doubts, promotion, fleet);
+                // Granted or not: the primary waits for the learner until the interval changes.
+                return true;
+            }
+        }
+        false
+    }
+
+    fn promote(&mut self, group: &mut Group, doubts: &mut Doubts, asked: Promotion, fleet: &Fleet) {
+        let Promotion { learner, incarnation, .. } = asked;
+        if self.incarnation_of(learner) != Some(incarnation) || !fleet.is_alive(learner) {
+            return;
+        }
+        let progress = &mut self.node_mut(learner).progress;
+        progress.bytes_copied = progress.bytes_copied.max(asked.bytes_copied);
+        let (primary, before) = (group.primary(), group.acting.clone());
+        if !group.acting.contains(&learner) {
+            let is_wanted = group.learner(learner).is_some_and(|learner| learner.wanted);
+            let acting = plan::promote(group, learner, doubts, fleet).filter(|_| is_wanted);
+            let Some(acting) = acting else { return };
+            group.acting = acting;
+        }
+        // A primary feeds a learner only once it knows that it has everything.
+        for list in [&mut doubts.stale, &mut doubts.unproved] {
+            list.retain(|node| *node != learner && *node != primary);
+        }
+        doubts.note_members(&before, &group.acting, self.step.epoch);
+    }
+
+    /// Whether a member is alive, and nothing is known against its copy.
+    pub(crate) fn is_sound(&self, node: NodeId, doubts: &Doubts) -> bool {
+        self.map.is_alive(node) && !doubts.stale.contains(&node)
+    }
+
+    /// Other repair yields only to a group whose survivor is allowed to feed a second copy.
+    fn is_emergency(&self, group: &Group, doubts: &Doubts) -> bool {
+        let (primary, others) = (group.primary(), &group.acting[1..]);
+        let is_sound = |node: &NodeId| self.is_sound(*node, doubts);
+        let any_alive = others.iter().any(|node| self.map.is_alive(*node));
+        let all_lost = others.iter().all(|node| self.map.state_of(*node) == NodeState::Lost);
+        let may_feed = !doubts.unproved.contains(&primary)
+            || all_lost
+            || others.iter().all(|node| self.map.is_alive(*node));
+        let has_learner = any_alive || group.learners.iter().any(|learner| learner.wanted);
+        is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_learner
+    }
+
+    /// The nodes without which some group cannot go on, as none of its live members is a witness.
+    pub(crate) fn awaited(&self) -> BTreeSet<NodeId> {
+        let mut awaited = BTreeSet::new();
+        let groups = self.map.groups.iter().zip(&self.doubts);
+        for (group, doubts) in groups.filter(|(_, doubts)| !doubts.unproved.is_empty()) {
+            let members = || group.acting.iter().copied();
+            let sound = || members().filter(|it| self.is_sound(*it, doubts));
+            if sound().next().is_some() && sound().all(|node| doubts.unproved.contains(&node)) {
+                let all = members().chain(group.learners.iter().map(|learner| learner.node));
+                awaited.extend(all.filter(|it| self.map.state_of(*it) == NodeState::Down));
+            }
+        }
+        awaited
+    }
+
+    /// The groups in which every member is stale or has been declared lost.
+    pub(crate) fn stranded(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        let kept = self.map.nodes.iter().filter(|(_, info)| info.state != NodeState::Lost);
+        let kept: FxHashSet<_> = kept.map(|(node, _)| *node).collect();
+        self.map.all_groups().filter(move |(id, group)| {
+            let doubts = &self.doubts[id.0 as usize];
+            let is_lost = |node| !kept.contains(&node);
+            group.acting.iter().all(|node| doubts.is_behind(*node) || is_lost(*node))
+        })
+    }
+
+    /// The groups in which no member that `is_up` is known to have every write.
+    pub(crate) fn without_live_copy(
+        &self,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.map.all_groups().filter(move |(id, group)| {
+            let doubts = &self.doubts[id.0 as usize];
+            !group.acting.iter().any(|node| is_up(*node) && !doubts.stale.contains(node))
+        })
+    }
+
+    /// Those from whose copy a stranded group could go on.
+    pub(crate) fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
+        let doubts = &self.doubts[id.0 as usize];
+        let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
+        let outside = doubts
+            .remnants
+            .iter()
+            .copied()
+            .filter(|node| !group.acting.contains(node) && !group.acting.is_full());
+        dropped.into_iter().chain(outside).chain(group.acting.clone())
+    }
+
+    /// Whether another node is known to hold more of a stranded group than `node` does.
+    pub(super) fn is_outdone(&self, id: GroupId, node: NodeId) -> bool {
+        let has_something = |it| self.nodes.get(it).is_some_and(|it| it.stale_as != DiskAge::Blank);
+        if self.doubts[id.0 as usize].dropped_stale == Some(node) {
+            let members = &self.map.groups[id.0 as usize].acting;
+            return !self.nodes[&node].is_put_back && members.iter().any(has_something);
+        }
+        self.best_remnant(id).is_some_and(|best| best != node)
+    }
+
+    /// The node that a restore has found to hold the most of a stranded group, unless disks have been changed since.
+    pub(crate) fn best_remnant(&self, id: GroupId) -> Option<NodeId> {
+        let remnants = &self.doubts[id.0 as usize].remnants;
+        remnants.first()?;
+        let all = remnants.iter().chain(&self.map.groups[id.0 as usize].acting);
+        let all = all.filter_map(|id| Some((*id, self.nodes.get(id)?)));
+        let with_data = all.filter(|(id, node)| {
+            node.stale_as != DiskAge::Blank && (node.is_put_back || remnants.contains(id))
+        });
+        with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
+    }
+
+    /// The last entry's, if nothing but lagging has changed since.
+    fn take_fleet(&mut self) -> Fleet {
+        let Some(mut fleet) = self.fleet.take() else { return self.fleet() };
+        for id in &self.step.lag_changed {
+            let standing = fleet.standings.get_mut(id).expect("the fleet has every node");
+            standing.lagging = self.map.is_lagging(*id);
+            standing.waits_to_lead = self.nodes[id].waits_to_lead;
+            standing.lagged_long = self.nodes[id].lagged_long;
+        }
+        debug_assert_eq!(fleet, self.fleet());
+        fleet
+    }
+
+    fn fleet(&self) -> Fleet {
+        let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
+        fleet.detours.clone_from(&self.detours);
+        let mut shunned = FxHashMap::<NodeId, BTreeSet<u32>>::default();
+        for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
+            match from {
+                Peer::Node(from) if self.map.is_alive(from) => {
+                    fleet.cuts.extend([(from, to), (to, from)]);
+                }
+                Peer::Gateway(lane) => _ = shunned.entry(to).or_default().insert(lane.number),
+                _ => {}
+            }
+        }
+        let isolated = isolated(&fleet.cuts);
+        let blackout = self.is_blackout();
+        let used: i64 = self.nodes.values().map(|it| i64::from(it.progress.used_segments)).sum();
+        let copy_size = (used / (self.map.groups.len() * COPIES).max(1).exact::<i64>()).max(1);
+        for (id, node, domain) in self.domains() {
+            let fitness = fitness(node, isolated.contains(&id));
+            let shunned_by = shunned.get(&id).map_or(0, BTreeSet::len);
+            let has_room = u64::from(node.progress.used_segments) * 100
+                < u64::from(node.capacity_segments) * FULLEST;
+            let free = i64::from(node.capacity_segments) * USABLE / 100
+                - i64::from(node.progress.used_segments);
+            let lagging = self.map.is_lagging(id);
+            let (waits_to_lead, lagged_long) = (node.waits_to_lead, node.lagged_long);
+            let standing = Standing {
+                fitness,
+                lagging,
+                waits_to_lead,
+                lagged_long,
+                domain,
+                shunned_by,
+                has_room,
+                spare_copies: free / copy_size,
+            };
+            fleet.standings.insert(id, standing);
+            if fitness == Fitness::Good && node.takes_data() && !blackout {
+                let pool = if has_room { &mut fleet.substitutes } else { &mut fleet.last_resorts };
+                pool.push(id);
+            }
+        }
+        self.map.groups.iter().for_each(|group| fleet.credit_substitutes(group, -1));
+        fleet
+    }
+}
+
+/// A cut is held against the end that has more of them, or against both. Otherwise one sick machine
+/// would have everyone who talks to it kept out of acting sets too.
+fn isolated(cuts: &BTreeSet<(NodeId, NodeId)>) -> FxHashSet<NodeId> {
+    let count = |ends: &mut dyn Iterator<Item = &(NodeId, NodeId)>| {
+        let mut counts = FxHashMap::<NodeId, usize>::default();
+        ends.for_each(|cut| *counts.entry(cut.0).or_default() += 1);
+        counts
+    };
+    let all = count(&mut cuts.iter());
+    let held = count(&mut cuts.iter().filter(|(one, other)| all[one] >= all[other]));
+    held.into_iter().filter(|(_, cuts)| *cuts >= ISOLATED).map(|(node, _)| node).collect()
+}
+
+fn fitness(node: &Node, isolated: bool) -> Fitness {
+    match node.presence {
+        Presence::Here if isolated || node.is_kept_out() => Fitness::Sick,
+        Presence::Here => Fitness::Good,
+        Presence::Leaving => Fitness::Leaving,
+        Presence::Missing => Fitness::Missing,
+        Presence::Lost => Fitness::Lost,
+    }
+}
+
+/// Only a promotion or a salvage adds a member, and a plan never gives up a copy that is needed.
+fn assert_plan_is_safe(members: &Members, planned: &Group, doubts: &Doubts) {
+    let Group { acting, learners, .. } = planned;
+    assert!(acting.iter().all(|node| members.contains(node)), "a plan adds no member");
+    assert!(learners.iter().all(|it| !acting.contains(&it.node)), "no member is a learner too");
+    if acting.len() < members.len() {
+        assert!(
+            members.is_full() && acting.len() == 2,
+            "a group of three drops one member at most"
+        );
+        assert!(!acting.iter().any(|it| doubts.stale.contains(it)), "two sound copies remain");
+    }
+}
+
+fn assert_interval_follows(old: &Group, new: &Group, epoch: Epoch) {
+    assert!(new.acting.len() >= 2, "an acting set is never smaller than two");
+    let is_same_interval = new.interval == old.interval && new.acting == old.acting;
+    assert!(is_same_interval || new.interval == epoch, "a new acting set begins an interval");
+}

@@ -1,0 +1,134 @@
+//! Keeps the groups' homes in line with the nodes that take data.
+
+use std::collections::BTreeMap;
+
+use crate::map::placement::{self, Site};
+use crate::map::{Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
+use ballast_cast::Cast;
+
+use super::{Doubts, Node, State};
+use crate::admin::EventKind;
+
+/// No move is planned that would leave a disk fuller than this, in percent.
+pub(crate) const FULLEST: u64 = 90;
+
+impl State {
+    /// The name of the node's failure domain.
+    pub(crate) fn domain_of<'a>(&self, node: &'a Node) -> &'a str {
+        match self.policy.failure_domain {
+            FailureDomain::Host => &node.host,
+            FailureDomain::Rack => &node.rack,
+        }
+    }
+
+    /// Each node, with a number for its failure domain.
+    pub(super) fn domains(&self) -> impl Iterator<Item = (NodeId, &Node, u32)> {
+        let mut numbers = BTreeMap::new();
+        self.nodes.iter().map(move |(&id, node)| {
+            let next = numbers.len().exact::<u32>();
+            (id, node, *numbers.entry(self.domain_of(node)).or_insert(next))
+        })
+    }
+
+    fn sites(&self) -> Vec<Site> {
+        let takers = self.domains().filter(|(_, node, _)| node.takes_data());
+        let weight =
+            |it: &Node| u64::from(it.capacity_segments.max(1)) * u64::from(it.weight_percent);
+        takers.map(|(node, it, domain)| Site { node, domain, weight: weight(it) }).collect()
+    }
+
+    /// Whether the data would fit on the nodes that take it, less `without`; and if not, why not.
+    pub(crate) fn check_room(&self, without: Option<NodeId>) -> Result<(), String> {
+        self.check_room_on(|node| Some(node) != without)
+    }
+
+    /// Likewise, on those of them for which `stays` holds.
+    pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), String> {
+        let mut sites = self.sites();
+        sites.retain(|site| stays(site.node));
+        let groups = self.map.groups.len().max(1);
+        let shares = placement::shares(groups, &sites).map_err(|error| error.to_string())?;
+        let holders = self.nodes.values().filter(|node| !node.out || node.state().is_alive());
+        let used: u64 = holders.map(|node| u64::from(node.progress.used_segments)).sum();
+        for (site, share) in sites.iter().zip(shares) {
+            let node = &self.nodes[&site.node];
+            let segments = used * share.div_ceil(1 << 16) / (groups * crate::map::COPIES) as u64;
+            let grows = segments > u64::from(node.progress.used_segments);
+            if grows && segments * 100 > u64::from(node.capacity_segments) * FULLEST {
+                let mib = |segments: u64| (segments * SEGMENT_SIZE) >> 20;
+                let (needed, room) = (mib(segments), mib(node.capacity_segments.into()));
+                let name = &node.name;
+                return Err(format!(
+                    "the data would not fit: {name} would hold about {needed} MiB, \
+                     which is over {FULLEST}% of its {room} MiB"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn groups_wanted(&self) -> usize {
+        let takers = self.nodes.values().filter(|node| node.takes_data()).count();
+        placement::groups_for(takers, self.policy.max_copies_per_node)
+    }
+
+    pub(super) fn found(&mut self) {
+        let mut homes = vec![Members::new(); self.groups_wanted()];
+        if !self.map.groups.is_empty() || placement::place(&mut homes, &self.sites(), &[]).is_err()
+        {
+            return;
+        }
+        let interval = self.step.epoch;
+        let group =
+            |home: Members| Group { acting: home.clone(), home, interval, ..Group::default() };
+        self.doubts = vec![Doubts::default(); homes.len()];
+        self.record(EventKind::Founded, String::new(), format!("{} groups", homes.len()));
+        self.change(Change::Found(homes.into_iter().map(group).collect()));
+        // Nothing has been written yet, so no disk can be behind.
+        self.step.booted.clear();
+        self.step.nodes.extend(self.nodes.keys());
+    }
+
+    pub(super) fn split(&mut self, groups: usize) {
+        if groups != self.map.groups.len() || groups == 0 {
+            return;
+        }
+        let twin = |group: &GroupId| GroupId(group.0 + groups.exact::<u32>());
+        self.change(Change::Split);
+        self.doubts.extend_from_within(..);
+        for node in self.nodes.values_mut() {
+            node.vacated.extend(node.vacated.iter().map(twin).collect::<Vec<_>>());
+        }
+        self.step.homes_outdated = true;
+        self.record(EventKind::Split, String::new(), format!("{} groups", groups * 2));
+    }
+
+    pub(super) fn rebuild(&mut self, id: NodeId) {
+        if !self.nodes[&id].out && self.check_room(Some(id)).is_ok() {
+            self.vacate(id);
+            self.node_mut(id).out = true;
+            self.touch(id, EventKind::Rebuilding, "its copies are being rebuilt elsewhere");
+        }
+    }
+
+    /// Notes what a node that is about to lose its groups should get first if it comes back.
+    pub(super) fn vacate(&mut self, id: NodeId) {
+        let own = self.map.all_groups().filter(|(_, group)| group.home.contains(&id));
+        let own: Vec<GroupId> = own.map(|(group, _)| group).collect();
+        self.node_mut(id).vacated.extend(own);
+        (self.step.homes_outdated, self.step.has_shrunk) = (true, true);
+    }
+
+    /// Every group's home. They stay as they are while there are too few failure domains.
+    pub(super) fn place_homes(&mut self) -> Vec<Members> {
+        let mut claims = Vec::new();
+        for (&id, node) in self.nodes.iter_mut().filter(|(_, node)| node.takes_data()) {
+            claims.extend(node.vacated.drain(..).map(|group| (group, id)));
+        }
+        let mut homes: Vec<_> = self.map.groups.iter().map(|group| group.home.clone()).collect();
+        if !homes.is_empty() {
+            placement::place(&mut homes, &self.sites(), &claims).ok();
+        }
+        homes
+    }
+}

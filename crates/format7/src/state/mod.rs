@@ -1,0 +1,251 @@
+//! What the monitors agree on, and how each `Command` changes it.
+//!
+//! Applying an entry is deterministic, and includes working out its consequences: new homes, and a
+//! new plan for each group that it touches. So a plan is always made from the committed state,
+//! and one trip through Raft takes a node's death to a published map.
+
+pub mod answers;
+pub mod attach;
+pub mod awaited;
+pub mod catalogue;
+mod command;
+pub mod deposits;
+mod groups;
+mod homes;
+mod hosts;
+pub mod imports;
+mod index;
+mod lagging;
+pub mod members;
+pub mod migration;
+pub mod nodes;
+mod numbered;
+mod orders;
+mod passes;
+mod plan;
+mod reserve;
+mod settle;
+pub mod snapshots;
+pub mod stamps;
+pub mod tree;
+pub mod writers;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::map::{
+    Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
+    Peer, Settings,
+};
+use crate::wire::ChecksumKey;
+use crate::wire::Continuity;
+pub use crate::wire::Doubts;
+use crate::wire::MapKey;
+use crate::wire::PassKey;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::admin::{Event, EventKind, MonitorInfo};
+pub use answers::Fate;
+pub use attach::{Gateway, Holder};
+pub use catalogue::{Catalogue, Volume};
+pub use command::{
+    Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
+};
+pub use nodes::{Node, Presence};
+
+const EVENTS_KEPT: usize = 4096;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State {
+    pub map: Arc<Map>,
+    pub policy: Policy,
+    pub key: PassKey,
+    pub checksum_key: ChecksumKey,
+    pub map_key: MapKey,
+    pub monitors: BTreeMap<MonitorId, MonitorInfo>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Nodes that an operator has removed. None of these numbers ever boots again.
+    pub removed: BTreeSet<NodeId>,
+    /// One for each group.
+    pub doubts: Vec<Doubts>,
+    pub deposited: deposits::Deposited,
+    pub cuts: BTreeSet<(Peer, NodeId)>,
+    /// Paths that work, but slowly.
+    pub detours: BTreeSet<(Peer, NodeId)>,
+    pub gateways: BTreeMap<GatewayId, Gateway>,
+    pub catalogue: Catalogue,
+    pub awaited: awaited::Awaited,
+    pub forest: tree::Forest,
+    pub members: members::Members,
+    pub events: VecDeque<Event>,
+    /// By incarnations that are over.
+    pub bytes_copied_before: u64,
+    /// A node has shown that this state lacks part of the true history.
+    pub outdated_by: Option<NodeId>,
+    /// When each such stop began, including those that have been lifted.
+    pub stops: BTreeSet<u64>,
+    pub stamps: stamps::Stamps,
+    /// The percentage of each disk that the homes need for second copies.
+    pub reserve_needed: u8,
+    /// How many entries have been applied.
+    pub entries: u64,
+    pub answers: answers::Answers,
+    pub last_incarnation: Incarnation,
+    #[serde(skip)]
+    step: Step,
+    /// Both follow from the rest, and are kept so that a lag costs only what it touches.
+    #[serde(skip)]
+    index: index::Index,
+    #[serde(skip)]
+    fleet: Option<plan::Fleet>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    pub rebuild_after: Duration,
+    /// The operator's word that no two disks ever go back together.
+    pub trust_disks: bool,
+    /// Whether tenants are kept from the room that second copies would need.
+    pub keep_room: bool,
+    pub failure_domain: FailureDomain,
+    pub expected_nodes: u32,
+    pub max_copies_per_node: u32,
+    pub max_broadcast: u32,
+}
+
+/// The work of the entry being applied.
+#[derive(Clone, Debug, Default)]
+struct Step {
+    unix_ms: u64,
+    /// The epoch that this entry leads to, if it changes the map.
+    epoch: Epoch,
+    changes: Vec<Change>,
+    /// The groups in which nothing but roles has changed, in order.
+    recast: Vec<GroupId>,
+    /// Nodes whose groups must be planned again.
+    nodes: BTreeSet<NodeId>,
+    /// Nodes whose lagging has changed, which concerns no groups but their own.
+    lag_changed: BTreeSet<NodeId>,
+    booted: BTreeMap<NodeId, Continuity>,
+    groups: Vec<(GroupId, Epoch, GroupCommand)>,
+    homes_outdated: bool,
+    /// A node has begun to be drained or rebuilt.
+    has_shrunk: bool,
+    cuts_changed: bool,
+}
+
+impl State {
+    pub fn apply(&mut self, proposal: Proposal) -> Option<Delta> {
+        let (unix_ms, epoch) = (proposal.unix_ms, self.map.epoch.next());
+        self.step = Step { unix_ms, epoch, ..Step::default() };
+        let last_volume = self.catalogue.last_id();
+        self.entries += 1;
+        proposal.commands.into_iter().for_each(|command| self.execute(command));
+        // A node that stores a volume must hold the monitors' signature that its number is taken.
+        if self.catalogue.last_id() > last_volume {
+            self.change(Change::Layers(self.catalogue.last_id()));
+        }
+        self.plan_groups();
+        self.review_reserve();
+        let changes = std::mem::take(&mut self.step.changes);
+        let delta = (!changes.is_empty()).then_some(Delta { epoch, changes })?;
+        self.stamps.push(&delta, unix_ms);
+        Some(delta)
+    }
+
+    fn execute(&mut self, command: Command) {
+        if !matches!(
+            command,
+            Command::Lag { .. }
+                | Command::Calm(_)
+                | Command::LongLag(_)
+                | Command::Group(..)
+                | Command::Deposit(_)
+        ) {
+            self.fleet = None;
+        }
+        match command {
+            Command::Lag { lagging, keeping_up } => self.lag(&lagging, &keeping_up),
+            Command::Calm(nodes) => self.calm(&nodes),
+            Command::LongLag(nodes) => self.note_long_lags(&nodes),
+            Command::Boot(node, boot) => self.boot_node(node, *boot),
+            Command::Node(node, incarnation, command) => {
+                if self.incarnation_of(node) == Some(incarnation) {
+                    self.command_node(node, command);
+                }
+            }
+            Command::Group(id, interval, command) => self.step.groups.push((id, interval, command)),
+            Command::Cut { from, to, healed } => self.cut(from, to, healed),
+            Command::Detour { from, to, reason } => self.detour(from, to, reason),
+            Command::Outdated(by) => {
+                self.outdated_by = by;
+                self.stops.extend(by.map(|_| self.step.unix_ms));
+            }
+            Command::Found => self.found(),
+            Command::Split { groups } => self.split(groups),
+            Command::BootGateway { gateway, nonce, name, version } => {
+                self.boot_gateway(gateway, nonce, name, version)
+            }
+            Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
+            Command::Migrate(volume, step) => self.migrate(volume, step),
+            Command::Layers(command) => self.command_layers(command),
+            Command::GiveUpGuests { gateways, before_ms } => {
+                self.awaited.give_up(&gateways, before_ms)
+            }
+            Command::Order(key, order) => self.take_order(key, &order),
+            Command::Deposit(proofs) => self.deposit(proofs),
+        }
+    }
+
+    pub(crate) fn name_of(&self, peer: Peer) -> String {
+        let name = match peer {
+            Peer::Monitor(id) => self.monitors.get(&id).map(|monitor| &monitor.name),
+            Peer::Node(id) => self.nodes.get(&id).map(|node| &node.name),
+            Peer::Gateway(id) => self.gateways.get(&id).map(|gateway| &gateway.name),
+        };
+        name.cloned().unwrap_or_else(|| peer.to_string())
+    }
+
+    /// The one way in which the map changes.
+    fn change(&mut self, change: Change) {
+        self.index.follow(&self.map, &change);
+        let map = Arc::make_mut(&mut self.map);
+        map.epoch = self.step.epoch;
+        map.change(&change);
+        self.step.changes.push(change);
+    }
+
+    fn change_settings(&mut self, edit: impl FnOnce(&mut Settings)) {
+        let mut settings = self.map.settings.clone();
+        edit(&mut settings);
+        if settings != self.map.settings {
+            self.change(Change::Settings(settings));
+        }
+    }
+
+    fn next_incarnation(&mut self) -> Incarnation {
+        self.last_incarnation.0 += 1;
+        self.last_incarnation
+    }
+
+    fn record(&mut self, kind: EventKind, subject: String, detail: impl Into<String>) {
+        let number = self.events.back().map_or(1, |event| event.number + 1);
+        let event =
+            Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
+        push_bounded(&mut self.events, event, EVENTS_KEPT);
+    }
+}
+
+fn short_hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
+    let bytes = postcard::to_extend(value, Vec::new()).expect("the state's parts serialize");
+    *Sha256::digest(bytes).first_chunk().expect("a whole hash is longer")
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
+    if queue.len() == most {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,403 @@
+//! Carries out an operator's orders, or says why not. An order that is refused changes nothing.
+
+use std::borrow::Cow;
+
+use crate::map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, Rewrite, VolumeId};
+
+use super::catalogue::check_size;
+use super::nodes::Sideline;
+use super::{Doubts, Fate, GroupCommand, Presence, State, Volume};
+use crate::admin::{
+    Answer, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
+    SnapshotOrder, VolumeOrder,
+};
+
+const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
+
+impl State {
+    /// An order that must wait is left to be given again.
+    pub(super) fn take_order(&mut self, key: Key, given: &Order) {
+        let order = self.resolve(given);
+        let must_wait = order.as_ref().is_ok_and(|order| self.must_wait(order));
+        if must_wait || self.answers.fate_of(self.step.unix_ms, key, given) != Fate::New {
+            return;
+        }
+        self.answers.take(self.step.unix_ms, key, given);
+        let order = order.and_then(|order| self.check_spares_import(given, &order).map(|()| order));
+        let answer = match order.map(Cow::into_owned) {
+            Ok(Order::Snapshot { volume, name, order: SnapshotOrder::Create }) => {
+                let Err(error) = self.begin_snapshot(key, &volume, &name) else { return };
+                Err(error)
+            }
+            // With no holder to wait for, the snapshot is published at once.
+            Ok(
+                ref order @ Order::Import {
+                    ref volume,
+                    step: ImportStep::Finish(Some(ref name)),
+                    ..
+                },
+            ) => self
+                .check_obstacles(order)
+                .and_then(|()| self.begin_snapshot(key, volume, name))
+                .and_then(|()| self.obey(order.clone())),
+            order => order.and_then(|order| self.obey(order)),
+        };
+        self.answers.give(key, answer);
+    }
+
+    pub(super) fn obey(&mut self, order: Order) -> Answer {
+        self.check_obstacles(&order)?;
+        self.check_unawaited(&order)?;
+        match order {
+            Order::Snapshot { volume, name, order } => {
+                self.order_snapshot(&volume, &name, order)?
+            }
+            Order::CreateVolumes(volumes) => {
+                let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
+                self.catalogue.create(volumes)?;
+                self.record_volumes(&names, "created");
+            }
+            Order::Volume { name, order: VolumeOrder::ForgetGuests } => {
+                self.forget_guests(&name)?
+            }
+            Order::Volume { name, order } => self.order_volume(&name, order)?,
+            Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,
+            Order::Node { name, order: NodeOrder::Remove } if self.is_unstarted(&name) => {
+                self.forget_unstarted(name);
+            }
+            Order::Hosts { names, order } => self.order_hosts(&names, order)?,
+            Order::Renew(renewal) => self.renew(renewal)?,
+            Order::NoteUse { serial, authorities } => self.note_use(serial, authorities)?,
+            Order::RenewAll => self.renew_all(),
+            Order::RaiseFormat { format, .. } if format <= self.map.settings.format => {}
+            Order::RaiseFormat { format, .. } => {
+                self.change_settings(|settings| settings.format = format);
+                self.record(EventKind::Ordered, String::new(), format!("format {format} in use"));
+            }
+            Order::Node { name, order } => self.order_node(self.find_node(&name)?, order)?,
+            Order::Set(setting) => self.set(setting)?,
+            Order::Scrub => {
+                self.change_settings(|settings| settings.scrub_round += 1);
+                return Ok(Reply::ScrubRound(self.map.settings.scrub_round));
+            }
+            Order::AddMonitor { id, monitor } => {
+                let name = monitor.name.clone();
+                self.add_monitor(id, monitor)?;
+                self.record(EventKind::Ordered, name, "added");
+            }
+            Order::NameMonitor { id, name } => self.name_monitor(id, name)?,
+            Order::RemoveMonitor { name, .. } => {
+                self.remove_monitor(&name)?;
+                self.record(EventKind::Ordered, name, "removed");
+            }
+            Order::AddToken { hash, role, lifetime, uses } => {
+                self.add_token(hash, role, lifetime, uses)
+            }
+            Order::WithdrawTokens => self.withdraw_tokens(),
+            Order::Enrol(enrolment) => return self.enrol(enrolment).map(Reply::Enrolled),
+            Order::Certify(certificate) => self.certify(certificate),
+            Order::Revoke { serial } => self.revoke(serial),
+            Order::RevokeHolder { name } => self.revoke_holder(name)?,
+        }
+        Ok(Reply::Done)
+    }
+
+    /// The holders that must let go of `volume` before `order` can be obeyed.
+    pub(super) fn in_the_way(
+        &self,
+        volume: &Volume,
+        order: &VolumeOrder,
+    ) -> Vec<(GatewayId, Incarnation)> {
+        let holders = volume.holders.iter().filter(|(id, holder)| match order {
+            // One that has ended may be reloading, with its guests still connected.
+            VolumeOrder::Delete => !holder.is_deserted(),
+            VolumeOrder::Rename(_) => true,
+            // Its end would make the name awaited afterwards.
+            VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
+            VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
+            VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
+            _ => false,
+        });
+        holders.map(|(id, holder)| (*id, holder.incarnation)).collect()
+    }
+
+    /// The snapshots whose grants `order` changes, as well as their volume's.
+    pub(crate) fn snapshots_changed_by(
+        &self,
+        volume: VolumeId,
+        order: &VolumeOrder,
+    ) -> Vec<VolumeId> {
+        match order {
+            VolumeOrder::AllowHost(_) | VolumeOrder::DisallowHost(_) => {
+                self.snapshots_of(volume).map(|(id, ..)| id).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn order_volume(&mut self, name: &str, order: VolumeOrder) -> Result<(), Error> {
+        let (id, _) = self.catalogue.find(name)?;
+        let snapshots = self.snapshots_changed_by(id, &order);
+        let volume = self.catalogue.get_mut(id).expect("just found");
+        let old_size = volume.size;
+        match order {
+            VolumeOrder::Delete => {
+                self.note_rewrite(Rewrite::Deleted(id));
+                self.delete_volume(id);
+                self.record(EventKind::Ordered, name.into(), "volume deleted");
+                return Ok(());
+            }
+            VolumeOrder::Rename(new) => {
+                self.catalogue.rename(id, &new)?;
+                self.note_rewrite(Rewrite::Renamed(id));
+                self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
+                return Ok(());
+            }
+            VolumeOrder::ForgetGuests => {
+                unreachable!("it needs no volume, so it takes another path")
+            }
+            VolumeOrder::Flatten => return self.begin_flattening(id),
+            VolumeOrder::FlattenWithoutLostBlocks => {
+                self.begin_flattening(id)?;
+                self.forest.giving_up_lost.extend(self.flattening_of(id));
+                return Ok(());
+            }
+            VolumeOrder::Resize(size) if size < volume.size => {
+                let why = format!("{name} has {} bytes, and a volume can only grow", volume.size);
+                return Err(Error::Refused(why));
+            }
+            VolumeOrder::Resize(size) => volume.size = check_size(size).map(|()| size)?,
+            VolumeOrder::Share(is_shared) => {
+                let since = volume.shared_since.unwrap_or(volume.revision + 1);
+                (volume.shared_since, volume.migration) = (is_shared.then_some(since), None);
+            }
+            VolumeOrder::Limit(limits) => volume.limits = limits,
+            VolumeOrder::Grant(names) => volume.granted_to = names,
+            VolumeOrder::AllowHost(host) => volume.allow_host(host)?,
+            VolumeOrder::DisallowHost(host) => volume.hosts.retain(|other| *other != host),
+        }
+        let size = volume.size;
+        self.revise_terms(id);
+        if size != old_size {
+            self.note_size(id);
+            self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));
+        }
+        self.pass_on_grant(id);
+        snapshots.into_iter().for_each(|snapshot| self.revise(snapshot));
+        Ok(())
+    }
+
+    /// Its holders must hear that its size, limits, hosts or sharing have changed.
+    pub(super) fn revise_terms(&mut self, id: VolumeId) {
+        let volume = self.catalogue.get_mut(id).expect("it has just been changed");
+        volume.revision += 1;
+        if volume.is_shared() {
+            self.forest.pause(id);
+        }
+        self.review_passes(id);
+    }
+
+    /// One event however many they are, or a large batch would push every other event out.
+    pub(super) fn record_volumes(&mut self, names: &[String], what: &str) {
+        let Some((first, rest)) = names.split_first() else { return };
+        let detail = match rest.len() {
+            0 => format!("volume {what}"),
+            more => format!("volume {what}, with {more} more"),
+        };
+        self.record(EventKind::Ordered, first.clone(), detail);
+    }
+
+    pub(crate) fn find_node(&self, name: &str) -> Result<NodeId, Error> {
+        let found = self.nodes.iter().find(|(_, node)| node.name == name);
+        found.map(|(id, _)| *id).ok_or_else(|| Error::NotFound(format!("node: {name}")))
+    }
+
+    pub(super) fn order_node(&mut self, id: NodeId, order: NodeOrder) -> Result<(), Error> {
+        let name = self.nodes[&id].name.clone();
+        let refusal =
+            |verb: &str, why: String| Error::Refused(format!("cannot {verb} {name}: {why}"));
+        match order {
+            NodeOrder::Drain if self.nodes[&id].draining => {}
+            NodeOrder::Drain => {
+                self.check_room(Some(id)).map_err(|why| refusal("drain", why))?;
+                self.drain(id);
+            }
+            NodeOrder::Undrain => {
+                self.step.homes_outdated |= std::mem::take(&mut self.node_mut(id).draining);
+                self.touch(id, EventKind::Ordered, "no longer draining");
+            }
+            NodeOrder::Remove => self.remove_node(id).map_err(|why| refusal("remove", why))?,
+            NodeOrder::Reweight(percent) if !WEIGHTS.contains(&percent) => {
+                let why = "a weight is from 1 to 1000 percent; to empty a node, drain it";
+                return Err(Error::Invalid(why.into()));
+            }
+            NodeOrder::Reweight(percent) => {
+                self.try_layout(|state| &mut state.node_mut(id).weight_percent, percent)
+                    .map_err(|why| refusal("reweight", why))?;
+                self.touch(id, EventKind::Ordered, format!("weight {percent}%"));
+            }
+            NodeOrder::DeclareLost if self.map.is_alive(id) => {
+                return Err(refusal(
+                    "give up on",
+                    "it is alive, or no node at all is running".into(),
+                ));
+            }
+            NodeOrder::DeclareLost => {
+                self.node_mut(id).presence = Presence::Lost;
+                self.give_up_writes();
+                self.touch(id, EventKind::Ordered, "declared lost");
+                self.rebuild(id);
+            }
+            NodeOrder::Salvage => self.salvage(id).map_err(|why| refusal("salvage", why.into()))?,
+            NodeOrder::Sideline => {
+                self.sideline(
+                    id,
+                    Sideline { reason: "an operator's order".into(), by_operator: true },
+                );
+            }
+            NodeOrder::Readmit => {
+                self.check_readmission(id)?;
+                self.readmit(id, "an operator's order");
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn drain(&mut self, id: NodeId) {
+        if !self.nodes[&id].draining {
+            self.vacate(id);
+            self.node_mut(id).draining = true;
+            self.touch(id, EventKind::Ordered, "draining");
+        }
+    }
+
+    pub(super) fn check_readmission(&self, id: NodeId) -> Result<(), Error> {
+        let node = &self.nodes[&id];
+        if !node.faulty {
+            return Ok(());
+        }
+        let why = format!("cannot readmit {}: its disk has failed, so it must restart", node.name);
+        Err(Error::Refused(why))
+    }
+
+    fn salvage(&mut self, id: NodeId) -> Result<(), &'static str> {
+        if !self.map.is_alive(id) {
+            return Err("it is down");
+        }
+        let held = self
+            .stranded()
+            .filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
+        let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
+        let mut orders: Vec<_> = orders.collect();
+        // Groups of which another node is known to have more are left, until they are all that is.
+        let is_best = |group| !self.is_outdone(group, id);
+        if orders.iter().any(|(group, ..)| is_best(*group)) {
+            orders.retain(|(group, ..)| is_best(*group));
+        }
+        if orders.is_empty() {
+            return Err("each of its groups has a member that may be current; \
+                        start those that are down, or declare them lost");
+        }
+        self.touch(id, EventKind::Ordered, format!("{} groups go on from it", orders.len()));
+        self.step.groups.extend(orders);
+        self.give_up_writes();
+        Ok(())
+    }
+
+    /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left.
+    pub(super) fn give_up_writes(&mut self) {
+        let epoch = self.step.epoch;
+        if self.map.settings.given_up != epoch {
+            self.change_settings(|settings| settings.given_up = epoch);
+            self.note_rewrite(Rewrite::GivenUp(epoch));
+        }
+    }
+
+    fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
+        let is_lost = self.nodes[&id].presence == Presence::Lost;
+        let last = self.without_live_copy(|node| self.map.is_alive(node));
+        let last = last.filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
+        if let groups @ 1.. = last.count() {
+            return Err(format!(
+                "its disk may hold the last copy of {groups} groups. Keep that disk, and start it or \
+                 another of their members. If all their disks are gone, start those nodes on blank \
+                 ones, and give the data up with `ballast node salvage`"
+            ));
+        }
+        let relies = |(group, doubts): &(&Group, &Doubts)| {
+            let has_copy = group.informs(id) || doubts.former.is_some_and(|it| it.node == id);
+            group.home.contains(&id) || has_copy && !is_lost && !doubts.last_hopes.contains(&id)
+        };
+        let held = self.map.groups.iter().zip(&self.doubts).filter(relies).count();
+        if held > 0 {
+            return Err(format!("{held} groups still rely on it; drain it first, and wait"));
+        }
+        self.give_up_last_hope(id);
+        self.set_lagging(id, false);
+        let node = self.nodes.remove(&id).expect("the node exists");
+        self.bytes_copied_before =
+            self.bytes_copied_before.saturating_add(node.progress.bytes_copied);
+        for paths in [&mut self.cuts, &mut self.detours] {
+            paths.retain(|&(from, to)| from != Peer::Node(id) && to != id);
+        }
+        self.removed.insert(id);
+        self.forget_member(Role::Node, id.0.into(), &node.name);
+        self.revoke_removed_node(&node.name);
+        self.change(Change::Node(id, None));
+        self.record(EventKind::Ordered, node.name, "removed");
+        Ok(())
+    }
+
+    fn set(&mut self, setting: Setting) -> Result<(), Error> {
+        let detail = match setting {
+            Setting::RebuildAfter(wait) => {
+                self.policy.rebuild_after = wait;
+                format!("rebuild-after {wait:?}")
+            }
+            Setting::TrustDisks(on) => {
+                self.policy.trust_disks = on;
+                self.step.nodes.extend(self.awaited());
+                format!("trust-disks {}", if on { "on" } else { "off" })
+            }
+            Setting::KeepRoom(on) => {
+                self.policy.keep_room = on;
+                format!("keep-room {}", if on { "on" } else { "off" })
+            }
+            Setting::Isolation(on) => {
+                self.change_settings(|settings| settings.isolation = on);
+                let judged = self.nodes.iter().filter(|(_, node)| {
+                    !on && node.sideline.as_ref().is_some_and(|sideline| !sideline.by_operator)
+                });
+                for id in judged.map(|(id, _)| *id).collect::<Vec<_>>() {
+                    self.readmit(id, "isolation is off");
+                }
+                for id in self.map.lagging.clone().into_iter().filter(|_| !on) {
+                    self.set_lagging(id, false);
+                }
+                format!("isolation {}", if on { "on" } else { "off" })
+            }
+            Setting::FailureDomain(domain) => {
+                self.try_layout(|state| &mut state.policy.failure_domain, domain)
+                    .map_err(Error::Refused)?;
+                format!("failure-domain {domain:?}").to_lowercase()
+            }
+        };
+        self.record(EventKind::Ordered, String::new(), detail);
+        Ok(())
+    }
+
+    /// Sets one of placement's inputs, unless the data would then have nowhere to go.
+    fn try_layout<T>(
+        &mut self,
+        input: impl Fn(&mut Self) -> &mut T,
+        value: T,
+    ) -> Result<(), String> {
+        let old = std::mem::replace(input(self), value);
+        let verdict = if self.map.groups.is_empty() { Ok(()) } else { self.check_room(None) };
+        match verdict {
+            Ok(()) => self.step.homes_outdated = true,
+            Err(_) => *input(self) = old,
+        }
+        verdict
+    }
+}
