@@ -5,6 +5,7 @@
 //! and nobody writes anything that belongs to a later one. It rises only on an operator's order, and
 //! only once every member can read the next. Until then any member can go back to the older program.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -17,14 +18,35 @@ impl Format {
     /// What to tell whoever has data in a format before the oldest.
     pub const IF_TOO_OLD: &str = "Run the older program on it, and upgrade one release at a time. \
         No release upgrades a format before 7: copy the volumes to a new cluster";
+    /// That of release 0.2. This program opens what was stored in it, and does not speak it.
+    pub const FROZEN: Self = Self(7);
     /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
-    pub const OLDEST: Self = Self(7);
+    pub const OLDEST: Self = Self(8);
     /// The newest that it does. A new cluster begins with this one.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// Whether this program can read and write it.
     pub fn is_known(self) -> bool {
         Version::THIS.knows(self)
+    }
+
+    /// Whether this program can start on a disk, a state or a backup that is in this format.
+    pub fn can_be_opened(self) -> bool {
+        self == Self::FROZEN || self.is_known()
+    }
+
+    /// What to tell whoever runs this program beside one whose newest format is this.
+    pub fn advice(self) -> &'static str {
+        match self.cmp(&Self::FROZEN) {
+            Ordering::Less => Self::IF_TOO_OLD,
+            Ordering::Equal => {
+                "Release 0.2 cannot work with later ones: stop every daemon, and start them all \
+                 with the new release. See \"From release 0.2\" in docs/operating/upgrades.md"
+            }
+            Ordering::Greater => {
+                "Install the release that `ballast upgrade status` shows for the other daemons"
+            }
+        }
     }
 
     /// Whether a program whose newest format is this one has a format in common with ours.
@@ -54,8 +76,8 @@ impl fmt::Display for Format {
 /// The cluster uses a format that this program cannot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "the cluster uses format {0}, which Ballast {release} does not know. Install the release that \
-     `ballast upgrade status` shows for the other daemons",
+    "the cluster uses format {0}, which Ballast {release} does not know. {advice}",
+    advice = .0.advice(),
     release = Version::THIS.release
 )]
 pub struct UnknownFormat(pub Format);

@@ -1,8 +1,7 @@
 //! Whether one backup may take another's place.
 
 use crate::StoredError;
-use crate::durable::decode_record;
-use crate::state::State;
+use crate::applier::decode_backup;
 
 /// Why a file is worth more than the backup that would replace it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,7 +22,7 @@ pub enum BetterBackup {
 
 /// Succeeds if nothing is lost by writing the backup `new` over the bytes `old`.
 pub fn check_replacement(old: &[u8], new: &[u8]) -> Result<(), BetterBackup> {
-    match (decode_record::<State>(old), decode_record::<State>(new)) {
+    match (decode_backup(old), decode_backup(new)) {
         _ if old.is_empty() => Ok(()),
         (Err(StoredError::Damaged), _) => Err(BetterBackup::Unknown),
         (Err(StoredError::Version(_)), _) | (_, Err(_)) => Err(BetterBackup::OtherFormat),

@@ -48,13 +48,13 @@ pub enum StoredError {
 }
 
 fn advice_for(format: Format) -> &'static str {
-    if format < Format::OLDEST { Format::IF_TOO_OLD } else { "Run the later program that wrote it" }
+    if format < Format::FROZEN { Format::IF_TOO_OLD } else { "Run the later program that wrote it" }
 }
 
 impl Stored {
     /// Fails if a version with another format wrote this. Damage is left for the monitor to find.
     pub fn check_format(&self) -> Result<(), StoredError> {
-        match decode_record::<()>(&self.promises) {
+        match decode_any::<()>(&self.promises) {
             Err(StoredError::Damaged) => Ok(()),
             outcome => outcome,
         }
@@ -77,19 +77,33 @@ impl Stored {
 /// A record: its format, a checksum of the rest, and the value. Messages between monitors are records
 /// too. Each is marked with the oldest format that can hold it.
 pub(crate) fn encode_record(value: &impl Serialize) -> Bytes {
-    let mut bytes =
-        postcard::to_extend(value, vec![Format::OLDEST.0; HEADER]).expect("records serialize");
+    encode_as(Format::OLDEST, value)
+}
+
+/// The value's type must be the one that `format` has.
+pub(crate) fn encode_as(format: Format, value: &impl Serialize) -> Bytes {
+    let mut bytes = postcard::to_extend(value, vec![format.0; HEADER]).expect("records serialize");
     let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
     bytes[1..HEADER].copy_from_slice(&sum.to_le_bytes());
     bytes.into()
 }
 
+/// Whether the record says that it is of [`Format::FROZEN`].
+pub(crate) fn is_frozen(record: &[u8]) -> bool {
+    record.first() == Some(&Format::FROZEN.0)
+}
+
 pub(crate) fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
+    if is_frozen(record) { Err(StoredError::Version(Format::FROZEN.0)) } else { decode_any(record) }
+}
+
+/// Also reads [`Format::FROZEN`], so the type must be frozen or pinned.
+pub(crate) fn decode_any<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
     let (header, body) = record.split_at_checked(HEADER).ok_or(StoredError::Damaged)?;
     if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
         return Err(StoredError::Damaged);
     }
-    if !Format(header[0]).is_known() {
+    if !Format(header[0]).can_be_opened() {
         return Err(StoredError::Version(header[0]));
     }
     postcard::from_bytes(body).map_err(|_| StoredError::Damaged)

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod admin;
+mod applier;
 mod archive;
 mod backup;
 mod consensus;

@@ -10,9 +10,10 @@ use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
+use crate::applier::{Applied, Applier, decode_backup};
 use crate::archive::Archive;
 use crate::consensus::{self, Committed, Consensus, TICK};
-use crate::durable::{decode_record, encode_record};
+use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
 use crate::history::History;
 use crate::leader::{Leader, World};
@@ -34,6 +35,7 @@ pub struct Monitor {
     unix_ms_at_zero: u64,
     consensus: Consensus,
     state: State,
+    applier: Applier,
     shadow: Shadow,
     history: History,
     archive: Archive,
@@ -68,8 +70,7 @@ impl Stored {
         inventories: &[crate::Inventory],
         options: crate::RestoreOptions,
     ) -> Result<Restored, crate::RestoreError> {
-        let (state, renamed) =
-            decode_record::<State>(backup)?.restored(config, inventories, options)?;
+        let (state, renamed) = decode_backup(backup)?.restored(config, inventories, options)?;
         let disk = consensus::restored_disk(config, state.map.epoch, encode_record(&state));
         Ok(Restored { disk, renamed })
     }
@@ -89,6 +90,7 @@ impl Monitor {
                 now,
             )?,
             state: State::default(),
+            applier: Applier::default(),
             shadow: Shadow::default(),
             history: History::new(&State::default()),
             archive: Archive::default(),
@@ -222,15 +224,17 @@ impl Monitor {
         while let Some(committed) = self.consensus.poll_committed(now) {
             match committed {
                 Committed::Snapshot(bytes) => {
-                    self.state =
-                        decode_record(&bytes).expect("a snapshot is checked as it arrives");
+                    self.applier.load(&mut self.state, &bytes);
                     self.history = History::new(&self.state);
                 }
                 Committed::Entry(bytes) => {
-                    let proposal =
-                        decode_record(&bytes).expect("an entry is checked as it arrives");
-                    if let Some(delta) = self.state.apply(proposal) {
-                        self.handle_delta(now, delta);
+                    match self.applier.apply(&mut self.state, &bytes) {
+                        Applied::Step(None) => {}
+                        Applied::Step(Some(delta)) => self.handle_delta(now, delta),
+                        Applied::Conversion => {
+                            tracing::info!("the state has been converted from format 7");
+                            self.history = History::new(&self.state);
+                        }
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);
                 }
@@ -238,17 +242,20 @@ impl Monitor {
                     self.lead(now, |leader, world| leader.handle_confirmed(world, round));
                 }
             }
+            if !self.consensus.has_more_committed() {
+                self.applier.update_view(&mut self.state);
+            }
             self.consensus.learn_addresses(&self.state.map.monitors);
             self.consensus.learn_removed(self.state.retired_monitors());
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.note_outdated(self.state.outdated_by.is_some(), &self.state.stops);
-        self.consensus.compact_if_small(|| encode_record(&self.state));
+        self.consensus.compact_if_small(|| self.applier.encode(&self.state));
         self.follow_role(now);
     }
 
     fn follow_role(&mut self, now: Time) {
-        let term = self.consensus.leading_term();
+        let term = self.consensus.leading_term().filter(|_| self.applier.is_converted());
         if term == self.leader.as_ref().map(Leader::term) {
             return;
         }
@@ -292,7 +299,11 @@ impl Monitor {
             }
             round = leader.begin_confirming();
         });
-        if !proposal.commands.is_empty() {
+        let is_elected = is_idle && self.consensus.leading_term().is_some();
+        if is_elected && !self.applier.is_converted() {
+            proposal.unix_ms = self.unix_ms(now);
+            self.consensus.propose(encode_record(&proposal));
+        } else if !proposal.commands.is_empty() {
             self.consensus.propose(encode_record(&proposal));
         }
         if let Some(round) = round {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::admin::Key;
+use crate::applier::Applier;
 use crate::consensus::{Committed, Consensus, Fold, Folded};
-use crate::durable::{decode_record, encode_record};
 use crate::state::State;
 
 /// The copy is brought up to date after so many entries, so that a backup never waits for many.
@@ -19,7 +19,7 @@ const MAX_BEHIND: u64 = 64;
 /// The second copy, and the backups that wait for it.
 pub struct Shadow {
     /// Nothing while a job has it.
-    copy: Option<Box<State>>,
+    copy: Option<Box<(Applier, State)>>,
     /// The last entry that the copy has, or is being given.
     index: u64,
     /// With the entry that each must include.
@@ -28,7 +28,7 @@ pub struct Shadow {
 
 /// Work that may take seconds, and needs nothing more from the monitor.
 pub struct Job {
-    copy: Box<State>,
+    copy: Box<(Applier, State)>,
     news: Vec<Committed>,
     fold: Option<Fold>,
     backups: Vec<Key>,
@@ -36,7 +36,7 @@ pub struct Job {
 
 /// What a [`Job`] has made.
 pub struct Finished {
-    copy: Box<State>,
+    copy: Box<(Applier, State)>,
     folded: Option<Folded>,
     backups: Vec<(Key, Bytes)>,
 }
@@ -82,19 +82,16 @@ impl Job {
     /// The outcome goes to [`Monitor::handle_finished`](crate::Monitor::handle_finished).
     pub fn run(self) -> Finished {
         let Self { mut copy, news, fold, backups } = self;
+        let (applier, state) = &mut *copy;
         for committed in news {
             match committed {
-                Committed::Snapshot(bytes) => {
-                    *copy = decode_record(&bytes).expect("it was applied")
-                }
-                Committed::Entry(bytes) => {
-                    copy.apply(decode_record(&bytes).expect("it was applied"));
-                }
+                Committed::Snapshot(bytes) => applier.load(state, &bytes),
+                Committed::Entry(bytes) => _ = applier.apply(state, &bytes),
                 Committed::Confirmed(_) => {}
             }
         }
         let is_wanted = fold.is_some() || !backups.is_empty();
-        let bytes = if is_wanted { encode_record(&copy) } else { Bytes::new() };
+        let bytes = if is_wanted { applier.encode(state) } else { Bytes::new() };
         let backups = backups.into_iter().map(|key| (key, bytes.clone())).collect();
         Finished { copy, folded: fold.map(|fold| fold.complete(bytes)), backups }
     }

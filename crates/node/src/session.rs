@@ -182,6 +182,12 @@ impl Session {
         let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
         match self.stage {
             Stage::Welcomed(checksum_key, age, _) if named(cx) == Some(cx.incarnation) => {
+                // An older program must refuse the disk before it holds anything of the new format.
+                let format = cx.map().settings.format;
+                cx.store.use_format(format);
+                if cx.store.format_in_use() < format {
+                    return false;
+                }
                 match cx.store.adopt_checksum_key(checksum_key) {
                     Ok(()) => self.stage = Stage::Recording(record_boot(cx, age)),
                     Err(OtherKey) => {

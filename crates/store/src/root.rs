@@ -108,8 +108,8 @@ impl Root {
         }
         let version = u32::from_le_bytes(*version);
         let format = match u8::try_from(version).map(Format) {
-            Ok(format) if format.is_known() => format,
-            Ok(format) if format < Format::OLDEST => {
+            Ok(format) if format.can_be_opened() => format,
+            Ok(format) if format < Format::FROZEN => {
                 return Some(Err(OpenError::OlderVersion(version)));
             }
             _ => return Some(Err(OpenError::UnknownVersion(version))),

@@ -79,12 +79,6 @@ impl Volume {
 }
 
 impl Catalogue {
-    /// Every volume and export, in no useful order.
-    #[cfg(test)]
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Volume> {
-        self.volumes.values()
-    }
-
     pub(crate) fn last_id(&self) -> VolumeId {
         self.last_id
     }

@@ -38,12 +38,14 @@ impl Consensus {
     }
 
     /// The snapshot that is due, of the state that is settled. A change of members calls for one,
-    /// because a new monitor accepts only one that names it.
+    /// because a new monitor accepts only one that names it. So does a conversion, after which the
+    /// disk has nothing of format 7.
     pub fn due_fold(&self) -> Option<Fold> {
         let log = self.raft.store();
         let index = self.settled().filter(|it| *it > log.base())?;
         let members = || self.raft.raft.prs().conf().to_conf_state();
-        (log.is_long() || self.have_members_changed()).then(|| log.begin_fold(index, members()))
+        let is_due = log.is_long() || self.have_members_changed() || log.is_converted_by(index);
+        is_due.then(|| log.begin_fold(index, members()))
     }
 
     /// A later snapshot may have overtaken it.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
-use ballast_map::{Incarnation, Lineage, MonitorId};
+use ballast_map::{Format, Incarnation, Lineage, MonitorId};
 use ballast_wire::Mark;
 use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
@@ -11,7 +11,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::Origin;
-use crate::durable::{decode_record, encode_record};
+use crate::durable::{decode_any, encode_as, encode_record, is_frozen};
 use crate::{Save, Stored, StoredError};
 
 /// The log is folded into a snapshot once it is twice the size of the last, and at least this.
@@ -55,6 +55,39 @@ pub struct Log {
     entries: Vec<Entry>,
     bytes: usize,
     unsaved: Unsaved,
+    form: Form,
+}
+
+/// How the log's records are marked.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Form {
+    /// It has never held anything that format 7's program could not read, so that may still run on it.
+    #[default]
+    Frozen,
+    /// That program refuses it. Every write has the promises, which is where it looks.
+    Current,
+}
+
+impl Form {
+    /// Of a record, or of what an entry or a snapshot holds.
+    fn of(record: &[u8]) -> Self {
+        if record.is_empty() || is_frozen(record) { Self::Frozen } else { Self::Current }
+    }
+
+    fn encode(self, value: &impl Serialize) -> Bytes {
+        match self {
+            Self::Frozen => encode_as(Format::FROZEN, value),
+            Self::Current => encode_record(value),
+        }
+    }
+
+    fn to_record(self, message: &impl protobuf::Message) -> Bytes {
+        self.encode(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
+    }
+}
+
+fn is_current(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryNormal && Form::of(&entry.data) == Form::Current
 }
 
 #[derive(Default, PartialEq)]
@@ -78,7 +111,7 @@ pub struct Folded {
 impl Fold {
     pub fn complete(self, state: Bytes) -> Folded {
         let snapshot = Snapshot { data: state, ..self.0 };
-        Folded { record: to_record(&snapshot), snapshot }
+        Folded { record: Form::of(&snapshot.data).to_record(&snapshot), snapshot }
     }
 }
 
@@ -102,20 +135,15 @@ fn snapshot(index: u64, term: u64, members: ConfState, data: Bytes) -> Snapshot 
     snapshot
 }
 
-fn to_record(message: &impl protobuf::Message) -> Bytes {
-    encode_record(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
-}
-
 fn from_record<T: protobuf::Message>(record: &[u8]) -> Result<T, StoredError> {
-    T::parse_from_carllerche_bytes(&decode_record::<Bytes>(record)?)
-        .map_err(|_| StoredError::Damaged)
+    T::parse_from_carllerche_bytes(&decode_any::<Bytes>(record)?).map_err(|_| StoredError::Damaged)
 }
 
 impl Log {
     pub fn load(stored: Stored) -> Result<Self, StoredError> {
-        let mut log = Self::default();
+        let mut log = Self { form: Form::of(&stored.promises), ..Self::default() };
         if !stored.promises.is_empty() {
-            log.promises = decode_record(&stored.promises)?;
+            log.promises = decode_any(&stored.promises)?;
         }
         if stored.snapshot.is_empty() {
             log.promises.origin = None;
@@ -173,6 +201,9 @@ impl Log {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         self.entries.truncate(self.offset_of(first));
         self.bytes += entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD).sum::<usize>();
+        if entries.iter().any(is_current) {
+            self.form = Form::Current;
+        }
         self.entries.extend(entries);
         self.unsaved.entries_from =
             Some(self.unsaved.entries_from.map_or(first, |at| at.min(first)));
@@ -180,6 +211,9 @@ impl Log {
 
     pub fn install(&mut self, snapshot: Snapshot) {
         self.promises.term = self.promises.term.max(snapshot.get_metadata().term);
+        if Form::of(&snapshot.data) == Form::Current {
+            self.form = Form::Current;
+        }
         (self.snapshot, self.bytes) = (snapshot, 0);
         self.entries.clear();
         self.unsaved = Unsaved { promises: true, snapshot: true, ..Unsaved::default() };
@@ -187,6 +221,13 @@ impl Log {
 
     pub fn is_long(&self) -> bool {
         self.bytes > self.max_bytes()
+    }
+
+    /// Whether the snapshot is of format 7, and the entries up to `index` have converted it.
+    pub fn is_converted_by(&self, index: u64) -> bool {
+        self.form == Form::Current
+            && is_frozen(self.state())
+            && self.entries.iter().rev().any(|entry| entry.index <= index && is_current(entry))
     }
 
     /// Whether a snapshot can be put off no longer.
@@ -235,9 +276,12 @@ impl Log {
         let Unsaved { snapshot, record, entries_from, .. } = std::mem::take(&mut self.unsaved);
         let entries = entries_from.map_or(&[][..], |first| &self.entries[self.offset_of(first)..]);
         Save {
-            promises: encode_record(&self.promises),
-            snapshot: record.or_else(|| snapshot.then(|| to_record(&self.snapshot))),
-            entries: entries.iter().map(|entry| (entry.index, to_record(entry))).collect(),
+            promises: self.form.encode(&self.promises),
+            snapshot: record.or_else(|| snapshot.then(|| self.form.to_record(&self.snapshot))),
+            entries: entries
+                .iter()
+                .map(|entry| (entry.index, self.form.to_record(entry)))
+                .collect(),
         }
     }
 }

@@ -439,6 +439,11 @@ impl Consensus {
         !self.committed.is_empty() && !self.outbox.is_empty()
     }
 
+    /// Whether more is waiting that Raft has already given out.
+    pub fn has_more_committed(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
     pub fn poll_committed(&mut self, now: Time) -> Option<Committed> {
         if self.committed.is_empty() {
             self.try_to_rejoin(now);

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::convert::old_digest_of;
 use super::short_hash;
 use crate::admin::{Answer, Error, Key, Order};
 
@@ -40,6 +41,12 @@ struct Taken {
     answer: Option<Box<Answer>>,
 }
 
+impl Taken {
+    fn is_of(&self, order: &Order) -> bool {
+        self.digest == short_hash(order) || Some(self.digest) == old_digest_of(order)
+    }
+}
+
 /// What has become of an order.
 #[derive(Debug, PartialEq)]
 pub enum Fate {
@@ -52,7 +59,7 @@ impl Answers {
     /// An order that cannot be taken under this key is answered with a refusal.
     pub fn fate_of(&self, now_ms: u64, key: Key, order: &Order) -> Fate {
         let why = match (self.dated.get(&key).or(self.undated.get(&key)), key.unix_ms()) {
-            (Some(taken), _) if taken.digest != short_hash(order) => {
+            (Some(taken), _) if !taken.is_of(order) => {
                 return Fate::Answered(Box::new(Err(Error::key_reused())));
             }
             (Some(Taken { answer: Some(answer), .. }), _) => {

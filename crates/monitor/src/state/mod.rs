@@ -9,6 +9,7 @@ mod attach;
 mod awaited;
 mod catalogue;
 mod command;
+mod convert;
 mod deposits;
 mod groups;
 mod homes;
@@ -60,6 +61,7 @@ pub use catalogue::{Catalogue, Volume};
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
+pub use convert::convert;
 pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;

@@ -273,7 +273,9 @@ impl State {
             (node.disk, node.progress.mark) = (inventory.boot.disk, Mark::default());
             node.lineage = None;
         }
-        self.boot_node(inventory.node, inventory.boot.clone());
+        // An earlier release may have taken the inventory. The node's own boot is judged anew.
+        let version = ballast_map::Version::THIS;
+        self.boot_node(inventory.node, Boot { version, ..inventory.boot.clone() });
         if let Some(node) = self.nodes.get_mut(&inventory.node) {
             let next = Incarnation(inventory.boot.mark.incarnation.0 + 1);
             let epochs = inventory.seen.next()..self.step.epoch;

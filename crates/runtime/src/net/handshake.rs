@@ -29,7 +29,8 @@ pub enum HandshakeError {
     #[error("the peer does not speak Ballast's protocol")]
     NotBallast,
     #[error(
-        "the peer's program knows formats up to {theirs}, and this one from {ours} to {newest}",
+        "the peer's program knows formats up to {theirs}, and this one from {ours} to {newest}. {advice}",
+        advice = .theirs.advice(),
         newest = Format::NEWEST
     )]
     Version { theirs: Format, ours: Format },
@@ -41,7 +42,7 @@ pub enum HandshakeError {
 #[derive(Debug, PartialEq)]
 struct Hello {
     newest: Format,
-    /// By the cluster, as far as the sender knows. Zero before it has had a map.
+    /// By the cluster, as far as the sender knows. Before it has had a map, the oldest that it knows.
     in_use: Format,
     lane: u8,
 }
@@ -149,7 +150,9 @@ impl Handshake {
             }
             let identity = self.identity.insert(identity?);
             member(identity, 0)?;
-            let hello = Hello { newest: Format::NEWEST, in_use: keyring.format(), lane: self.lane };
+            // A program that is too old then says why in its own log, and hangs up too.
+            let in_use = keyring.format().max(Format::OLDEST);
+            let hello = Hello { newest: Format::NEWEST, in_use, lane: self.lane };
             self.tls.writer().write_all(&hello.encode())?;
         }
         // Whatever follows the hello is left for the link.

@@ -44,7 +44,7 @@ pub enum OpenError {
     #[error(
         "the disk is in format {0}, which an older Ballast made, and this one knows none before \
          format {oldest}. Nothing has been changed. {advice}",
-        oldest = Format::OLDEST,
+        oldest = Format::FROZEN,
         advice = Format::IF_TOO_OLD
     )]
     OlderVersion(u32),

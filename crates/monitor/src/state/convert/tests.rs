@@ -1,0 +1,36 @@
+use std::collections::BTreeSet;
+
+use ballast_shape::{Shape, samples};
+
+use super::*;
+
+#[test]
+fn every_difference_from_format_7_is_accounted_for() {
+    let old = Shape::of::<format7::State>().without_positions();
+    let found = BTreeSet::from_iter(old.differences(&Shape::of::<State>().without_positions()));
+    let lines = include_str!("differences.txt").lines().filter(|it| !it.starts_with('#'));
+    let listed = lines.map(|it| it.split_once(' ').expect("a path, and what becomes of it").0);
+    let listed: BTreeSet<_> = listed.map(String::from).collect();
+    assert!(
+        found == listed,
+        "see the top of state/convert/mod.rs. Its differences.txt lacks {:#?}\nand has no use for {:#?}",
+        found.difference(&listed).collect::<Vec<_>>(),
+        listed.difference(&found).collect::<Vec<_>>(),
+    );
+}
+
+#[test]
+fn every_field_and_variant_of_format_7_has_a_place_in_the_new_state() {
+    for mut old in samples::<format7::State>() {
+        prepare(&mut old);
+        by_name::<State>(&old).expect("see the top of state/convert/mod.rs");
+    }
+}
+
+#[test]
+fn going_by_name_loses_nothing_of_format_7() {
+    for old in samples::<format7::State>() {
+        let again: format7::State = by_name(&old).unwrap();
+        assert_eq!(postcard::to_stdvec(&again), postcard::to_stdvec(&old));
+    }
+}
