@@ -8,7 +8,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
 - [layers-6](layers-6-a-stream-that-shrank-its-volume.md): an export wrote a stream that no import could take
 - [reader-1, reader-2](reader-1-imports-met-each-other.md): two imports mixed their streams, and one that had hung undid its successor
-- [streams-1, streams-4](streams-1-another-base-of-the-same-name.md): an increment was applied to any snapshot of the right name, as Ceph's still are
+- [streams-1, streams-4](streams-1-another-base-of-the-same-name.md): an increment was applied to any snapshot of the right name
+- [streams-6](streams-6-containers-were-taken-for-disks.md): `import --raw` took compressed files, archives and hypervisors' images for disks
 - [streams-2, streams-3](streams-2-an-import-had-company.md): a guest wrote into an import, and an import that had waited deleted its successor
 - [marks-2](marks-2-a-restore-forgot-an-imports-base.md): after a restore of the monitors, a volume with an unfinished increment had no snapshot to go back to
 - [streams-5, recent-1](streams-5-a-killed-import.md): a guest could open the volume of an import that was killed, or had yet to reach its gateway

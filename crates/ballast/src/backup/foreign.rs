@@ -6,6 +6,7 @@ use std::io::Read;
 
 use anyhow::{bail, ensure};
 
+use super::container::Container;
 use super::{Change, MAX_DATA, Section, Source, expect_end, sift, take, take_array};
 
 pub const DIFF_V1: &[u8; 12] = b"rbd diff v1\n";
@@ -23,11 +24,15 @@ pub struct Raw<R> {
     offset: Option<u64>,
     /// Last first.
     sifted: Vec<Change>,
+    /// The end of a pipe can be looked at only when it comes.
+    check_tail: CheckTail,
 }
 
+type CheckTail = fn(&[u8]) -> Result<(), Container>;
+
 impl<R> Raw<R> {
-    pub fn new(input: R, size: u64) -> Self {
-        Self { input, size, offset: None, sifted: Vec::new() }
+    pub fn new(input: R, size: u64, check_tail: CheckTail) -> Self {
+        Self { input, size, offset: None, sifted: Vec::new(), check_tail }
     }
 }
 
@@ -44,7 +49,11 @@ impl<R: Read> Source for Raw<R> {
             if length == 0 {
                 return expect_end(&mut self.input).map(|()| None);
             }
-            self.sifted = sift(offset, &take(&mut self.input, length.try_into()?)?);
+            let data = take(&mut self.input, length.try_into()?)?;
+            if offset + length == self.size {
+                (self.check_tail)(&data).map_err(Container::refuse_as_raw)?;
+            }
+            self.sifted = sift(offset, &data);
             self.sifted.reverse();
             self.offset = Some(offset + length);
         }

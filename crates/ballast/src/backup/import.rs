@@ -7,7 +7,7 @@
 //! From before the first write until the last snapshot, the monitors keep the volume for this import
 //! alone. They go on doing so if it is killed, so nobody takes half of an image for the whole.
 
-use std::io::Read;
+use std::io::{Cursor, Read};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,8 +18,9 @@ use ballast_monitor::admin::{
 };
 use ballast_verify::nbd::{Command, Connection};
 
+use super::container::{self, Container};
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
-use super::{Change, Match, Section, Source, WINDOW, contents, pump, stream, take_array};
+use super::{Change, Match, Section, Source, WINDOW, contents, pump, stream};
 use crate::cli::{SnapshotName, patiently};
 use crate::route::Route;
 
@@ -35,8 +36,10 @@ const POLL: Duration = Duration::from_millis(50);
 pub enum Format {
     /// Ours or one of Ceph's, as its first bytes say.
     Stream,
-    /// The bytes of a disk of this size.
+    /// The bytes of a disk of this size, unless they prove to be a [`Container`].
     Raw(u64),
+    /// The same, whatever they look like.
+    AsIs(u64),
 }
 
 struct Import<'a> {
@@ -71,8 +74,8 @@ pub fn import(
         Some(from) => {
             let detail = import.wait_until_closed()?;
             let base = import.check_builds_on(&detail, &from, name.or(first.to.as_deref()))?;
-            if let Some(digest) = first.base.as_deref().filter(|_| matching == Match::Contents) {
-                import.check_digest(&from, digest)?;
+            if matching == Match::Contents {
+                import.check_digest(&from, first.base.as_deref())?;
             }
             ImportStep::Begin { base, uses: detail.uses }
         }
@@ -90,14 +93,27 @@ fn recognise<'a>(
     mut input: impl Read + 'a,
     format: Format,
 ) -> anyhow::Result<Box<dyn Source + 'a>> {
-    if let Format::Raw(size) = format {
-        return Ok(Box::new(Raw::new(input, size)));
-    }
-    match &take_array(&mut input)? {
-        stream::MAGIC => Ok(Box::new(stream::Reader::new(input))),
-        magic @ (DIFF_V1 | DIFF_V2 | IMAGE_V2) => Ok(Box::new(Rbd::new(input, magic)?)),
-        _ => {
-            bail!("this is not a stream, or its beginning is damaged. For a disk image, pass --raw")
+    let mut head = Vec::new();
+    let mut read = |head: &mut Vec<u8>, more| input.by_ref().take(more).read_to_end(head);
+    read(&mut head, stream::MAGIC.len() as u64).context("cannot read the file")?;
+    match (format, head.first_chunk()) {
+        (Format::Stream, Some(stream::MAGIC)) => return Ok(Box::new(stream::Reader::new(input))),
+        (Format::Stream, Some(magic @ (DIFF_V1 | DIFF_V2 | IMAGE_V2))) => {
+            return Ok(Box::new(Rbd::new(input, magic)?));
+        }
+        _ => read(&mut head, container::HEAD).context("cannot read the file")?,
+    };
+    let looks = container::check_head(&head);
+    let input = Cursor::new(head).chain(input);
+    match format {
+        Format::AsIs(size) => Ok(Box::new(Raw::new(input, size, |_| Ok(())))),
+        Format::Raw(size) => {
+            looks.map_err(Container::refuse_as_raw)?;
+            Ok(Box::new(Raw::new(input, size, container::check_tail)))
+        }
+        Format::Stream => {
+            looks?;
+            bail!("this is not a stream, or its beginning is damaged. For a raw disk, pass --raw")
         }
     }
 }
@@ -160,7 +176,14 @@ impl Import<'_> {
         Ok(base.id)
     }
 
-    fn check_digest(&self, from: &SnapshotName, base: &str) -> anyhow::Result<()> {
+    fn check_digest(&self, from: &SnapshotName, base: Option<&str>) -> anyhow::Result<()> {
+        let base = base.with_context(|| {
+            format!(
+                "the stream gives only the name of the snapshot on which it builds, so nothing shows \
+                 that this is {from}. On another disk's snapshot it would make a mixture of the two. \
+                 Nothing was changed. If you know that both come from one disk, pass --by-name"
+            )
+        })?;
         let connection = self.route.open(&from.to_string())?;
         ensure!(
             contents::digest(self.route.client, from, connection)? == base,

@@ -3,6 +3,7 @@
 //! A stream is one or more [`Section`]s, each followed by its [`Change`]s. Ours is in `stream`, and
 //! `foreign` reads Ceph's and raw images. The data goes through a gateway, as a guest's would.
 
+mod container;
 mod contents;
 mod export;
 mod foreign;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use ballast_verify::nbd::{Connection, Reply};
+pub use container::{Container, TAIL, check_tail};
 pub use export::export;
 pub use import::{Format, import};
 use serde::{Deserialize, Serialize};

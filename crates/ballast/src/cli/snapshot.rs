@@ -2,7 +2,8 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,10 +17,8 @@ use ballast_verify::cluster::Cluster;
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
-use crate::backup::{self, Format, Match};
+use crate::backup::{self, Container, Format, Match};
 use crate::output::note;
-
-const QCOW2_MAGIC: &[u8] = b"QFI\xfb";
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
@@ -87,10 +86,14 @@ pub struct Import {
     /// The file is the bytes of a disk, as in a raw image or a plain `rbd export`
     #[arg(long)]
     raw: bool,
+    /// Import the bytes even if they look like an archive, a compressed file or another kind of image
+    #[arg(long, requires = "raw")]
+    as_is: bool,
     /// The size of a raw image that comes through a pipe
     #[arg(long, requires = "raw", value_parser = parse_size)]
     size: Option<u64>,
-    /// Do not read all of the snapshot that an increment builds on, to check that it is the right one
+    /// Take your word that an increment builds on the snapshot of that name. Ceph's diffs need this,
+    /// and for others it saves reading that snapshot
     #[arg(long, conflicts_with = "raw")]
     by_name: bool,
     #[command(flatten)]
@@ -250,6 +253,7 @@ impl Import {
         let (input, length) = self.open()?;
         let format = match self.size.or(length) {
             _ if !self.raw => Format::Stream,
+            Some(size) if self.as_is => Format::AsIs(size),
             Some(size) => Format::Raw(size),
             None => anyhow::bail!("how large is the image? Pass --size"),
         };
@@ -259,12 +263,7 @@ impl Import {
             .map_or((&*self.target, None), |(it, name)| (it, Some(name)));
         let (gateway, bar) =
             (self.gateway.uri(options)?, wait::transfer_bar(self.size.or(length))?);
-        let mut input = BufReader::new(bar.wrap_read(input));
-        anyhow::ensure!(
-            self.size.is_some() || !input.fill_buf()?.starts_with(QCOW2_MAGIC),
-            "this is a qcow2 image. Convert it first, with `qemu-img convert -O raw`. To import its \
-             bytes as they are, pass --raw and --size"
-        );
+        let input = BufReader::new(bar.wrap_read(input));
         let route = options.route(client, &gateway)?;
         let taken = backup::import(route, target, input, format, matching(self.by_name));
         bar.finish_and_clear();
@@ -282,6 +281,12 @@ impl Import {
         let cannot = || format!("cannot read {}", self.file.display());
         let mut file = File::open(&self.file).with_context(cannot)?;
         let length = file.seek(SeekFrom::End(0)).and_then(|end| file.rewind().map(|()| end)).ok();
+        let last = length.and_then(|length| length.checked_sub(backup::TAIL as u64));
+        if let Some(offset) = last.filter(|_| self.raw && !self.as_is) {
+            let mut tail = [0; backup::TAIL];
+            file.read_exact_at(&mut tail, offset).with_context(cannot)?;
+            backup::check_tail(&tail).map_err(Container::refuse_as_raw)?;
+        }
         Ok((Box::new(file), length))
     }
 }

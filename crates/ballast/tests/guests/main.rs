@@ -8,6 +8,7 @@ mod cinder;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
+mod containers;
 mod forgotten;
 mod full;
 mod initiator;

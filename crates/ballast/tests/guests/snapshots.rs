@@ -222,7 +222,7 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
     for (name, tidy) in [("1", "volume delete copy --yes"), ("2", "snapshot rollback copy@1 --yes")]
     {
         // Its pipe falls silent, and then its gateway restarts.
-        let mut hung = here(&cluster, "snapshot import - copy");
+        let mut hung = here(&cluster, "snapshot import - copy --by-name");
         let mut hung = hung.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let stream = fs::read(cluster.scratch(&format!("{name}.stream"))).unwrap();
         // More than a pipe holds, if it has that, so this waits for a new volume to be opened.
@@ -236,7 +236,7 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
         cluster.kill("gateway-0").unwrap();
         cluster.restart("gateway-0").unwrap();
         eventually("the gateway", || cluster.run(tidy).ok());
-        run(&cluster, &format!("snapshot import {name}.stream copy"));
+        run(&cluster, &format!("snapshot import {name}.stream copy --by-name"));
 
         drop(hung.stdin.take());
         let said = String::from_utf8(hung.wait_with_output().unwrap().stderr).unwrap();
@@ -270,13 +270,13 @@ fn an_increment_is_refused_by_another_base_of_the_same_name() {
 
     run(&cluster, "snapshot export disk@2 unchecked --from disk@1 --by-name");
     run(&cluster, "snapshot rollback other@1 --yes");
-    run(&cluster, "snapshot import unchecked other@a");
+    refused(&mut here(&cluster, "snapshot import unchecked other@a"), "pass --by-name");
+    run(&cluster, "snapshot import unchecked other@a --by-name");
     run(&cluster, "snapshot rollback other@1 --yes");
     run(&cluster, "snapshot import change other@b --by-name");
 }
 
 #[test]
-#[should_panic = "known issue streams-4"]
 fn a_diff_of_cephs_is_refused_by_another_base_of_the_same_name() {
     let cluster = start();
     run(&cluster, "volume create other --size 1M");
@@ -285,8 +285,8 @@ fn a_diff_of_cephs_is_refused_by_another_base_of_the_same_name() {
     // What `rbd export-diff` says of an empty image that has not changed between its snapshots 1 and 2.
     let names = b"rbd diff v1\nf\x01\0\0\x001t\x01\0\0\x002s";
     fs::write(cluster.scratch("diff"), [&names[..], &MIB.to_le_bytes(), b"e"].concat()).unwrap();
-    let status = here(&cluster, "snapshot import diff other").status().unwrap();
-    assert!(!status.success(), "known issue streams-4: it was applied to another image's snapshot");
+    refused(&mut here(&cluster, "snapshot import diff other"), "gives only the name");
+    assert_eq!(cluster.json::<Vec<Value>>("snapshot list other").unwrap().len(), 1);
 }
 
 #[test]
@@ -460,8 +460,8 @@ fn a_disk_moves_from_ceph_in_each_of_its_formats() {
     run(&cluster, "snapshot import rbd.image image");
     refused(&mut here(&cluster, "snapshot import rbd-2.diff diffs"), "out of order");
     for volume in ["raw", "diffs"] {
-        run(&cluster, &format!("snapshot import rbd-1-2.diff {volume}"));
-        run(&cluster, &format!("snapshot import rbd-2.diff {volume}"));
+        run(&cluster, &format!("snapshot import rbd-1-2.diff {volume} --by-name"));
+        run(&cluster, &format!("snapshot import rbd-2.diff {volume} --by-name"));
     }
     for volume in ["raw", "diffs", "image"] {
         assert_reads_as(&cluster, &format!("{volume}@1"), "rbd-1.raw");
