@@ -19,13 +19,18 @@ Against a cluster of 165251f, commands now say that the monitors are too old, an
 came up the next day, or its directory had been copied, or merely made private with `chmod -R`. That met far more people than the bug did, and the note has replaced it.
 `the_first_command_founds_the_cluster_though…` and `or_is_a_copy` failed before.
 
-**Still open.** If the first founder loses its note too, as when its machine is installed afresh, an unused copy founds a cluster unless a node or gateway has reached that monitor.
+**What was left.** If the first founder loses its note too, as when its machine is installed afresh, an unused copy founds a cluster unless a node or gateway has reached that monitor.
 Every file and process is then just as in a first deployment from that copy, so no rule can allow the one and refuse the other. The guide now has the copy taken after the first command.
-`even_if_the_monitors_machine_has_been_installed_afresh` is expected to fail.
 
 **Checked independently.** That argument holds for as long as an ordinary command founds a cluster. Whatever the first founding leaves behind is in a directory or on a machine that this story has lost.
 Keeping the leave outside the directory, or letting it lapse, only moves the corner, and brings monitor4-2 back. The one cure is that `init` gives no leave at all, so that every deployment must say `ballast monitor found`.
 That was built, and dropped: `init` followed by `status` no longer worked, so every script that follows the guide today would have waited for a quorum.
+
+**Mended after all.** Both arguments were about the founding, but the harm was in the answers: the empty cluster said that there were no volumes, and took `volume create`.
+Those can be withheld. Until a first node has booted, the leader refuses every question and order about volumes, names `monitor restore`, and leaves gateways' opens unanswered
+(`monitor/src/leader/unjoined.rs`). The first node settles the matter, since it is either blank or stops the monitors with what it has seen. `status`, `token` and `join` work as before, so the guide's order does too.
+`monitors_that_were_installed_afresh_say_nothing_about_volumes` was the expected failure. Its fixture now founds with `status`, since `volume list` is refused.
+The cost is that a script cannot make volumes before it has joined a node.
 
 **Cost.** One small file for each monitor, outside its `state`. A monitor that cannot write it warns, and goes on.
 

@@ -55,7 +55,8 @@ pub struct Config {
 #[derive(Clone, Copy, Debug)]
 pub struct Founding {
     /// Empty monitors wait for [`admin::Request::Found`], as they cannot tell whether they are new
-    /// or have all lost their state.
+    /// or have all lost their state. For the same reason, they then speak of no volume until a node
+    /// has joined.
     // Off in `Default`, which tests and the simulator use so that their clusters found themselves.
     // The daemon always turns it on, as must anything that holds real data. Gain: monitors that
     // have all lost their state found no second cluster; there is nothing to measure. See

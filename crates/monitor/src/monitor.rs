@@ -33,6 +33,7 @@ pub struct Monitor {
     /// As in its certificate, if the configuration gives it.
     name: Option<String>,
     unix_ms_at_zero: u64,
+    awaits_node: bool,
     consensus: Consensus,
     state: State,
     applier: Applier,
@@ -83,6 +84,7 @@ impl Monitor {
             id: config.id,
             name: config.monitors.get(&config.id).map(|own| own.name.clone()),
             unix_ms_at_zero: config.unix_ms_at_zero,
+            awaits_node: config.founding.awaits_order,
             consensus: Consensus::new(
                 &config,
                 stored,
@@ -280,6 +282,7 @@ impl Monitor {
             unix_ms,
             state: &self.state,
             history: &self.history,
+            awaits_node: self.awaits_node,
             consensus: &self.consensus,
             outbox: &mut self.outbox,
             admin_messages: Vec::new(),

@@ -200,7 +200,7 @@ fn monitors_that_have_all_lost_their_state_found_nothing_and_spoil_no_backup() {
     // An operator can still insist on a new cluster.
     assert!(refusal("monitor found").contains("Pass --yes"));
     eventually("the founding", || cluster.run("monitor found --yes").ok());
-    cluster.run("volume list").unwrap();
+    assert!(refusal("volume list").contains("no node has joined"));
     assert!(refusal(&back_up).contains("another founding"));
     assert_eq!(std::fs::read(&file).unwrap(), good);
 }
@@ -501,7 +501,8 @@ impl Deployment {
     /// Founds the cluster from `dir`, and stops its monitor.
     fn found_from(&self, dir: &str) {
         let _monitor = self.start("c");
-        eventually("the founding", || self.list_from(dir).ok());
+        let line = format!("--cluster {dir} status");
+        eventually("the founding", || output_of(&mut self.command(PROGRAM, &line)).ok());
     }
 }
 
@@ -518,14 +519,21 @@ fn nor_does_a_copy_of_the_directory_that_has_never_been_used() {
     assert!(deployment.answer_to("c").unwrap_err().contains("monitor found"));
 }
 
-/// No bit of this differs from a first deployment.
+/// No bit of this differs from a first deployment, so it does found a cluster.
 #[test]
-#[should_panic = "known issue monitor2-4"]
-fn even_if_the_monitors_machine_has_been_installed_afresh() {
+fn monitors_that_were_installed_afresh_say_nothing_about_volumes() {
     let deployment = Deployment::new("127.9.1.2");
     deployment.found_from("c");
     let _monitor = deployment.start("copy");
-    assert!(deployment.answer_to("copy").is_err(), "known issue monitor2-4");
+    let said = eventually("the founding", || match deployment.list_from("copy") {
+        Err(error) if !error.contains("no node has joined") => None,
+        answer => Some(answer),
+    });
+    assert!(said.unwrap_err().contains("monitor restore"));
+    for line in ["volume create a --size 1M", "volume info a", "snapshot list a"] {
+        let line = format!("--cluster copy {line}");
+        refused(&mut deployment.command(PROGRAM, &line), "no node has joined");
+    }
 }
 
 #[test]

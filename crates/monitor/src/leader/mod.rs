@@ -34,6 +34,7 @@ mod stalls;
 mod status;
 mod steps;
 mod strain;
+mod unjoined;
 mod upgrade;
 mod waits;
 
@@ -74,6 +75,8 @@ pub struct World<'a> {
     pub unix_ms: u64,
     pub state: &'a State,
     pub history: &'a History,
+    /// See [`unjoined`].
+    pub awaits_node: bool,
     pub consensus: &'a Consensus,
     pub outbox: &'a mut Outbox,
     pub admin_messages: Vec<(MonitorId, AdminMessage)>,
@@ -361,6 +364,7 @@ impl Leader {
             match deferred {
                 Deferred::Gateway(..) | Deferred::Opening(..)
                     if self.evidence.outdated_by().is_some() => {}
+                Deferred::Gateway(_, request) if world.withholds(&request) => {}
                 Deferred::Opening(node, nonce) if world.state.is_removed(node) => {
                     world.tell_node(node, ToNode::Rejected { nonce, reason: Rejection::Removed });
                 }

@@ -44,7 +44,9 @@ pub struct Operator {
 
 impl Operator {
     pub fn accept(&mut self, world: &mut World, from: MonitorId, key: Key, request: Request) {
-        if let Some((_, waiting)) = self.waiting.get(&(key, from)) {
+        if let Err(error) = world.check_joined(&request) {
+            world.admin_messages.push((from, AdminMessage::Answer(key, Err(error))));
+        } else if let Some((_, waiting)) = self.waiting.get(&(key, from)) {
             let reply = if *waiting == request {
                 AdminMessage::Working(key)
             } else {
