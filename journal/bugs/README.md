@@ -165,6 +165,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-1](seeds3-1-a-copy-that-nobody-asked.md): a block was called lost while a node that had been let go still had it
 - [seeds3-2](seeds3-2-one-slow-answer-kept-a-learner-out.md): one slow answer kept a learner out for two minutes
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
+- [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
 - [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
 - [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md): a busy NVMe host lost its controller for want of a keep-alive
 - [clients-1b](clients-1b-a-queue-deeper-than-its-retries.md): an NVMe host without multipath fails requests that wait minutes for a limit; it is open
