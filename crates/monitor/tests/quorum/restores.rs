@@ -1,7 +1,9 @@
 //! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
 
 use ballast_map::{Epoch, MonitorId, NodeId, Peer};
-use ballast_monitor::admin::{Answer, Error, Key, Order, Query, Renewal, Reply, Request, Role};
+use ballast_monitor::admin::{
+    Answer, Error, Key, Order, Query, Renewal, Reply, Request, Role, Setting,
+};
 use ballast_monitor::{BetterBackup, Config, Stored, check_replacement};
 use ballast_wire::{MapMessage, Message};
 use bytes::Bytes;
@@ -32,9 +34,16 @@ fn founders_that_all_return_empty_found_nothing_unless_they_are_told_to() {
     start_all_on(&mut quorum, Default::default());
     assert_eq!(volumes(&mut quorum, 1), Err(Error::NoQuorum));
     assert_eq!(quorum.ask(1, Request::Found), Ok(Reply::Done));
-    quorum.ask(1, create("a")).unwrap();
+    let is_unjoined = |error| matches!(error, Error::Refused(why) if why.contains("no node has"));
+    assert!(volumes(&mut quorum, 1).is_err_and(is_unjoined));
+    assert!(quorum.ask(1, create("a")).is_err_and(is_unjoined));
+
+    // To be told again founds nothing anew.
+    let rebuild_after = seconds(77);
+    quorum.ask(1, Request::Order(Order::Set(Setting::RebuildAfter(rebuild_after)))).unwrap();
     assert_eq!(quorum.ask(1, Request::Found), Ok(Reply::Done));
-    assert_eq!(volumes(&mut quorum, 1).unwrap().len(), 1);
+    let settings = quorum.ask(1, Request::Query(Query::Settings));
+    assert!(matches!(settings, Ok(Reply::Settings(it)) if it.rebuild_after == rebuild_after));
 }
 
 #[test]
