@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::{Incarnation, Time, VolumeId};
-use ballast_wire::control::{Arrival, AttachError, FromGateway, Grant};
+use ballast_wire::control::{Arrival, AttachError, FromGateway, Grant, split_token};
 
 use crate::Gateway;
 use crate::guest::{Event, Opener};
@@ -58,7 +58,7 @@ impl Gateway {
     /// Answers [`Event::Arrived`]. From now on, the volume's clients must submit a write only if they
     /// were alive after that event.
     pub fn make_way(&mut self, now: Time, volume: &str, arrival: Arrival) {
-        let Some(&slot) = self.lane.volumes.names.get(volume) else { return };
+        let Some(&slot) = self.lane.volumes.names.get(split_token(volume).0) else { return };
         let number = self.lane.next_number();
         let other = self.lane.volumes[slot].arrivals.others.get_mut(&arrival.incarnation);
         if let Some(other) = other.filter(|other| other.token == arrival.token) {
@@ -95,11 +95,7 @@ impl Gateway {
         match result {
             Ok(grant) => {
                 volume.arrivals.clear_below = token;
-                // An end raises no revision.
-                let age = |grant: &Grant| (grant.revision, grant.epoch);
-                if volume.newest_grant().is_some_and(|own| age(own) < age(&grant)) {
-                    volume.offered = Some(grant);
-                }
+                volume.offer(grant);
             }
             Err(error) => {
                 let refused = volume.opening.extract_if(.., |it| it.client.0 < token);

@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use ballast_map::{Incarnation, Time, VolumeId};
-use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure, split_token};
 
-use crate::desertion::Desertion;
+use crate::desertion::Request;
+use crate::doors::Entry;
 use crate::guest::{ClientId, Event, Opened, Opener};
 use crate::limit::Throttle;
 use crate::session::ASK_AGAIN;
@@ -17,8 +18,6 @@ use crate::slot::VolumeSlot;
 use crate::volume::{Client, Opening, State, Volume};
 use crate::{Gateway, catalogue, layers};
 
-/// A client that moves between gateways may get here before the other has detached.
-const HANDOVER: Duration = Duration::from_secs(1);
 /// A monitor that answers may still have to wait out the lease of a gateway that does not.
 const TAKEOVER: Duration = Duration::from_secs(30);
 
@@ -40,13 +39,14 @@ impl Gateway {
     }
 
     pub(crate) fn open_export(&mut self, now: Time, name: &str, opener: Opener) -> ClientId {
-        let client = ClientId(self.lane.next_number());
+        let (client, (name, key)) = (ClientId(self.lane.next_number()), split_token(name));
         let slot = *self.lane.volumes.names.entry(name.to_owned()).or_insert_with(|| {
             VolumeSlot(
                 self.lane.volumes.all.insert(Volume { name: name.to_owned(), ..Volume::default() }),
             )
         });
-        self.lane.volumes[slot].opening.push(Opening { client, opener, since: now });
+        let key = key.map(str::to_owned);
+        self.lane.volumes[slot].opening.push(Opening { client, key, opener, since: now });
         self.lane.volumes.due = now;
         client
     }
@@ -59,7 +59,8 @@ impl Gateway {
     /// No more events come for `client`. Its writes that are under way are seen through.
     pub fn close(&mut self, now: Time, client: ClientId) {
         self.lane.volumes.due = now;
-        if let Some(Client { volume, outstanding }) = self.lane.volumes.clients.remove(&client) {
+        if let Some(Client { volume, outstanding, .. }) = self.lane.volumes.clients.remove(&client)
+        {
             self.lane.volumes[volume].abandoned += outstanding;
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.commands.abandon_jobs(client);
@@ -95,7 +96,7 @@ impl Gateway {
 
     /// The bytes of memory that the volume's former clients still hold, in unfinished commands.
     pub fn abandoned(&self, name: &str) -> u64 {
-        self.lane.volumes.names.get(name).map_or(0, |slot| self.lane.volumes[*slot].abandoned)
+        self.lane.volumes.named(name).map_or(0, |volume| volume.abandoned)
     }
 
     /// How the volume of `client` stands with its limits.
@@ -131,11 +132,14 @@ impl Gateway {
         if let Some((slot, _)) = announced {
             return self.handle_announced(now, VolumeSlot(slot), token, result);
         }
-        let recanting = Desertion::Recanting(token);
-        if let Some((slot, _)) =
-            self.lane.volumes.all.iter().find(|(_, it)| it.desertion == recanting)
+        let is_asked_again = |it: &Volume| it.again.as_ref().is_some_and(|it| it.token == token);
+        if let Some((slot, _)) = self.lane.volumes.all.iter().find(|(_, it)| is_asked_again(it)) {
+            return self.handle_attached_again(now, VolumeSlot(slot), result);
+        }
+        if let Some((slot, _)) = self.lane.volumes.all.iter().find(|(_, it)| it.doors.awaits(token))
         {
-            return self.handle_recanted(now, VolumeSlot(slot), result);
+            self.lane.volumes.due = now;
+            return self.handle_write_answer(VolumeSlot(slot), result);
         }
         let Some((_, volume)) =
             self.lane.volumes.all.iter_mut().find(|(_, volume)| volume.awaits(token))
@@ -148,10 +152,8 @@ impl Gateway {
             // Another copy of the request may yet be granted, so it is repeated to the end.
             Err(AttachError::NoQuorum) => return,
             Err(error) => {
-                let in_use = matches!(error, AttachError::InUse(_));
-                let patience = if in_use { HANDOVER } else { Duration::ZERO };
-                self.lane.events.extend(volume.turn_away(now, patience, &error));
-                if volume.opening.is_empty() {
+                let State::Attaching(request) = &volume.state else { return };
+                if volume.refuse(now, &request.clone(), &error, &mut self.lane.events) {
                     volume.state = State::Detached;
                 }
             }
@@ -213,10 +215,11 @@ impl Gateway {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
                 self.serve_clients(incarnation, slot);
-                match self.lane.volumes[slot].desertion {
-                    Desertion::None => self.announce(now, incarnation, slot),
-                    _ => self.recant(now, incarnation, slot),
+                if !self.lane.volumes[slot].is_deserted {
+                    self.announce(now, incarnation, slot);
                 }
+                self.attach_again(now, incarnation, slot);
+                self.ask_to_write(now, incarnation, slot);
                 self.report_made_way(incarnation, slot);
                 self.ask_monitor(now, incarnation, slot);
             }
@@ -229,6 +232,7 @@ impl Gateway {
             } else if volume.grant().is_none()
                 || volume.offered.is_some()
                 || !volume.opening.is_empty()
+                || !volume.doors.parked.is_empty()
             {
                 self.lane.volumes.due = now + ASK_AGAIN / 4;
             }
@@ -256,34 +260,38 @@ impl Gateway {
                 .events
                 .extend(volume.clients.iter().map(|&client| Event::HostsChanged { client }));
         }
+        let old_doors = volume.grant().map(|old| old.doors.clone()).unwrap_or_default();
         volume.state = State::Attached(grant);
         if let Some(limiter) = self.lane.volumes.debts.take(&volume.name, id) {
             volume.backlog.limiter = limiter;
         }
         volume.backlog.set_limits(now, limits);
         self.commands.wake_volume(&mut self.lane, slot);
+        self.follow_doors(now, slot, &old_doors);
         self.layering.follow_grant(&mut self.lane, &mut self.in_flight, now, slot);
     }
 
     fn serve_clients(&mut self, incarnation: Incarnation, slot: VolumeSlot) {
         let volume = &mut self.lane.volumes.all[slot.0];
-        let Some(&Grant { volume: id, size, .. }) = volume.grant() else { return };
+        let Some(&Grant { volume: id, size, revision, .. }) = volume.grant() else { return };
         if self.lane.feed.map().deleted.contains(id) {
             return self.drop_volume(slot);
         }
-        if volume.desertion != Desertion::None {
+        if volume.is_deserted {
             return;
         }
         let opening = std::mem::take(&mut volume.opening).into_iter();
-        let (held, ready): (_, Vec<_>) = opening.partition(|it| volume.holds_back(it));
+        let (held, ready): (_, Vec<_>) = opening
+            .partition(|it| volume.holds_back(it) || volume.door_for(it.key.as_deref()).is_none());
         volume.opening = held;
         if ready.is_empty() {
             return;
         }
         let opened = Opened { size, tenure: Tenure { volume: id, incarnation } };
-        for Opening { client, .. } in ready {
+        for Opening { client, key, .. } in ready {
+            let entry = Entry::new(volume.door_for(key.as_deref()).expect("it is ready"), revision);
             volume.clients.push(client);
-            self.lane.volumes.clients.insert(client, Client::new(slot));
+            self.lane.volumes.clients.insert(client, Client::new(slot, entry));
             self.lane.events.push_back(Event::Opened { client, result: Ok(opened) });
         }
         self.commands.guard_writes(&mut self.lane, slot);
@@ -293,7 +301,10 @@ impl Gateway {
         let token = self.lane.next_number();
         let volume = &mut self.lane.volumes.all[slot.0];
         match &volume.state {
-            State::Detached if !volume.is_unused() => volume.state = State::Attaching { token },
+            State::Detached if !volume.is_unused() => {
+                let key = volume.opening.first().and_then(|it| it.key.clone());
+                volume.state = State::Attaching(Request { token, key, due: now });
+            }
             State::Attached(grant) if volume.is_unused() => {
                 self.lane.volumes.debts.keep(
                     now,
@@ -302,19 +313,26 @@ impl Gateway {
                     &volume.backlog.limiter,
                 );
                 volume.state = State::Detaching { token, volume: grant.volume };
-                (volume.offered, volume.desertion) = (None, Desertion::None);
+                (volume.offered, volume.again, volume.is_deserted) = (None, None, false);
             }
             _ if now < volume.due || volume.offered.is_some() => return,
             _ => {}
         }
         volume.due = now + ASK_AGAIN;
         let message = match volume.state {
-            State::Attaching { token } => {
-                let resumes = volume.opening.iter().find_map(|it| match it.opener {
-                    Opener::Resumed(tenure) => Some(tenure),
-                    Opener::Newcomer | Opener::Companion => None,
-                });
-                FromGateway::Attach { incarnation, token, name: volume.name.clone(), resumes }
+            State::Attaching(ref request) => {
+                let resumes = volume.opening.iter().filter(|it| it.key == request.key).find_map(
+                    |it| match it.opener {
+                        Opener::Resumed(tenure) => Some(tenure),
+                        Opener::Newcomer | Opener::Companion => None,
+                    },
+                );
+                FromGateway::Attach {
+                    incarnation,
+                    token: request.token,
+                    name: volume.export(request),
+                    resumes,
+                }
             }
             State::Detaching { token, volume: id } => FromGateway::Detach {
                 incarnation,

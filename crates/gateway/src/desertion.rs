@@ -11,15 +11,15 @@ use crate::Gateway;
 use crate::guest::Event;
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
+use crate::volume::Opening;
 
-/// What the monitors may believe of an attached volume's clients.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Desertion {
-    #[default]
-    None,
-    Told,
-    /// That is being taken back, by an attach with this token.
-    Recanting(u64),
+/// A request to attach a volume, on behalf of the clients whose name has one token.
+#[derive(Clone)]
+pub struct Request {
+    pub token: u64,
+    pub key: Option<String>,
+    /// When to repeat it, if the volume is attached already.
+    pub due: Time,
 }
 
 impl Gateway {
@@ -31,45 +31,59 @@ impl Gateway {
             return;
         };
         if volume.clients.is_empty() && volume.opening.is_empty() {
-            volume.desertion = Desertion::Told;
+            (volume.is_deserted, volume.again) = (true, None);
             self.lane.tell_monitor(FromGateway::Deserted { incarnation, token, volume: id });
         } else {
             self.lane.events.push_back(Event::Wanted { volume: volume.name.clone() });
         }
     }
 
-    /// Attaches a deserted volume again, if a client has come.
-    pub(crate) fn recant(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
-        let volume = &self.lane.volumes[slot];
-        let grant = volume.grant().expect("a deserted volume is attached");
-        let resumes = Some(Tenure { volume: grant.volume, incarnation });
-        let token = match volume.desertion {
-            _ if volume.opening.is_empty() => {
-                return self.lane.volumes[slot].desertion = Desertion::Told;
-            }
-            Desertion::Recanting(_) if now < volume.due => return,
-            Desertion::Recanting(token) => token,
-            Desertion::None | Desertion::Told => self.lane.next_number(),
-        };
+    /// Attaches a volume again for a client that has come, if it is deserted or has no door for it.
+    pub(crate) fn attach_again(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
+        let token = self.lane.next_number();
         let volume = &mut self.lane.volumes[slot];
-        (volume.desertion, volume.due) = (Desertion::Recanting(token), now + ASK_AGAIN);
-        let name = volume.name.clone();
+        let Some(id) = volume.grant().map(|grant| grant.volume) else { return };
+        let is_kept_out =
+            |it: &&Opening| volume.is_deserted || volume.door_for(it.key.as_deref()).is_none();
+        let Some(key) = volume.opening.iter().find(is_kept_out).map(|it| it.key.clone()) else {
+            return volume.again = None;
+        };
+        let request = match volume.again.take() {
+            Some(request) if request.key == key => request,
+            _ => Request { token, key, due: now },
+        };
+        if now < request.due {
+            return volume.again = Some(request);
+        }
+        let (token, name) = (request.token, volume.export(&request));
+        volume.again = Some(Request { due: now + ASK_AGAIN, ..request });
+        let resumes = Some(Tenure { volume: id, incarnation });
         self.lane.tell_monitor(FromGateway::Attach { incarnation, token, name, resumes });
     }
 
-    pub(crate) fn handle_recanted(
+    pub(crate) fn handle_attached_again(
         &mut self,
         now: Time,
         slot: VolumeSlot,
         result: Result<Grant, AttachError>,
     ) {
+        let volume = &mut self.lane.volumes.all[slot.0];
         match result {
-            Ok(_) => self.lane.volumes[slot].desertion = Desertion::None,
+            Ok(grant) => {
+                volume.is_deserted = false;
+                volume.offer(grant);
+            }
             // A volume that is held keeps its name and its grant, so this one has been deleted.
             Err(AttachError::Unknown | AttachError::Forbidden | AttachError::Lapsed) => {
                 self.drop_volume(slot);
             }
-            Err(_) => return,
+            Err(AttachError::NoQuorum) => return,
+            Err(error) => {
+                let request = volume.again.clone().expect("this answers it");
+                if volume.refuse(now, &request, &error, &mut self.lane.events) {
+                    volume.again = None;
+                }
+            }
         }
         self.lane.volumes.due = now;
     }

@@ -127,7 +127,7 @@ pub enum CommandError {
     /// The same, and the search for one is over. Only a flattening is told the difference.
     #[error("no good copy of a block is left")]
     Hopeless,
-    /// The volume has been deleted, or is no longer granted to this gateway.
+    /// The volume has been deleted, or is no longer granted to this gateway, or another may write it.
     #[error("the volume is no longer open to this gateway")]
     Denied,
     /// The command would change a snapshot.
@@ -186,8 +186,15 @@ pub enum Event {
         /// Its grant has them.
         client: ClientId,
     },
-    /// The cluster has ended this gateway's incarnation. The client is forgotten, and its connection
-    /// must be cut with no answer to what is outstanding, which may or may not have taken effect.
+    /// A migration's target would write for the first time, which takes the volume from its source.
+    /// The write waits for [`Gateway::name_writer`](crate::Gateway::name_writer).
+    TakingOver {
+        /// The client that has sent it.
+        client: ClientId,
+    },
+    /// The cluster has ended this gateway's incarnation, or the client's attachment. The client is
+    /// forgotten, and its connection must be cut with no answer to what is outstanding, which may or
+    /// may not have taken effect.
     Dropped {
         /// The client that is dropped.
         client: ClientId,
@@ -247,6 +254,7 @@ impl Event {
             | Self::Completed { client, .. }
             | Self::Resized { client, .. }
             | Self::HostsChanged { client }
+            | Self::TakingOver { client }
             | Self::Dropped { client } => Some(client),
             Self::Arrived { .. }
             | Self::Wanted { .. }

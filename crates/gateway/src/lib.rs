@@ -19,6 +19,8 @@ mod commands;
 mod credit;
 mod desertion;
 mod divide;
+mod domains;
+mod doors;
 mod drain;
 mod flatten;
 mod guest;
@@ -42,12 +44,13 @@ use std::net::SocketAddr;
 
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
-use ballast_wire::control::{Listing, Migration, ToGateway, split_token};
+use ballast_wire::control::{DomainStep, HandOver, Listing, Migration, ToGateway, split_token};
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
 use catalogue::{Catalogue, Topic};
 use commands::Commands;
+use domains::Domains;
 use flatten::Flattening;
 pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Opener, Segment,
@@ -84,6 +87,7 @@ pub struct Gateway {
     layering: Layering,
     in_flight: InFlight,
     catalogue: Catalogue,
+    domains: Domains,
     flattenings: Vec<Flattening>,
 }
 
@@ -92,10 +96,10 @@ impl Gateway {
     pub fn new(config: Config) -> Self {
         let lane =
             Lane::new(MapFeed::new(config.monitors), Session::new(config.name, config.nonce));
-        let (commands, layering, flattenings) = Default::default();
+        let (commands, layering, domains, flattenings) = Default::default();
         let in_flight = InFlight::new(config.proofs);
         let catalogue = Catalogue::new(config.nonce);
-        Self { lane, commands, layering, in_flight, catalogue, flattenings }
+        Self { lane, commands, layering, in_flight, catalogue, domains, flattenings }
     }
 
     /// Whether it has an incarnation and a map with groups.
@@ -110,6 +114,7 @@ impl Gateway {
 
     /// Whether the volume is attached here, on its way in or out, or in debt to its limits.
     pub fn holds(&self, name: &str) -> bool {
+        let (name, _) = split_token(name);
         self.lane.volumes.names.contains_key(name) || self.lane.volumes.debts.contains(name)
     }
 
@@ -129,11 +134,12 @@ impl Gateway {
     /// the NVMe `host` is refused.
     pub fn describe(&mut self, now: Time, name: &str, host: Option<String>) -> Ticket {
         let (ticket, name) = (Ticket(self.lane.next_number()), name.to_owned());
-        let grant =
-            self.lane.volumes.names.get(&name).and_then(|slot| self.lane.volumes[*slot].grant());
+        let (bare, token) = split_token(&name);
+        let volume = self.lane.volumes.named(bare).filter(|it| it.door_for(token).is_some());
+        let grant = volume.and_then(|volume| volume.grant());
         match grant.filter(|grant| host.as_ref().is_none_or(|host| grant.hosts.contains(host))) {
             Some(grant) => {
-                let result = Ok(Listing { name, size: grant.size });
+                let result = Ok(Listing { name: bare.into(), size: grant.size });
                 self.lane.events.push_back(Event::Described { ticket, result });
             }
             None => self.catalogue.ask(now, ticket, Topic::Describe { name, host }),
@@ -145,6 +151,20 @@ impl Gateway {
     pub fn migrate(&mut self, now: Time, name: String, step: Migration) -> Ticket {
         let ticket = Ticket(self.lane.next_number());
         self.catalogue.ask(now, ticket, Topic::Migrate { name, step });
+        ticket
+    }
+
+    /// Attaches a volume for the domain with the UUID `holder`, or detaches it. The bare name then leads
+    /// to that attachment here. [`Event::Described`] answers.
+    pub fn domain_step(
+        &mut self,
+        now: Time,
+        name: String,
+        holder: String,
+        step: DomainStep,
+    ) -> Ticket {
+        let ticket = Ticket(self.lane.next_number());
+        self.domains.push(domains::Step { ticket, name, holder, step, since: now });
         ticket
     }
 
@@ -182,7 +202,7 @@ impl Gateway {
     /// Each attached volume's name, and what it has done.
     pub fn volumes(&self) -> impl Iterator<Item = (&str, &VolumeStats)> {
         let attached = self.lane.volumes.all.iter().filter(|(_, volume)| volume.grant().is_some());
-        attached.map(|(_, volume)| (split_token(&volume.name).0, &volume.meter.total))
+        attached.map(|(_, volume)| (volume.name.as_str(), &volume.meter.total))
     }
 
     /// The latencies of all the lane's commands.
@@ -300,6 +320,8 @@ impl Gateway {
             | ToGateway::Done { incarnation, .. }
             | ToGateway::Changed { incarnation, .. }
             | ToGateway::Arrived { incarnation, .. }
+            | ToGateway::HandOver(HandOver { incarnation, .. })
+            | ToGateway::Stepped { incarnation, .. }
             | ToGateway::AskDeserted { incarnation, .. }
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
@@ -310,6 +332,10 @@ impl Gateway {
             ToGateway::Done { token, .. } => self.handle_detached(now, token),
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
+            ToGateway::HandOver(question) => self.handle_hand_over(question),
+            ToGateway::Stepped { token, result, .. } => {
+                self.lane.events.extend(self.domains.handle_answer(token, result));
+            }
             ToGateway::AskDeserted { incarnation, volume } => {
                 self.handle_ask_deserted(incarnation, volume)
             }
@@ -345,6 +371,7 @@ impl Gateway {
         self.catalogue.advance(now, &mut self.lane.events, |message| {
             self.lane.out.push_back((self.lane.feed.monitor(), Message::FromGateway(message)));
         });
+        self.domains.advance(&mut self.lane, now);
         if now >= self.lane.volumes.due {
             self.advance_attachments(now);
         }
@@ -405,7 +432,11 @@ impl Machine for Gateway {
 
     fn poll_timeout(&self) -> Time {
         let monitor = self.lane.feed.poll_timeout().min(self.lane.session.poll_timeout());
-        let volumes = self.catalogue.poll_timeout().min(self.lane.volumes.due);
+        let volumes = self
+            .catalogue
+            .poll_timeout()
+            .min(self.domains.poll_timeout())
+            .min(self.lane.volumes.due);
         let parts = self
             .commands
             .poll_timeout()

@@ -1,17 +1,18 @@
 //! The volumes that a lane has attached or is attaching, and their clients.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, Time, VolumeId};
-use ballast_wire::control::{AttachError, Grant};
+use ballast_wire::control::{AttachError, Grant, split_token, with_token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::arrivals::Arrivals;
 use crate::backlog::Backlog;
-use crate::desertion::Desertion;
+use crate::desertion::Request;
+use crate::doors::{Doors, Entry};
 use crate::drain::Drain;
 use crate::guest::{ClientId, Event, Opener};
 use crate::limit::Debts;
@@ -19,6 +20,9 @@ use crate::slot::VolumeSlot;
 use crate::stats::VolumeMeter;
 use crate::tempo::Depth;
 use crate::view::Layers;
+
+/// A client that moves between gateways may get here before the other has detached.
+const HANDOVER: Duration = Duration::from_secs(1);
 
 pub struct Volumes {
     pub all: Slab<Volume>,
@@ -33,6 +37,13 @@ impl Default for Volumes {
     fn default() -> Self {
         let (all, names, clients, debts) = Default::default();
         Self { all, names, clients, debts, due: Time::NEVER }
+    }
+}
+
+impl Volumes {
+    /// The name may have a token.
+    pub fn named(&self, name: &str) -> Option<&Volume> {
+        self.names.get(split_token(name).0).map(|slot| &self[*slot])
     }
 }
 
@@ -54,21 +65,27 @@ pub struct Client {
     pub volume: VolumeSlot,
     /// The weight of its unfinished commands.
     pub outstanding: u64,
+    pub entry: Entry,
 }
 
 impl Client {
-    pub fn new(volume: VolumeSlot) -> Self {
-        Self { volume, outstanding: 0 }
+    pub fn new(volume: VolumeSlot, entry: Entry) -> Self {
+        Self { volume, entry, outstanding: 0 }
     }
 }
 
 #[derive(Default)]
 pub struct Volume {
+    /// With no token.
     pub name: String,
     pub state: State,
     pub opening: Vec<Opening>,
     pub arrivals: Arrivals,
-    pub desertion: Desertion,
+    /// The monitors may believe that it has no clients.
+    pub is_deserted: bool,
+    /// It is attached, and is being asked for again.
+    pub again: Option<Request>,
+    pub doors: Doors,
     pub clients: Vec<ClientId>,
     /// The gateway's stop has cut off a client.
     pub is_awaited: bool,
@@ -92,6 +109,8 @@ pub struct Volume {
 /// A client that has yet to be told that its volume is open.
 pub struct Opening {
     pub client: ClientId,
+    /// The token in the name that it gave.
+    pub key: Option<String>,
     pub opener: Opener,
     pub since: Time,
 }
@@ -100,9 +119,7 @@ pub struct Opening {
 pub enum State {
     #[default]
     Detached,
-    Attaching {
-        token: u64,
-    },
+    Attaching(Request),
     Attached(Grant),
     Detaching {
         token: u64,
@@ -133,7 +150,27 @@ impl Volume {
     }
 
     pub fn awaits(&self, answered: u64) -> bool {
-        matches!(self.state, State::Attaching { token } | State::Detaching { token, .. } if token == answered)
+        matches!(self.state, State::Attaching(Request { token, .. }) | State::Detaching { token, .. } if token == answered)
+    }
+
+    /// The name by which `request` asks for it.
+    pub fn export(&self, request: &Request) -> String {
+        request.key.as_ref().map_or(self.name.clone(), |key| with_token(&self.name, key))
+    }
+
+    /// Turns away the clients on whose behalf `request` was made. Returns whether none of them is left.
+    pub fn refuse(
+        &mut self,
+        now: Time,
+        request: &Request,
+        error: &AttachError,
+        events: &mut VecDeque<Event>,
+    ) -> bool {
+        let patience = if let AttachError::InUse(_) = error { HANDOVER } else { Duration::ZERO };
+        let is_refused = |it: &mut Opening| it.key == request.key && now - it.since >= patience;
+        let refusal = |it: Opening| Event::Opened { client: it.client, result: Err(error.clone()) };
+        events.extend(self.opening.extract_if(.., is_refused).map(refusal));
+        self.opening.iter().all(|it| it.key != request.key)
     }
 
     /// Tells the clients that have waited for `patience` that the volume will not open.

@@ -14,6 +14,7 @@ use ballast_map::{
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Pass, PassKey};
+pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::old_disks::{Deposit, Proof};
 use crate::share::{DiskUser, Weight};
@@ -437,7 +438,7 @@ pub enum FromGateway {
         incarnation: Incarnation,
         /// Echoed in [`ToGateway::Attached`].
         token: u64,
-        /// The volume or snapshot to attach, [`with_token`] for an import.
+        /// The volume or snapshot to attach, [`with_token`] for an attachment or an import.
         name: String,
         /// Set for guests that have come through a reload. Refused if that tenure is over.
         resumes: Option<Tenure>,
@@ -517,6 +518,13 @@ pub enum FromGateway {
         name: String,
         /// How far it has come.
         step: Migration,
+    },
+    /// About the names by which it may serve a volume.
+    Doors {
+        /// The lane's life.
+        incarnation: Incarnation,
+        /// What it asks or answers.
+        request: DoorRequest,
     },
     /// Where the snapshot `VOLUME@NAME` may differ from its sibling `old`, from byte `from` on.
     Diff {
@@ -620,6 +628,17 @@ pub enum ToGateway {
         volume: VolumeId,
         /// Who waits.
         arrival: Arrival,
+    },
+    /// A migration's target would write to a volume that the lane has attached.
+    HandOver(HandOver),
+    /// Answers [`DoorRequest::Domain`].
+    Stepped {
+        /// The life that asked.
+        incarnation: Incarnation,
+        /// Echoes the request's.
+        token: u64,
+        /// The volume, or why the domain cannot have it.
+        result: Result<Listing, AttachError>,
     },
     /// An operator would delete the volume. Repeated while that order waits.
     AskDeserted {
@@ -765,8 +784,12 @@ pub struct Grant {
     pub pass: Pass,
     /// The gateway waits for this map before it acts on the grant.
     pub epoch: Epoch,
-    /// No other gateway has the volume, so reads under the lease need no confirming.
+    /// No other gateway can write the volume, so reads under the lease need no confirming.
     pub exclusive: bool,
+    /// The names by which the lane may serve it.
+    pub doors: Vec<Door>,
+    /// The target of a live migration is attached, and has yet to write.
+    pub is_migrating: bool,
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
@@ -833,10 +856,28 @@ pub enum AttachError {
     /// The name has a token, and the volume has another or none.
     #[error("this import has been given up, or the gateway is not this cluster's")]
     NotImporting,
+    /// The name has the token of no attachment that stands. That is so for ever.
+    #[error("this attachment has ended")]
+    Ended,
+    /// The attachment was first used through the gateway with this name.
+    #[error("this attachment is served only by {0}; detach it and attach it again to move it")]
+    BoundTo(String),
+    /// This holder has an attachment.
+    #[error("the volume is attached to {0}")]
+    Attached(String),
+    /// A saved domain's memory no longer fits its volume.
+    #[error("the volume has been attached elsewhere or changed since this domain was saved")]
+    Changed,
+    /// A migration's target may not write.
+    #[error("the source of this migration was still running when its target first wrote")]
+    SourceRuns,
+    /// A domain's UUID is empty, too long or not printable.
+    #[error("no attachment can have such a holder")]
+    BadHolder,
 }
 
-/// The name under which an import opens its volume.
-pub fn with_token(volume: &str, token: u64) -> String {
+/// The name under which an attachment or an import opens its volume.
+pub fn with_token(volume: &str, token: impl std::fmt::Display) -> String {
     format!("{volume}~{token}")
 }
 

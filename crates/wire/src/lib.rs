@@ -9,6 +9,7 @@ mod block;
 pub mod buffer;
 pub mod client;
 pub mod control;
+mod doors;
 mod edition;
 pub mod frame;
 mod histogram;

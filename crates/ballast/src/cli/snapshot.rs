@@ -11,7 +11,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{parse_size, show_size};
-use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary, with_number};
+use ballast_monitor::admin::{
+    Diff, Extent, SnapshotOrder, SnapshotSummary, VolumeOrder, with_number,
+};
 use ballast_verify::cluster::Cluster;
 
 use super::output::{confirm, table};
@@ -48,6 +50,9 @@ pub enum Snapshot {
         /// Do not ask first
         #[arg(long)]
         yes: bool,
+        /// End the volume's attachments first
+        #[arg(long)]
+        force: bool,
     },
     /// Delete a snapshot; its clones and the other snapshots read as before
     #[command(visible_alias = "rm")]
@@ -176,10 +181,15 @@ impl Snapshot {
             Self::Diff { old, new } => options.show(&new.diff(&client, &old)?, |all| extents(all)),
             Self::Export(export) => export.run(options, &client),
             Self::Import(import) => import.run(options, &client),
-            Self::Rollback { snapshot, yes } => {
+            Self::Rollback { snapshot, yes, force } => {
                 let volume = &snapshot.volume;
                 let risk = format!("What {volume} holds now is lost, unless a snapshot has it.");
                 confirm(yes, &risk, volume)?;
+                if force {
+                    // A misspelt snapshot must end nobody's attachment.
+                    snapshot.numbered(&client)?;
+                    client.order(&["volumes", volume], &VolumeOrder::Detach(None))?;
+                }
                 patiently(|| snapshot.order(&client, &SnapshotOrder::Rollback))?;
                 options.done(format!("{volume} reads as {snapshot} again."))
             }

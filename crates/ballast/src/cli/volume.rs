@@ -16,6 +16,7 @@ use ballast_wire::control::Limits;
 use ballast_wire::share::{MAX_WEIGHT, Weight};
 
 use super::Options;
+use super::attach::{Attach, holders};
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::{Export, Gateway, Import, SnapshotName};
 use super::wait;
@@ -58,7 +59,17 @@ pub enum Volume {
     #[command(visible_alias = "ls")]
     List,
     /// Show one volume, and where it is open
+    #[command(visible_alias = "show")]
     Info { name: String },
+    /// Give one VM or host the volume, under a name that works only until it is detached
+    Attach(Attach),
+    /// End an attachment; once this returns, no write through it can land
+    Detach {
+        name: String,
+        /// As it was given to `attach`, or a domain's UUID
+        #[arg(long, value_name = "TEXT")]
+        holder: String,
+    },
     /// Make a volume larger, even while it is open
     Resize {
         name: String,
@@ -92,6 +103,9 @@ pub enum Volume {
         /// Do not ask first
         #[arg(long)]
         yes: bool,
+        /// End their attachments first
+        #[arg(long)]
+        force: bool,
     },
     /// Name the nodes that hold one byte of a volume
     Locate {
@@ -204,6 +218,11 @@ impl Volume {
             Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
+            Self::Attach(attach) => attach.run(options, &client),
+            Self::Detach { name, holder } => {
+                client.order(&["volumes", &name], &VolumeOrder::Detach(Some(holder.clone())))?;
+                options.done(format!("{name} is not attached to {holder}."))
+            }
             Self::Resize { name, size } => {
                 let present = client.get::<VolumeDetail>(&["volumes", &name])?.size;
                 let size = match size {
@@ -227,7 +246,13 @@ impl Volume {
                 Export::of_volume(options, &client, name, file, gateway)
             }
             Self::Import(import) => import.run(options, &client),
-            Self::Delete { names, yes } => delete(options, &client, &names, yes),
+            Self::Delete { names, yes, force } => {
+                let all = names.join(", ");
+                let risk = format!("Deleting {all} destroys its data and its snapshots for good.");
+                confirm(yes, &risk, if let [name] = &names[..] { name } else { "delete" })?;
+                delete(&client, &names, force)?;
+                options.done(format!("Deleted {all}."))
+            }
             Self::Locate { name, offset } => {
                 options.show(&client.get(&["volumes", &name, &offset.to_string()])?, locate)
             }
@@ -253,21 +278,20 @@ impl Volume {
 }
 
 /// A misspelt name stops it before anything is deleted.
-fn delete(options: &Options, client: &Client, names: &[String], yes: bool) -> anyhow::Result<()> {
-    let all = names.join(", ");
-    let risk = format!("Deleting {all} destroys its data and its snapshots for good.");
-    confirm(yes, &risk, if let [name] = names { name } else { "delete" })?;
+fn delete(client: &Client, names: &[String], force: bool) -> anyhow::Result<()> {
     let number = |name: &String| {
         client.get::<VolumeDetail>(&["volumes", name]).map(|it| with_number(name, it.id))
     };
     let numbered: Vec<_> = names.iter().map(number).collect::<Result<_, _>>()?;
     for (done, (name, numbered)) in names.iter().zip(&numbered).enumerate() {
-        match patiently(|| client.order(&["volumes", numbered], &VolumeOrder::Delete)) {
+        let order = |order| patiently(|| client.order(&["volumes", numbered], order));
+        let detached = if force { order(&VolumeOrder::Detach(None)) } else { Ok(()) };
+        match detached.and_then(|()| order(&VolumeOrder::Delete)) {
             outcome if done == 0 => outcome?,
             outcome => outcome.with_context(|| format!("only those before {name} were deleted"))?,
         }
     }
-    options.done(format!("Deleted {all}."))
+    Ok(())
 }
 
 /// A gateway takes a moment to detach a volume whose last client has just left.
@@ -353,10 +377,12 @@ impl Limit {
 
 fn list(volumes: &[VolumeSummary]) -> String {
     let row = |volume: &VolumeSummary| {
-        let VolumeSummary { name, size, shared, open } = volume;
-        [name.clone(), show_size(*size), yes_or_no(*shared), yes_or_no(*open)]
+        let VolumeSummary { name, size, shared, open, attachments } = volume;
+        let attached =
+            names_or(&Vec::from_iter(attachments.iter().map(|it| it.holder.clone())), "-");
+        [name.clone(), show_size(*size), yes_or_no(*shared), yes_or_no(*open), attached]
     };
-    table(["NAME", "SIZE", "SHARED", "OPEN"], volumes.iter().map(row))
+    table(["NAME", "SIZE", "SHARED", "OPEN", "ATTACHED TO"], volumes.iter().map(row))
 }
 
 fn describe(volume: &VolumeDetail) -> String {
@@ -370,6 +396,7 @@ fn describe(volume: &VolumeDetail) -> String {
         ("weight", volume.limits.weight.get().to_string()),
         ("granted to", grantees(&volume.granted_to)),
         ("NVMe hosts", names_or(&volume.nvme_hosts, "none")),
+        ("attached to", names_or(&holders(&volume.attachments), "nobody")),
         ("open on", names_or(&volume.open_on, "no gateway")),
     ]);
     let Some(remedy) = &volume.import_remedy else { return described };

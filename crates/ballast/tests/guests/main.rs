@@ -1,5 +1,6 @@
 //! A real cluster, seen as a VM sees it: through clients that we did not write, and hostile ones.
 
+mod attachments;
 mod awaited;
 mod bad_input;
 mod bad_setup;

@@ -17,6 +17,7 @@ pub const BLOCK_STATUS: u16 = 7;
 
 pub const NO_HOLE: u16 = 1 << 1;
 
+pub const EPERM: u32 = 1;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
 

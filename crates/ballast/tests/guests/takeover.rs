@@ -33,7 +33,7 @@ fn kill(cluster: &Cluster) {
 }
 
 /// Returns once every thread has stopped.
-fn pause(cluster: &Cluster) {
+pub fn pause(cluster: &Cluster) {
     cluster.pause("gateway-0").unwrap();
     let threads = format!("/proc/{}/task", cluster.process("gateway-0").unwrap().pid);
     let runs = |thread: fs::DirEntry| {

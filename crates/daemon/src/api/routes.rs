@@ -142,7 +142,7 @@ async fn volume(session: Session, Path(name): Path<String>) -> Answer {
     session.query(Query::Volume { name }).await
 }
 
-/// Delete, resize, share, limit, grant, flatten or rename a volume
+/// Attach, detach, delete, resize, share, limit, grant, flatten or rename a volume
 #[utoipa::path(post, path = "/v1/volumes/{name}", responses((status = OK)))]
 async fn change_volume(
     session: Session,

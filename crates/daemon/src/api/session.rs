@@ -197,6 +197,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Tokens(tokens) => Json(tokens).into_response(),
         Reply::IsRevoked(answer) | Reply::IsRemoved(answer) => Json(answer).into_response(),
         Reply::LastRestore(date) => Json(date).into_response(),
+        Reply::Attached { export } => Json(json!({ "export": export })).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),

@@ -12,7 +12,7 @@ use ballast_gateway::{ClientId, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
-use ballast_wire::control::{AttachError, Grant, Listing, Migration};
+use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, Migration};
 use ballast_wire::old_disks::KeptProofs;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -136,6 +136,19 @@ impl Lanes {
                 result => return result.map(drop),
             }
         }
+    }
+
+    /// Attaches a volume for the domain with the UUID `holder`, or detaches it.
+    #[expect(dead_code, reason = "the hook is yet to use it")]
+    pub async fn domain_step(
+        &self,
+        volume: &str,
+        holder: &str,
+        step: DomainStep,
+    ) -> Result<(), AttachError> {
+        let (names, (reply, taken)) = ((volume.into(), holder.into()), oneshot::channel());
+        self.lane_handles[0].tell(move |lane, now| lane.domain_step(now, names, step, reply));
+        answered(taken).await.map(drop)
     }
 
     pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, AttachError> {

@@ -12,14 +12,16 @@ use std::sync::LazyLock;
 
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, Time};
-use ballast_wire::control::FromGateway;
+use ballast_wire::control::{FromGateway, Grant};
 use bytes::Bytes;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use crate::doors::Parked;
 use crate::guest::{Answer, ClientId, Command, CommandError, Event, MAX_BYTES};
 use crate::job::{Job, Kind};
 use crate::lane::Lane;
+use crate::layers;
 use crate::piece::Piece;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::stats::{Completion, Latencies, Meter};
@@ -89,8 +91,10 @@ impl Commands {
         let serial = lane.next_number();
         let Some(state) = lane.volumes.clients.get_mut(&client) else { return true };
         let volume = &mut lane.volumes.all[state.volume.0];
-        let size = volume.grant().expect("a volume with clients is attached").size;
+        let &Grant { size, revision, .. } =
+            volume.grant().expect("a volume with clients is attached");
         let payload = if let Command::Write { data, .. } = &command { data.len() } else { 0 };
+        let is_zeroes = matches!(command, Command::Zero { .. } | Command::Fill { .. });
         let work = interpret(command, size).and_then(|work| match work {
             Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
                 Err(CommandError::ReadOnly)
@@ -110,6 +114,14 @@ impl Commands {
             }
         };
         volume.has_written |= kind.is_write();
+        state.entry.has_written |= kind.is_write();
+        if let Kind::Status(_) = kind {
+            state.entry.mapped_at = revision;
+        }
+        let must_ask = kind.is_write() && !state.entry.may_write;
+        if kind.is_write() && !must_ask {
+            volume.doors.last_write = serial;
+        }
         let range = kind.first_part(whole.clone());
         let mut job = Job {
             serial,
@@ -132,7 +144,17 @@ impl Commands {
         state.outstanding += job.weight;
         self.outstanding += job.weight;
         let slot = JobSlot(self.jobs.insert(job));
-        self.enqueue_unless_held(lane, slot);
+        if must_ask {
+            volume.doors.parked.push(Parked {
+                door: state.entry.door,
+                client,
+                job: slot,
+                is_zeroes,
+            });
+            lane.volumes.due = now;
+        } else {
+            self.enqueue_unless_held(lane, slot);
+        }
         true
     }
 
@@ -208,6 +230,9 @@ impl Commands {
         }
         let Some(client) = lane.volumes.clients.get_mut(&job.client) else {
             volume.abandoned -= job.weight;
+            if volume.doors.draining.remove(&job.serial) {
+                layers::heed(lane, job.volume);
+            }
             return;
         };
         client.outstanding -= job.weight;
@@ -237,13 +262,21 @@ impl Commands {
         });
     }
 
-    pub fn guard_writes(&mut self, lane: &mut Lane, slot: VolumeSlot) {
-        let jobs = self.jobs.iter().map(|(_, job)| job);
-        let writes = jobs.filter(|job| job.volume == slot && job.kind.is_write());
-        writes.for_each(|job| lane.volumes[slot].drain.guard(job));
+    /// Fails a command of which nothing has been sent.
+    pub fn deny(&mut self, slot: JobSlot) {
+        self.jobs[slot.0].error = Some(CommandError::Denied);
     }
 
-    fn enqueue_unless_held(&mut self, lane: &mut Lane, slot: JobSlot) {
+    pub fn writes_of(&self, slot: VolumeSlot) -> impl Iterator<Item = &Job> {
+        let jobs = self.jobs.iter().map(|(_, job)| job);
+        jobs.filter(move |job| job.volume == slot && job.kind.is_write())
+    }
+
+    pub fn guard_writes(&mut self, lane: &mut Lane, slot: VolumeSlot) {
+        self.writes_of(slot).for_each(|job| lane.volumes[slot].drain.guard(job));
+    }
+
+    pub fn enqueue_unless_held(&mut self, lane: &mut Lane, slot: JobSlot) {
         let job = &self.jobs[slot.0];
         if !lane.volumes[job.volume].drain.hold(slot, job) {
             self.enqueue(lane, slot);

@@ -196,6 +196,7 @@ pub fn heed(lane: &mut Lane, slot: VolumeSlot) {
     let volume = &lane.volumes[slot];
     if let (Some(incarnation), Some(grant)) = (lane.session.incarnation(), volume.grant())
         && volume.layers.older == 0
+        && volume.doors.draining.is_empty()
     {
         let (volume, revision) = (grant.volume, grant.revision);
         lane.tell_monitor(FromGateway::Heeded { incarnation, volume, revision });

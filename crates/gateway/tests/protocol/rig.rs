@@ -36,6 +36,8 @@ pub fn grant() -> Grant {
         pass: Default::default(),
         epoch: Epoch(5),
         exclusive: true,
+        doors: vec![ballast_wire::control::Door::plain()],
+        is_migrating: false,
         taken_at: 0,
         fence: Epoch(0),
         limits: Default::default(),

@@ -11,6 +11,8 @@ pub const MAX_NAME: usize = 128;
 pub const MAX_LOCATION: usize = 253;
 /// In bytes, for an NVMe qualified name.
 const MAX_NQN: usize = 223;
+/// In bytes, for the holder of an attachment.
+const MAX_HOLDER: usize = 255;
 /// How many volumes one order may create.
 const MAX_NEW_VOLUMES: usize = 1 << 15;
 /// How many nodes or gateways one request may name.
@@ -36,6 +38,17 @@ pub fn check_name(name: &str) -> Result<(), Error> {
         "{:?} is not a valid name: use up to {MAX_NAME} letters, digits, '_', '.' and '-', and do \
          not begin with '.' or '-'",
         abridge(name, MAX_NAME)
+    )))
+}
+
+/// A holder may be any line of text, and has room for an NQN.
+pub fn check_holder(holder: &str) -> Result<(), Error> {
+    if (1..=MAX_HOLDER).contains(&holder.len()) && !holder.contains(char::is_control) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{:?} cannot be a holder: use one line of up to {MAX_HOLDER} bytes",
+        abridge(holder, MAX_HOLDER)
     )))
 }
 
@@ -125,6 +138,10 @@ impl Order {
                 name,
                 order: VolumeOrder::AllowHost(host) | VolumeOrder::DisallowHost(host),
             } => check_length(name).and(check_nqn(host)),
+            Self::Volume {
+                name,
+                order: VolumeOrder::Attach { holder, .. } | VolumeOrder::Detach(Some(holder)),
+            } => check_length(name).and(check_holder(holder)),
             Self::Volume { name, order: VolumeOrder::Rename(new) } => {
                 check_length(name).and(check_name(new))
             }

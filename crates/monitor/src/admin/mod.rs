@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_name};
+pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use view::*;
 
 /// Drawn at random by the client, which may put a date in the upper half. An order that is retried
@@ -414,6 +414,30 @@ pub enum VolumeOrder {
     /// Says that no guest which had it or a snapshot of it open when its gateway went away will reconnect.
     /// Until then it is not renamed or rolled back, nor is its name reused. It may have been deleted.
     ForgetGuests,
+    /// Answered with the name by which the holder opens the volume. The same holder gets the same one.
+    Attach {
+        /// Any text that names the one VM or host that is to use it.
+        holder: String,
+        /// What becomes of the other holders.
+        #[serde(default)]
+        mode: AttachMode,
+    },
+    /// Ends this holder's attachment if it has one, or with no holder, all of them. Once it is
+    /// answered, no write through them can land.
+    Detach(Option<String>),
+}
+
+/// What a new attachment does about the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AttachMode {
+    /// It is refused if a volume that is not shared has one, or is open.
+    #[default]
+    Plain,
+    /// It ends them, and cuts off the clients of the bare name.
+    Force,
+    /// It stands beside the source's, and can write only once that has ended.
+    Migrating,
 }
 
 /// What to do with one snapshot.
@@ -513,7 +537,7 @@ pub enum Reply {
     /// Answers [`Query::Volumes`].
     Volumes(Vec<VolumeSummary>),
     /// Answers [`Query::Volume`].
-    Volume(VolumeDetail),
+    Volume(Box<VolumeDetail>),
     /// Answers [`Query::Snapshots`].
     Snapshots(Vec<SnapshotSummary>),
     /// Answers [`Query::Diff`].
@@ -553,6 +577,11 @@ pub enum Reply {
     ScrubRound(u64),
     /// Answers [`Order::Enrol`].
     Enrolled(Enrolled),
+    /// Answers [`VolumeOrder::Attach`].
+    Attached {
+        /// `VOLUME~TOKEN`.
+        export: String,
+    },
 }
 
 /// Why a request failed.

@@ -349,6 +349,33 @@ pub struct VolumeSummary {
     pub shared: bool,
     /// Whether any gateway has it open.
     pub open: bool,
+    /// Oldest first.
+    pub attachments: Vec<AttachmentSummary>,
+}
+
+/// One holder's right to use a volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AttachmentSummary {
+    /// What it was attached for. libvirt's hook gives a domain's UUID.
+    pub holder: String,
+    /// The name that opens the volume until this attachment ends.
+    pub export: String,
+    /// The only gateway that serves it, from its first use on.
+    pub gateway: Option<String>,
+    /// Whether it may write.
+    pub state: AttachmentState,
+}
+
+/// What an attachment may do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AttachmentState {
+    /// It reads and writes.
+    Writer,
+    /// It is a migration's target, and its first write ends the source's attachment.
+    Migrating,
+    /// It is a target that wrote while its source still ran, so it can only read.
+    Refused,
 }
 
 /// All that the monitors know of one volume.
@@ -369,6 +396,8 @@ pub struct VolumeDetail {
     pub granted_to: Option<Vec<String>>,
     /// The NQNs of the hosts that may use it over NVMe.
     pub nvme_hosts: Vec<String>,
+    /// Oldest first.
+    pub attachments: Vec<AttachmentSummary>,
     /// The gateways that have it open.
     pub open_on: Vec<String>,
     /// Nothing while it is idle.

@@ -23,7 +23,7 @@ use crate::state::{Command, GatewayCommand, State, Volume};
 const LEASE: Duration = Duration::from_secs(3);
 const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
 /// How long a holder has to say that it has just closed the volume, before that counts as in use.
-const CLOSING: Duration = Duration::from_millis(700);
+pub const CLOSING: Duration = Duration::from_millis(700);
 /// A lane that holds nothing is ended after this long a silence, so that groups can forget its requests.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 /// How many of those are ended at once.
@@ -89,7 +89,7 @@ struct Newcomer {
     next_reminder: Time,
 }
 
-fn listing(volume: &Volume) -> Listing {
+pub fn listing(volume: &Volume) -> Listing {
     Listing { name: volume.name.clone(), size: volume.size }
 }
 
@@ -98,7 +98,7 @@ fn allows(state: &State, volume: &Volume, host: &Option<String>) -> bool {
     host.as_ref().is_none_or(|host| state.catalogue.hosts_of(volume).contains(host))
 }
 
-fn find<'a>(
+pub fn find<'a>(
     state: &'a State,
     gateway: GatewayId,
     name: &str,
@@ -129,7 +129,16 @@ impl Gateways {
 
     /// How long ago it last renewed its lease with this leader.
     pub fn silence(&self, now: Time, life: Life) -> Duration {
-        now - self.renewed.get(&life).copied().unwrap_or_default()
+        now - self.renewed_at(life)
+    }
+
+    pub fn renewed_at(&self, life: Life) -> Time {
+        self.renewed.get(&life).copied().unwrap_or_default()
+    }
+
+    /// Whether it has been silent for long enough to lose its volumes.
+    pub fn has_lapsed(&self, now: Time, life: Life) -> bool {
+        self.silence(now, life) >= LEASE_WITH_MARGIN
     }
 
     /// Says whether the request is left for [`Gateways::decide`].
@@ -152,7 +161,11 @@ impl Gateways {
                 ToGateway::Listed { token, volumes, more: all.next().is_some() }
             }
             FromGateway::Describe { token, name, host } => {
-                let result = find(state, gateway, &name).and_then(|(_, volume)| {
+                let (name, key) = split_token(&name);
+                let result = find(state, gateway, name).and_then(|(_, volume)| {
+                    if key.is_some() {
+                        state.attachment_for(volume, gateway.number, key)?;
+                    }
                     let listing = allows(state, volume, &host).then(|| listing(volume));
                     listing.ok_or(AttachError::HostNotAllowed)
                 });
@@ -327,7 +340,7 @@ impl Gateways {
     ) -> Option<ToGateway> {
         let state = world.state;
         let answer = |result| Some(ToGateway::Attached { incarnation, token, result });
-        let (name, import) = split_token(name);
+        let (name, key) = split_token(name);
         let (id, volume) = match find(state, gateway, name) {
             Ok(found) => found,
             Err(error) => return answer(Err(error)),
@@ -335,13 +348,16 @@ impl Gateways {
         if resumes.is_some_and(|tenure| tenure.volume != id) {
             return answer(Err(AttachError::Lapsed));
         }
-        if let Err(error) = volume.admits(import) {
-            return answer(Err(error));
-        }
+        let attachment = match state.attachment_for(volume, gateway.number, key) {
+            Ok(attachment) => attachment,
+            Err(error) => return answer(Err(error)),
+        };
         if state.gateways[&gateway].has_detached(id, token) {
             return Some(ToGateway::Done { incarnation, token });
         }
-        if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
+        if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token)
+            && state.doors(volume, gateway).iter().any(|door| door.admits(key))
+        {
             self.changed.iter_mut().for_each(|changed| changed.add(id));
             return answer(Ok(state.grant(gateway, incarnation, id, volume)));
         }
@@ -357,9 +373,9 @@ impl Gateways {
                 Some(_) => {}
             }
         }
-        let rivals = state.rivals(volume, gateway);
+        let rivals = state.rivals_for(volume, gateway, attachment);
         if rivals.is_empty() {
-            let attach = GatewayCommand::Attach { volume: id, token, resumes };
+            let attach = GatewayCommand::Attach { volume: id, token, resumes, attachment };
             commands.push(Command::Gateway(gateway, incarnation, attach));
         }
         // The holder of a volume that has become shared only has to hear of it.

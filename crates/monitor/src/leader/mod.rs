@@ -11,6 +11,7 @@ mod calm;
 mod census;
 mod cuts;
 mod deposits;
+mod doors;
 mod editions;
 mod gateways;
 mod groups;
@@ -122,6 +123,7 @@ pub struct Leader {
     deposits: deposits::Deposits,
     gateways: gateways::Gateways,
     migrations: migrations::Migrations,
+    doors: doors::Doors,
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
@@ -160,6 +162,7 @@ impl Leader {
             deposits: deposits::Deposits::new(term),
             gateways: Default::default(),
             migrations: Default::default(),
+            doors: Default::default(),
             groups: Default::default(),
             health: Health::new(state),
             lag: Default::default(),
@@ -377,6 +380,10 @@ impl Leader {
                     self.censuses.accept(world, (gateway, token), &name, old, from);
                     self.has_news = true;
                 }
+                Deferred::Gateway(gateway, FromGateway::Doors { incarnation, request }) => {
+                    self.doors.hear(world, (gateway, incarnation), request);
+                    self.has_news = true;
+                }
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }
@@ -491,6 +498,7 @@ impl Leader {
         }
         self.deposits.decide(&mut commands);
         self.migrations.decide(world, &mut self.gateways, &mut commands);
+        self.doors.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
         self.censuses.advance(world);

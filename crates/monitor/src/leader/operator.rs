@@ -142,7 +142,7 @@ impl Leader {
     fn answer_waiting(
         &mut self,
         world: &mut World,
-        mut answer: impl FnMut(&mut Self, &World, Key, Time, &Request) -> Option<Answer>,
+        mut answer: impl FnMut(&mut Self, &mut World, Key, Time, &Request) -> Option<Answer>,
     ) {
         self.operator.order_bytes = 0;
         let mut waiting = std::mem::take(&mut self.operator.waiting);
@@ -166,7 +166,7 @@ impl Leader {
 
     fn pursue(
         &mut self,
-        world: &World,
+        world: &mut World,
         key: Key,
         given: &Order,
         since: Time,
@@ -199,6 +199,11 @@ impl Leader {
                 let snapshots = state.snapshots_changed_by(id, order);
                 snapshots.into_iter().for_each(|id| self.gateways.volume_changed(id));
             }
+            if let (Some(id), Order::Volume { order, .. }, Ok(_)) = (volume, order, &*answer)
+                && let Some(delay) = self.delay_of_doors(world, id, order, commands)
+            {
+                return (world.now - since >= MAX_SNAPSHOT_WAIT).then_some(Err(delay));
+            }
             return Some(*answer);
         }
         if let Err(error) = &checked {
@@ -214,6 +219,9 @@ impl Leader {
             let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
             let is_overdue = !is_pending && world.now - since >= MAX_SNAPSHOT_WAIT;
             return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
+        }
+        if let Err(error) = state.check_unattached(order) {
+            return Some(Err(error));
         }
         // An order that is refused for an open volume first waits to see if it really is open.
         let obstacles = state.obstacles(order);

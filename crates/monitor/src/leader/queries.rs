@@ -26,7 +26,11 @@ impl Leader {
                 let (id, _) = state.catalogue.find(name)?;
                 let (activity, flattening) =
                     (self.tenants.of_volume(world, id), self.flattening(state, id));
-                Reply::Volume(VolumeDetail { activity, flattening, ..detail(state, name)? })
+                Reply::Volume(Box::new(VolumeDetail {
+                    activity,
+                    flattening,
+                    ..detail(state, name)?
+                }))
             }
             Query::Snapshots { volume } => Reply::Snapshots(snapshots(state, volume)?),
             Query::Diff { .. } | Query::Usage { .. } => unreachable!("the nodes are asked for it"),
@@ -132,7 +136,13 @@ fn monitors_needed(world: &World, nodes: &BTreeSet<NodeId>) -> Vec<String> {
 
 fn summary(state: &State, volume: &Volume) -> VolumeSummary {
     let open = state.users_of(volume).next().is_some();
-    VolumeSummary { name: volume.name.clone(), size: volume.size, shared: volume.is_shared(), open }
+    VolumeSummary {
+        name: volume.name.clone(),
+        size: volume.size,
+        shared: volume.is_shared(),
+        open,
+        attachments: state.attachments_of(volume),
+    }
 }
 
 fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
@@ -153,6 +163,7 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
             export.map_or("a deleted snapshot".into(), |export| export.name.clone())
         }),
         granted_to: volume.granted_to.clone(),
+        attachments: state.attachments_of(volume),
         nvme_hosts: volume.hosts.clone(),
         open_on: state
             .users_of(volume)

@@ -25,13 +25,16 @@ pub struct Gateway {
     pub nonce: u64,
     pub version: Version,
     /// Its latest life, even if that has ended, and the one before.
-    latest: Incarnation,
+    pub(super) latest: Incarnation,
     pub(super) previous: Incarnation,
     pub volumes: BTreeSet<VolumeId>,
     pub(super) given_back: GivenBack,
     /// The token of each volume's last detach, and the highest such token that has been forgotten.
     detached: BTreeMap<VolumeId, u64>,
     forgotten: Option<u64>,
+    /// The token of the last step that it has taken for a domain.
+    #[serde(default)]
+    pub last_step: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +49,9 @@ pub struct Holder {
     pub deserted: u64,
     /// The revision at which it attached the volume, unless that was shared.
     pub took_at: Option<u64>,
+    /// It has come for a migration's target, so it has no lease and cannot write.
+    #[serde(default)]
+    pub is_beside: bool,
 }
 
 impl Gateway {
@@ -133,9 +139,22 @@ impl State {
             let is_predecessor =
                 id.number == gateway.number && !self.is_current(**id, holder.incarnation);
             let has_lease = volume.shared_since.is_none_or(|since| holder.heeded < since);
-            **id != gateway && !is_predecessor && (has_lease || !volume.is_shared_with(gateway))
+            **id != gateway
+                && !is_predecessor
+                && !volume.is_mere_target(**id)
+                && (has_lease || !volume.is_shared_with(gateway))
         });
         rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
+    }
+
+    /// Those that keep it from attaching the volume for this attachment, or for a plain client.
+    pub fn rivals_for(
+        &self,
+        volume: &Volume,
+        gateway: GatewayId,
+        attachment: Option<u64>,
+    ) -> Vec<(GatewayId, Incarnation)> {
+        if volume.is_for_target(attachment) { Vec::new() } else { self.rivals(volume, gateway) }
     }
 
     pub fn grant(
@@ -155,7 +174,9 @@ impl State {
             serial: volume.serial(),
             pass: pass.unwrap_or_default(),
             epoch: self.map.epoch,
-            exclusive: !volume.is_shared(),
+            exclusive: !volume.is_shared() && !volume.is_beside(gateway),
+            doors: self.doors(volume, gateway),
+            is_migrating: volume.is_migrating(),
             fence: volume.fence,
             taken_at: volume.taken_from(gateway),
             limits: volume.limits,
@@ -185,7 +206,7 @@ impl State {
         let gateway = self.gateways.entry(id).or_default();
         (gateway.name, gateway.nonce, gateway.version) = (name, nonce, version);
         (gateway.previous, gateway.latest) = (gateway.latest, incarnation);
-        (gateway.detached, gateway.forgotten) = Default::default();
+        (gateway.detached, gateway.forgotten, gateway.last_step) = Default::default();
         self.change(Change::Gateway(id, Some(incarnation)));
     }
 
@@ -199,12 +220,12 @@ impl State {
             GatewayCommand::End => self.end_gateway(id, life),
             _ if !self.is_current(id, life) => {}
             GatewayCommand::Retire => self.retire(id, life),
-            GatewayCommand::Attach { volume, token, resumes } => {
+            GatewayCommand::Attach { volume, token, resumes, attachment } => {
                 let is_held = |old| self.catalogue.get(volume)?.lane_of(id, old);
                 if resumes.is_none_or(|old| is_held(old).is_some())
                     || self.holder(id, life, volume).is_some()
                 {
-                    self.attach(id, life, volume, token);
+                    self.attach(id, life, volume, token, attachment);
                 }
             }
             GatewayCommand::Detach { volume, token, is_awaited, has_written } => {
@@ -240,26 +261,43 @@ impl State {
         }
     }
 
-    fn attach(&mut self, id: GatewayId, incarnation: Incarnation, volume_id: VolumeId, token: u64) {
+    fn attach(
+        &mut self,
+        id: GatewayId,
+        incarnation: Incarnation,
+        volume_id: VolumeId,
+        token: u64,
+        attachment: Option<u64>,
+    ) {
         let (Some(volume), gateway) = (self.catalogue.get(volume_id), &self.gateways[&id]) else {
             return;
         };
-        let is_barred = !volume.is_granted_to(&gateway.name) || !self.rivals(volume, id).is_empty();
+        let is_barred = !volume.is_granted_to(&gateway.name)
+            || !self.rivals_for(volume, id, attachment).is_empty();
         if is_barred || gateway.has_detached(volume_id, token) {
             return;
         }
+        let is_beside = volume.is_for_target(attachment);
+        if attachment.is_some_and(|number| !self.bind(volume_id, number, id.number)) {
+            return;
+        }
+        let volume = self.catalogue.get(volume_id).expect("just seen");
         self.awaited.note_opened(&volume.name, id, volume.is_shared());
         if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
             holder.token = holder.token.max(token);
+            if holder.is_beside && !is_beside {
+                self.step_forward(volume_id, id);
+            }
             return;
         }
         self.gateway_mut(id).volumes.insert(volume_id);
         let volume = self.catalogue.get_mut(volume_id).expect("just seen");
         volume.uses += 1;
         // A stray grant from an earlier attachment must be older than this one.
-        volume.revision += u64::from(volume.holders.keys().all(|holder| *holder == id));
+        volume.revision +=
+            u64::from(!volume.is_shared() || volume.holders.keys().all(|holder| *holder == id));
         volume.remove_holder(id);
-        let took_at = (!volume.is_shared()).then_some(volume.revision);
+        let took_at = (!volume.is_shared() && !is_beside).then_some(volume.revision);
         volume.holders.insert(
             id,
             Holder {
@@ -269,6 +307,7 @@ impl State {
                 accepted: false,
                 deserted: 0,
                 took_at,
+                is_beside,
             },
         );
         self.review_passes(volume_id);
@@ -323,9 +362,10 @@ impl State {
         }
         self.gateway_mut(id).volumes.remove(&volume);
         self.catalogue.get_mut(volume).expect("it is held").remove_holder(id);
+        self.review_sides(volume);
     }
 
-    fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {
+    pub(super) fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {
         self.gateways.get_mut(&id).expect("the gateway has booted")
     }
 }

@@ -9,6 +9,7 @@ use ballast_wire::control::{Limits, Migration};
 use serde::{Deserialize, Serialize};
 
 use super::Holder;
+use super::attachments::Attachments;
 use super::imports::Import;
 use crate::admin::{Error, NewVolume, check_name};
 
@@ -50,6 +51,8 @@ pub struct Volume {
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,
+    #[serde(default)]
+    pub attachments: Attachments,
     /// The last two gateways that have had it to themselves and may have written, by number, with
     /// their [`Holder::took_at`]. Whichever gateway asks, one of them is the latest other.
     pub takers: BTreeMap<u32, u64>,

@@ -12,6 +12,7 @@ use ballast_wire::old_disks::Proof;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+use super::DoorCommand;
 use crate::admin::{Key, Order};
 
 /// One entry of the log. It leads to at most one new epoch.
@@ -65,6 +66,7 @@ pub enum Command {
     Gateway(GatewayId, Incarnation, GatewayCommand),
     /// From a gateway that may open the volume.
     Migrate(VolumeId, Migration),
+    Doors(VolumeId, DoorCommand),
     Layers(LayerCommand),
     Order(Key, Order),
     /// Gateways' proofs, for groups whose members have gone silent.
@@ -158,6 +160,8 @@ pub enum GatewayCommand {
         token: u64,
         /// Nothing is attached unless this incarnation of the same gateway still holds the volume.
         resumes: Option<Incarnation>,
+        /// The number of the one to which its client's name leads.
+        attachment: Option<u64>,
     },
     Detach {
         volume: VolumeId,

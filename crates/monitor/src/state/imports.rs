@@ -144,6 +144,7 @@ impl State {
     pub(super) fn set_import(&mut self, id: VolumeId, import: Option<Import>) {
         let volume = self.catalogue.get_mut(id).expect("it is in the catalogue");
         volume.uses += 1;
+        volume.attachments.saved.outdate();
         if std::mem::replace(&mut volume.import, import).is_some() || import.is_some() {
             let (uses, base) = (volume.uses, import.and_then(|import| import.base));
             let base = base.map(|base| {

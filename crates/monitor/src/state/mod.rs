@@ -6,11 +6,14 @@
 
 mod answers;
 mod attach;
+mod attachments;
 mod awaited;
 mod catalogue;
 mod command;
 mod convert;
 mod deposits;
+mod domains;
+mod doors;
 mod groups;
 mod homes;
 mod hosts;
@@ -57,11 +60,13 @@ use crate::Config;
 use crate::admin::{Event, EventKind, MonitorInfo};
 pub use answers::Fate;
 pub use attach::{Gateway, Holder};
+pub use attachments::Role;
 pub use catalogue::{Catalogue, Volume};
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
 pub use convert::convert;
+pub use doors::DoorCommand;
 pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
@@ -279,6 +284,7 @@ impl State {
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Migrate(volume, step) => self.migrate(volume, step),
+            Command::Doors(volume, command) => self.command_doors(volume, command),
             Command::Layers(command) => self.command_layers(command),
             Command::GiveUpGuests { gateways, before_ms } => {
                 self.awaited.give_up(&gateways, before_ms)

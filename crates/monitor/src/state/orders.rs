@@ -8,7 +8,7 @@ use super::catalogue::check_size;
 use super::nodes::Sideline;
 use super::{Doubts, Fate, GroupCommand, Presence, State, Volume};
 use crate::admin::{
-    Answer, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
+    Answer, AttachMode, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
     SnapshotOrder, VolumeOrder,
 };
 
@@ -46,6 +46,7 @@ impl State {
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Answer {
+        self.check_unattached(&order)?;
         self.check_obstacles(&order)?;
         self.check_unawaited(&order)?;
         match order {
@@ -59,6 +60,12 @@ impl State {
             }
             Order::Volume { name, order: VolumeOrder::ForgetGuests } => {
                 self.forget_guests(&name)?
+            }
+            Order::Volume { name, order: VolumeOrder::Attach { holder, mode } } => {
+                return self.order_attach(&name, holder, mode);
+            }
+            Order::Volume { name, order: VolumeOrder::Detach(holder) } => {
+                self.order_detach(&name, holder.as_deref())?
             }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
             Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,
@@ -112,6 +119,10 @@ impl State {
             // One that has ended may be reloading, with its guests still connected.
             VolumeOrder::Delete => !holder.is_deserted(),
             VolumeOrder::Rename(_) => true,
+            // Its clients have no attachment, and may be a VM's.
+            VolumeOrder::Attach { mode: AttachMode::Plain, .. } => {
+                !volume.is_shared() && volume.attachments.standing.is_empty()
+            }
             // Its end would make the name awaited afterwards.
             VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
@@ -152,6 +163,9 @@ impl State {
             VolumeOrder::ForgetGuests => {
                 unreachable!("it needs no volume, so it takes another path")
             }
+            VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) => {
+                unreachable!("it changes no terms, so it takes another path")
+            }
             VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::FlattenWithoutLostBlocks => {
                 self.begin_flattening(id)?;
@@ -188,6 +202,7 @@ impl State {
         let volume = self.catalogue.get_mut(id).expect("it has just been changed");
         volume.revision += 1;
         if volume.is_shared() {
+            self.level_sides(id);
             self.forest.pause(id);
         }
         self.review_passes(id);

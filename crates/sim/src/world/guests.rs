@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ballast_gateway::{ClientId, Event, Gateway};
 use ballast_map::{GatewayId, Time};
-use ballast_wire::control::AttachError;
+use ballast_wire::control::{AttachError, Writer, split_token};
 
 use super::process::Role;
 use super::{Cluster, Notice, seconds};
@@ -61,7 +61,7 @@ impl Cluster {
     /// Begins to open a volume on a gateway that is running.
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
         let client = self.call(gateway, |machine, now| machine.open(now, volume));
-        let volume = Arc::<str>::from(volume);
+        let volume = Arc::<str>::from(split_token(volume).0);
         let connection = self.history.connect(volume.clone(), gateway);
         self.trace.note(
             self.now,
@@ -200,6 +200,9 @@ impl Cluster {
                 self.history.finish(self.now, number, result);
                 self.trace.note(self.now, format_args!("{}", self.history.request(number)));
                 self.notices.push_back(Notice::Answered(number));
+            }
+            Event::TakingOver { client } => {
+                self.call(id, |machine, now| machine.name_writer(now, client, Writer::Unknown));
             }
             Event::Wanted { .. } => {}
             Event::Arrived { volume, arrival } => {

@@ -10,7 +10,7 @@ use ballast_gateway::ClientId;
 use ballast_map::Time;
 use ballast_wire::control::{Arrival, AttachError};
 
-use super::{Lane, Seat, probe};
+use super::{Lane, Seat, is_same, probe};
 
 #[derive(PartialEq)]
 pub enum Newcomer {
@@ -22,7 +22,8 @@ pub enum Newcomer {
 impl Lane {
     /// This drops the requests that were not yet taken, and has the gateway drain the others.
     pub(super) fn close_hung_up(&mut self, now: Time, volume: &str) {
-        for client in self.clients(|seat| seat.volume == volume && seat.guest.has_hung_up()) {
+        for client in self.clients(|seat| is_same(&seat.volume, volume) && seat.guest.has_hung_up())
+        {
             self.close(now, client);
         }
     }
@@ -35,7 +36,7 @@ impl Lane {
             Newcomer::Elsewhere(volume, _) => Some(volume.clone()),
         };
         let Some(volume) = volume else { return };
-        let is_probing = |seat: &Seat| seat.volume == volume && seat.guest.is_probing();
+        let is_probing = |seat: &Seat| is_same(&seat.volume, &volume) && seat.guest.is_probing();
         let mut withholding = self.withholding.iter().filter_map(|other| self.seats.get(other));
         if now < deadline && withholding.any(is_probing) {
             self.newcomers.push((newcomer, deadline));
@@ -76,7 +77,9 @@ impl Lane {
 
     fn make_way_here(&mut self, volume: &str, client: ClientId) {
         let host = self.seats[&client].guest.host().map(str::to_owned);
-        for (&other, seat) in self.seats.iter_mut().filter(|(_, seat)| seat.volume == volume) {
+        for (&other, seat) in
+            self.seats.iter_mut().filter(|(_, seat)| is_same(&seat.volume, volume))
+        {
             // A host's queues are all of one controller, since a new one has ended the old.
             let is_same_client =
                 other == client || host.is_some() && seat.guest.host() == host.as_deref();
@@ -90,10 +93,10 @@ impl Lane {
 
     fn make_way_elsewhere(&mut self, now: Time, volume: &str, arrival: Arrival) {
         self.close_hung_up(now, volume);
-        for seat in self.seats.values_mut().filter(|seat| seat.volume == volume) {
+        for seat in self.seats.values_mut().filter(|seat| is_same(&seat.volume, volume)) {
             seat.guest.handle_arrival(self.route);
         }
-        for reservation in self.reservations.values_mut().filter(|it| it.volume == volume) {
+        for reservation in self.reservations.values_mut().filter(|it| is_same(&it.volume, volume)) {
             // One whose volume is not open yet can have sent no write.
             reservation.is_in_doubt |= reservation.reply.is_none();
         }

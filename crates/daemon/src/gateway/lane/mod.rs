@@ -14,7 +14,9 @@ use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket}
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{AttachError, Grant, Listing, Migration, Tenure};
+use ballast_wire::control::{
+    self, AttachError, DomainStep, Grant, Listing, Migration, Tenure, split_token,
+};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -220,6 +222,16 @@ impl Lane {
         self.descriptions.insert(self.gateway.migrate(now, volume, step), reply);
     }
 
+    pub fn domain_step(
+        &mut self,
+        now: Time,
+        (volume, holder): (String, String),
+        step: DomainStep,
+        reply: Reply<Listing>,
+    ) {
+        self.descriptions.insert(self.gateway.domain_step(now, volume, holder, step), reply);
+    }
+
     pub fn diff(&mut self, now: Time, name: String, old: String, reply: Reply<Vec<Range<u64>>>) {
         self.diffs.insert(self.gateway.diff(now, name, old), reply);
     }
@@ -276,7 +288,7 @@ impl Lane {
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
-        let holding = self.accounts.join(&volume, client);
+        let holding = self.accounts.join(split_token(&volume).0, client);
         let tenure = standing.tenure;
         let seat = Seat {
             guest,
@@ -491,13 +503,17 @@ impl Lane {
             }
             Event::Resized { client, size } => self.resize(client, size),
             Event::HostsChanged { client } => self.show_grant(client),
+            Event::TakingOver { client } => {
+                self.gateway.name_writer(now, client, control::Writer::Unknown);
+                self.stirred = true;
+            }
             Event::Dropped { client } => _ = self.forget(client),
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
             }
             Event::Wanted { volume } => {
                 for client in
-                    self.clients(|it| it.volume == volume && it.guest.test_life().is_err())
+                    self.clients(|it| is_same(&it.volume, &volume) && it.guest.test_life().is_err())
                 {
                     self.close(now, client);
                 }
@@ -601,8 +617,14 @@ impl Seat {
     }
 }
 
+/// Whether two names lead to one volume, whatever their tokens.
+fn is_same(one: &str, other: &str) -> bool {
+    split_token(one).0 == split_token(other).0
+}
+
 /// The volume's name, in that of a volume or a snapshot.
 fn owner_of(export: &str) -> &str {
+    let (export, _) = split_token(export);
     export.split_once('@').map_or(export, |(volume, _)| volume)
 }
 

@@ -256,14 +256,15 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
-        Forbidden, HostNotAllowed, Importing, InUse, Lapsed, Migrating, NoQuorum, NotImporting,
-        Undrained, Unknown,
+        Attached, BadHolder, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing, InUse,
+        Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Undrained, Unknown,
     };
     let status = match error {
-        OpenError::Attach(Unknown | Forbidden | HostNotAllowed | NotImporting) => {
-            Status::InvalidHost
-        }
+        OpenError::Attach(
+            Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_),
+        ) => Status::InvalidHost,
         OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum | Importing)
+        | OpenError::Attach(Attached(_) | Changed | SourceRuns | BadHolder)
         | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)

@@ -1,0 +1,161 @@
+//! A holder's export works until its attachment ends, and never after.
+
+use ballast_verify::cluster::{Cluster, Options};
+use serde_json::Value;
+
+use crate::raw::{EPERM, Raw, WRITE_ZEROES, header};
+use crate::{MIB, eventually, options, refused, sh};
+
+fn start() -> Cluster {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("disk", 16 * MIB).unwrap();
+    cluster
+}
+
+fn attach(cluster: &Cluster, words: &str) -> String {
+    let attached: Value = cluster.json(&format!("volume attach disk --holder {words}")).unwrap();
+    attached["export"].as_str().unwrap().into()
+}
+
+fn open(cluster: &Cluster, gateway: usize, export: &str) -> Raw {
+    Raw::open(&cluster.uri(gateway, export)).unwrap()
+}
+
+#[track_caller]
+fn assert_shut(cluster: &Cluster, gateway: usize, export: &str, words: &str) {
+    let said = sh(cluster, &format!("! qemu-img info {} 2>&1", cluster.uri(gateway, export)));
+    assert!(said.contains(words), "{said}");
+}
+
+fn attachments(cluster: &Cluster) -> Vec<String> {
+    let list: Value = cluster.json("volume list").unwrap();
+    let all = list[0]["attachments"].as_array().unwrap().iter();
+    all.map(|it| format!("{} {}", it["holder"], it["state"]).replace('"', "")).collect()
+}
+
+#[test]
+fn a_holder_keeps_one_export_on_one_gateway_until_it_is_detached() {
+    let cluster = &start();
+    let export = attach(cluster, "vm");
+    assert_eq!(attach(cluster, "vm"), export);
+    refused(&mut cluster.command("volume attach disk --holder other"), "is attached to vm");
+    let mut guest = open(cluster, 0, &export);
+    assert_eq!(guest.write(0, b"mine"), 0);
+    assert_shut(cluster, 1, &export, "served only by gateway-0");
+    assert!(cluster.run("volume info disk").unwrap().contains(&format!("gateway-0 as {export}")));
+    let listed = sh(cluster, &format!("nbdinfo --list {}", cluster.uri(0, "")));
+    assert!(listed.contains("\"disk\"") && !listed.contains('~'), "{listed}");
+
+    let mut stranger = open(cluster, 0, "disk");
+    stranger.assert_holds(0, b"mine");
+    assert_eq!(stranger.write(0, b"not!"), EPERM);
+
+    for _ in 0..2 {
+        cluster.run("volume detach disk --holder vm").unwrap();
+    }
+    guest.assert_closed();
+    assert_eq!(stranger.write(0, b"free"), 0);
+    refused(&mut cluster.command("volume attach disk --holder vm"), "is open on gateway-0");
+    assert_ne!(attach(cluster, "vm --force"), export);
+    stranger.assert_closed();
+    assert_shut(cluster, 0, &export, "has ended");
+}
+
+#[test]
+fn a_forced_attachment_cuts_off_a_vm_on_the_same_gateway() {
+    let cluster = &start();
+    let old = attach(cluster, "old");
+    let mut replaced = open(cluster, 0, &old);
+    assert_eq!(replaced.write(0, b"old"), 0);
+    let mut successor = open(cluster, 0, &attach(cluster, "new --force"));
+    assert_eq!(successor.write(0, b"new"), 0);
+    replaced.assert_closed();
+    assert_shut(cluster, 0, &old, "has ended");
+    successor.assert_holds(0, b"new");
+}
+
+#[test]
+fn a_write_that_waits_at_a_paused_gateway_never_lands_after_a_forced_attachment() {
+    let cluster = &start();
+    let old = attach(cluster, "old");
+    let mut replaced = open(cluster, 0, &old);
+    assert_eq!(replaced.write(0, b"old"), 0);
+    crate::takeover::pause(cluster);
+    replaced.send(&[&header(crate::raw::WRITE, 0, 0, 3)[..], b"bad"].concat());
+    let new = attach(cluster, "new --force");
+    cluster.resume("gateway-0").unwrap();
+    replaced.assert_closed();
+    let mut successor = open(cluster, 1, &new);
+    successor.assert_holds(0, b"old");
+    assert_eq!(successor.write(0, b"new"), 0);
+    assert_shut(cluster, 0, &old, "has ended");
+}
+
+#[test]
+fn only_force_rolls_back_or_deletes_an_attached_volume_and_its_old_export_stays_shut() {
+    let cluster = &start();
+    cluster.run("snapshot create disk@empty").unwrap();
+    for order in ["snapshot rollback disk@empty --yes", "volume delete disk --yes"] {
+        let export = attach(cluster, "vm");
+        refused(&mut cluster.command(order), "is attached to vm");
+        refused(&mut cluster.command("volume rename disk other"), "is attached to vm");
+        refused(&mut cluster.command("snapshot rollback disk@typo --yes --force"), "no such");
+        let mut guest = open(cluster, 0, &export);
+        assert_eq!(guest.write(0, b"old"), 0);
+        cluster.run(&format!("{order} --force")).unwrap();
+        guest.assert_closed();
+        if order.contains("delete") {
+            cluster.create_volume("disk", MIB).unwrap();
+        }
+        assert_shut(cluster, 0, &export, "has ended");
+        open(cluster, 0, "disk").assert_holds(0, &[0; 3]);
+    }
+}
+
+#[test]
+fn the_holders_of_a_shared_volume_are_detached_one_at_a_time() {
+    let cluster = &start();
+    cluster.run("volume share disk").unwrap();
+    let guest = |gateway, holder| open(cluster, gateway, &attach(cluster, holder));
+    let [mut one, mut two, mut three] = [guest(0, "one"), guest(0, "two"), guest(1, "three")];
+    assert_eq!(one.write(0, b"1"), 0);
+    refused(&mut cluster.command("volume unshare disk"), "is attached to");
+    cluster.run("volume detach disk --holder one").unwrap();
+    one.assert_closed();
+    assert_eq!((two.write(1, b"2"), three.write(2, b"3")), (0, 0));
+    two.assert_holds(0, b"123");
+}
+
+#[test]
+fn a_migrations_first_write_ends_its_source_on_any_gateway() {
+    for gateway in [0, 1] {
+        let cluster = &start();
+        let old = attach(cluster, "source");
+        let mut source = open(cluster, 0, &old);
+        let mut target = open(cluster, gateway, &attach(cluster, "target --migrating"));
+        assert_eq!(source.write(0, b"source"), 0);
+        target.assert_holds(0, b"source");
+        assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
+        assert_eq!(target.write(0, b"target"), 0);
+        source.assert_closed();
+        assert_shut(cluster, 0, &old, "has ended");
+        assert_eq!(attachments(cluster), ["target writer"]);
+    }
+}
+
+#[test]
+fn zeroes_from_a_migrations_target_fail_if_its_source_goes_on_writing() {
+    let cluster = &start();
+    let mut source = open(cluster, 0, &attach(cluster, "source"));
+    assert_eq!(source.write(0, b"kept"), 0);
+    let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
+    target.send(&header(WRITE_ZEROES, 0, 0, 1 << 20));
+    eventually("the refusal", || {
+        assert_eq!(source.write(4096, b"more"), 0);
+        (attachments(cluster)[1] == "target refused").then_some(())
+    });
+    assert_eq!(target.reply(), EPERM);
+    cluster.run("volume detach disk --holder source").unwrap();
+    assert_eq!(target.write(0, b"late"), EPERM);
+    target.assert_holds(0, b"kept");
+}

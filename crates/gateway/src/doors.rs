@@ -1,0 +1,216 @@
+//! Which clients may stay, and which may write.
+//!
+//! Each client has come in by one of its grant's doors. When a door leaves the grant, its clients are
+//! cut off, and the lane heeds that grant only once their writes have ended. So when the monitors say
+//! that an attachment is over, nothing more can land through it.
+//!
+//! A write through a door that is not yet open for writing is parked while the monitors are asked.
+
+use std::collections::BTreeSet;
+
+use ballast_map::{Incarnation, Time};
+use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
+
+use crate::Gateway;
+use crate::guest::{ClientId, Event};
+use crate::session::ASK_AGAIN;
+use crate::slot::{JobSlot, VolumeSlot};
+use crate::volume::{Client, Volume};
+
+/// One volume's writes that wait for a door, or that a door waits for.
+#[derive(Default)]
+pub struct Doors {
+    /// Oldest first.
+    pub parked: Vec<Parked>,
+    /// The serial of the last write that did not have to wait.
+    pub last_write: u64,
+    asking: Option<Asking>,
+    /// The serials of the writes whose clients had gone when a door closed.
+    pub draining: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Parked {
+    pub door: u64,
+    pub client: ClientId,
+    pub job: JobSlot,
+    pub is_zeroes: bool,
+}
+
+struct Asking {
+    /// The write that came first.
+    first: Parked,
+    token: u64,
+    /// For a target, nothing until the transport has said.
+    writer: Option<Writer>,
+    due: Time,
+}
+
+/// How a client came in, and what it has done that a migration's hand-over goes by.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub door: u64,
+    /// As its door has it.
+    pub may_write: bool,
+    /// The revision under which it opened the volume.
+    pub opened_at: u64,
+    pub has_written: bool,
+    /// The revision under which it last asked which blocks are holes.
+    pub mapped_at: u64,
+}
+
+impl Entry {
+    pub fn new(door: &Door, opened_at: u64) -> Self {
+        let Door { id, may_write, .. } = *door;
+        Self { door: id, may_write, opened_at, has_written: false, mapped_at: 0 }
+    }
+
+    /// Whether it is a VM that has begun to copy its disk since that revision. No guest can ask for
+    /// block status, and QEMU's mirror does before it copies. A tool that came later is not the VM.
+    fn is_copying_since(&self, revision: u64) -> bool {
+        self.mapped_at >= revision && (self.has_written || self.opened_at < revision)
+    }
+}
+
+impl Doors {
+    pub fn awaits(&self, token: u64) -> bool {
+        self.asking.as_ref().is_some_and(|it| it.token == token)
+    }
+}
+
+impl Volume {
+    /// The door to which a name with this token leads.
+    pub fn door_for(&self, token: Option<&str>) -> Option<&Door> {
+        self.grant()?.doors.iter().find(|door| door.admits(token))
+    }
+
+    fn door(&self, id: u64) -> Option<&Door> {
+        self.grant()?.doors.iter().find(|door| door.id == id)
+    }
+
+    /// Takes a grant that answers a request, unless a later one is here. An end raises no revision.
+    pub fn offer(&mut self, grant: Grant) {
+        let age = |grant: &Grant| (grant.revision, grant.epoch);
+        if self.newest_grant().is_some_and(|own| age(own) <= age(&grant) && *own != grant) {
+            self.offered = Some(grant);
+        }
+    }
+}
+
+impl Gateway {
+    /// The door by which an open client has come in.
+    pub fn door_of(&self, client: ClientId) -> Option<&Door> {
+        let Client { volume, entry, .. } = self.lane.volumes.clients.get(&client)?;
+        self.lane.volumes[*volume].door(entry.door)
+    }
+
+    /// Answers [`Event::TakingOver`].
+    pub fn name_writer(&mut self, now: Time, client: ClientId, writer: Writer) {
+        let Some(&Client { volume: slot, .. }) = self.lane.volumes.clients.get(&client) else {
+            return;
+        };
+        let asking = self.lane.volumes[slot].doors.asking.as_mut();
+        if let Some(asking) = asking.filter(|it| it.first.client == client) {
+            asking.writer.get_or_insert(writer);
+            self.lane.volumes.due = now;
+        }
+    }
+
+    /// The volume has a new grant, in place of one with the `old` doors.
+    pub(crate) fn follow_doors(&mut self, now: Time, slot: VolumeSlot, old: &[Door]) {
+        for client in self.lane.volumes[slot].clients.clone() {
+            let Some(may_write) = self.door_of(client).map(|door| door.may_write) else {
+                self.close(now, client);
+                self.lane.events.push_back(Event::Dropped { client });
+                continue;
+            };
+            self.lane.volumes.clients.entry(client).and_modify(|it| it.entry.may_write = may_write);
+        }
+        if old.iter().any(|door| self.lane.volumes[slot].door(door.id).is_none()) {
+            let writes = self.commands.writes_of(slot);
+            let orphans = writes.filter(|job| !self.lane.volumes.clients.contains_key(&job.client));
+            let orphans = Vec::from_iter(orphans.map(|job| job.serial));
+            self.lane.volumes[slot].doors.draining.extend(orphans);
+        }
+    }
+
+    /// Lets go of the parked writes that may go or have failed, and asks on behalf of the rest.
+    pub(crate) fn ask_to_write(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
+        for parked in std::mem::take(&mut self.lane.volumes[slot].doors.parked) {
+            let volume = &mut self.lane.volumes[slot];
+            let may_go = volume.door(parked.door).is_some_and(|door| door.may_write);
+            if may_go && volume.doors.draining.is_empty() || self.commands.has_failed(parked.job) {
+                self.commands.enqueue_unless_held(&mut self.lane, parked.job);
+            } else {
+                volume.doors.parked.push(parked);
+            }
+        }
+        let (token, volume) = (self.lane.next_number(), &mut self.lane.volumes.all[slot.0]);
+        let shut = |it: &Parked| Some((*it, volume.door(it.door).filter(|it| !it.may_write)?));
+        let (Some((first, &Door { is_target, .. })), Some(&Grant { volume: id, .. })) =
+            (volume.doors.parked.iter().find_map(shut), volume.grant())
+        else {
+            return volume.doors.asking = None;
+        };
+        let Doors { parked, asking, .. } = &mut volume.doors;
+        asking.take_if(|it| it.first.client != first.client);
+        let asking = asking.get_or_insert_with(|| {
+            self.lane
+                .events
+                .extend(is_target.then_some(Event::TakingOver { client: first.client }));
+            Asking { first, token, writer: (!is_target).then_some(Writer::Unknown), due: now }
+        });
+        if let Some(writer) = asking.writer.filter(|_| now >= asking.due) {
+            asking.due = now + ASK_AGAIN;
+            let (token, door) = (asking.token, first.door);
+            let only_zeroes = parked.iter().all(|it| it.door != door || it.is_zeroes);
+            let request = DoorRequest::Write { token, volume: id, door, writer, only_zeroes };
+            self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        }
+    }
+
+    pub(crate) fn handle_write_answer(
+        &mut self,
+        slot: VolumeSlot,
+        result: Result<Grant, AttachError>,
+    ) {
+        match result {
+            Ok(grant) => self.lane.volumes[slot].offer(grant),
+            // The next grant cuts its clients off.
+            Err(AttachError::Ended) => {}
+            Err(error) => {
+                tracing::warn!(volume = self.lane.volumes[slot].name, "refused a write: {error}");
+                let doors = &mut self.lane.volumes[slot].doors;
+                let door = doors.asking.take().map(|it| it.first.door);
+                let refused = doors.parked.iter().filter(|it| Some(it.door) == door);
+                refused.for_each(|it| self.commands.deny(it.job));
+            }
+        }
+    }
+
+    /// QEMU hands a guest over only once all its writes are answered, and never while it copies a disk.
+    pub(crate) fn handle_hand_over(&mut self, question: HandOver) {
+        let HandOver { incarnation, volume: id, target, since } = question;
+        let volumes = &self.lane.volumes;
+        let mut held = volumes.all.iter();
+        let Some((slot, volume)) =
+            held.find(|(_, it)| it.grant().is_some_and(|it| it.volume == id))
+        else {
+            // It is on its way in or out, and the leader will ask again if need be.
+            return;
+        };
+        let source = |client: &ClientId| {
+            let entry = volumes.clients.get(client)?.entry;
+            volume.door(entry.door).filter(|door| door.may_write).map(|_| entry)
+        };
+        let still_runs = volume
+            .clients
+            .iter()
+            .filter_map(source)
+            .any(|it| it.is_copying_since(since))
+            || self.commands.writes_of(VolumeSlot(slot)).any(|job| source(&job.client).is_some());
+        let request =
+            DoorRequest::Source { target, still_runs, last_write: volume.doors.last_write };
+        self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+    }
+}

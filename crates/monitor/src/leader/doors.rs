@@ -1,0 +1,287 @@
+//! What the leader must see before it takes a domain's step, lets a first write through, or says that
+//! an attachment has ended.
+//!
+//! Only the leader knows who is silent, and what a migration's source has answered. A new leader
+//! finds both out again.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
+use ballast_wire::control::{
+    Arrival, AttachError, DomainStep, DoorRequest, Grant, HandOver, Listing, ToGateway, Writer,
+};
+
+use super::gateways::{CLOSING, Gateways, find, listing};
+use super::layers::UNSPREAD;
+use super::reminders::REMIND_EVERY;
+use super::{Leader, World};
+use crate::admin::{AttachMode, Error, VolumeOrder, check_holder};
+use crate::state::{Command, DoorCommand, Role, Volume};
+
+type Life = (GatewayId, Incarnation);
+
+#[derive(Default)]
+pub struct Doors {
+    /// Each lane's latest.
+    steps: BTreeMap<Life, Step>,
+    /// By the door at which each waits.
+    writes: BTreeMap<(Life, VolumeId, u64), Write>,
+}
+
+struct Step {
+    token: u64,
+    name: String,
+    holder: String,
+    step: DomainStep,
+    since: Time,
+}
+
+struct Write {
+    token: u64,
+    since: Time,
+    writer: Writer,
+    only_zeroes: bool,
+    /// The sources that have seen no sign of their guest, each with its last write.
+    yielded: BTreeMap<Life, u64>,
+    next_question: Time,
+}
+
+/// What is at hand while a request is judged.
+struct Turn<'a, 'b> {
+    world: &'a mut World<'b>,
+    gateways: &'a mut Gateways,
+    commands: &'a mut Vec<Command>,
+}
+
+impl Doors {
+    pub fn hear(&mut self, world: &World, life: Life, request: DoorRequest) {
+        let (since, state) = (world.now, world.state);
+        if !state.is_current(life.0, life.1) {
+            return;
+        }
+        match request {
+            DoorRequest::Domain { token, name, holder, step } => {
+                if self.steps.get(&life).is_none_or(|known| known.token < token) {
+                    self.steps.insert(life, Step { token, name, holder, step, since });
+                }
+            }
+            DoorRequest::Write { token, volume, door, writer, only_zeroes } => {
+                match self.writes.get_mut(&(life, volume, door)) {
+                    Some(known) if known.token >= token => known.only_zeroes &= only_zeroes,
+                    _ => {
+                        let (yielded, next_question) = (BTreeMap::new(), since);
+                        let write =
+                            Write { token, since, writer, only_zeroes, yielded, next_question };
+                        self.writes.insert((life, volume, door), write);
+                    }
+                }
+            }
+            DoorRequest::Source { target, still_runs, last_write } => {
+                for (&(asker, volume, _), write) in &mut self.writes {
+                    if (asker.1, write.token) == (target.incarnation, target.token)
+                        && state.holder(life.0, life.1, volume).is_some()
+                    {
+                        let before = write.yielded.insert(life, last_write);
+                        if still_runs || before.is_some_and(|it| it != last_write) {
+                            write.writer = Writer::Mirror;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn decide(
+        &mut self,
+        world: &mut World,
+        gateways: &mut Gateways,
+        commands: &mut Vec<Command>,
+    ) {
+        let state = world.state;
+        let mut turn = Turn { world, gateways, commands };
+        self.steps.retain(|&(lane, life), step| {
+            if !state.is_current(lane, life) || step.token < state.gateways[&lane].last_step {
+                return false;
+            }
+            let Some(result) = turn.step((lane, life), step).transpose() else { return true };
+            turn.world.tell_gateway(
+                lane,
+                ToGateway::Stepped { incarnation: life, token: step.token, result },
+            );
+            false
+        });
+        self.writes.retain(|&((lane, incarnation), id, door), write| {
+            if !state.is_current(lane, incarnation) {
+                return false;
+            }
+            let outcome = turn.write((lane, incarnation), id, door, write);
+            let Some(result) = outcome.transpose() else { return true };
+            let token = write.token;
+            turn.world.tell_gateway(lane, ToGateway::Attached { incarnation, token, result });
+            false
+        });
+    }
+}
+
+impl Turn<'_, '_> {
+    fn step(&mut self, (lane, life): Life, asked: &Step) -> Result<Option<Listing>, AttachError> {
+        let (now, state) = (self.world.now, self.world.state);
+        let &Step { token, ref holder, step, since, .. } = asked;
+        check_holder(holder).map_err(|_| AttachError::BadHolder)?;
+        let (id, volume) = find(state, lane, &asked.name)?;
+        if state.gateways[&lane].last_step == token {
+            let behind = self.gateways.tell_of_doors(self.world, id, self.commands);
+            return Ok((behind.is_empty() || step == DomainStep::Release).then(|| listing(volume)));
+        }
+        let hindrances = state.hindrances(volume, lane.number, holder, step)?;
+        self.abandon(id, volume, &hindrances.attachments, since)?;
+        if let Some(user) = self.gateways.contend(now, &hindrances.holders, since, self.commands) {
+            return Err(AttachError::InUse(state.name_of(Peer::Gateway(user))));
+        }
+        if hindrances.attachments.is_empty() && hindrances.holders.is_empty() {
+            let step = DoorCommand::Domain { lane, life, token, holder: holder.clone(), step };
+            self.commands.push(Command::Doors(id, step));
+        }
+        Ok(None)
+    }
+
+    fn write(
+        &mut self,
+        (lane, life): Life,
+        id: VolumeId,
+        door: u64,
+        write: &mut Write,
+    ) -> Result<Option<Grant>, AttachError> {
+        let (now, state) = (self.world.now, self.world.state);
+        let held = state.holder(lane, life, id).and(state.catalogue.get(id));
+        let volume = held.ok_or(AttachError::Unknown)?;
+        let grant = state.grant(lane, life, id, volume);
+        if grant.doors.iter().find(|it| it.id == door).ok_or(AttachError::Ended)?.may_write {
+            self.gateways.announce(self.world, id);
+            return Ok(Some(grant));
+        }
+        let in_the_way = state.in_the_way_of_write(volume, door);
+        self.abandon(id, volume, &in_the_way, write.since)?;
+        let is_ready = match volume.attachments.standing.get(&door).map(|it| (it.role, it.since)) {
+            Some((Role::Refused, _)) => return Err(AttachError::SourceRuns),
+            Some((Role::Target | Role::Heir, _)) if write.writer == Writer::Mirror => {
+                self.commands.push(Command::Doors(id, DoorCommand::Refuse(door)));
+                false
+            }
+            Some((Role::Target, _)) if write.writer == Writer::Guest => true,
+            // Zeroes wait until the source is detached, or shows that it runs.
+            Some((Role::Target, since)) => {
+                self.ask_sources(life, id, volume, since, write) && !write.only_zeroes
+            }
+            Some(_) if !grant.exclusive && !volume.is_shared() => {
+                self.gateways.announce(self.world, id);
+                self.gateways.contend(now, &state.rivals(volume, lane), now, self.commands);
+                false
+            }
+            _ => in_the_way.is_empty(),
+        };
+        if is_ready {
+            self.commands.push(Command::Doors(id, DoorCommand::Write { lane, life, door }));
+        }
+        Ok(None)
+    }
+
+    /// Returns whether every source has yielded. One that is silent is waited for, since it may be
+    /// the only one that knows of a mirror.
+    fn ask_sources(
+        &mut self,
+        asker: Incarnation,
+        id: VolumeId,
+        volume: &Volume,
+        since: u64,
+        write: &mut Write,
+    ) -> bool {
+        let (now, target) = (self.world.now, Arrival { incarnation: asker, token: write.token });
+        let sources = volume.holders.iter().filter(|(lane, _)| !volume.is_mere_target(**lane));
+        let sources = sources.map(|(lane, holder)| (*lane, holder.incarnation));
+        let sources = Vec::from_iter(sources);
+        if now >= write.next_question {
+            write.next_question = now + REMIND_EVERY;
+            for &(lane, incarnation) in &sources {
+                let question = HandOver { incarnation, volume: id, target, since };
+                self.world.tell_gateway(lane, ToGateway::HandOver(question));
+            }
+        }
+        sources.iter().all(|it| write.yielded.contains_key(it))
+    }
+
+    /// Ends these attachments once all are of domains whose gateways are silent. Refuses if one is an
+    /// operator's, or its gateway is alive and has had time to release it, counting from `since`.
+    fn abandon(
+        &mut self,
+        id: VolumeId,
+        volume: &Volume,
+        numbers: &[u64],
+        since: Time,
+    ) -> Result<(), AttachError> {
+        let (now, state) = (self.world.now, self.world.state);
+        let mut are_all_silent = true;
+        for attachment in numbers.iter().map(|number| &volume.attachments.standing[number]) {
+            let gateway = attachment.gateway.filter(|_| attachment.is_domain);
+            let lanes = state.lanes_of(gateway.ok_or_else(|| state.refusal_for(attachment))?);
+            for life in lanes {
+                if self.gateways.renewed_at(life) >= since + CLOSING {
+                    return Err(state.refusal_for(attachment));
+                }
+                are_all_silent &= self.gateways.has_lapsed(now, life);
+            }
+        }
+        let ends = numbers.iter().map(|number| Command::Doors(id, DoorCommand::Abandon(*number)));
+        self.commands.extend(ends.filter(|_| are_all_silent));
+        Ok(())
+    }
+}
+
+impl Leader {
+    /// Why an order that has been carried out cannot be answered yet: a write might still land through
+    /// an attachment that has ended. A holder that has been ended is refused once that map has spread.
+    pub(super) fn delay_of_doors(
+        &mut self,
+        world: &mut World,
+        id: VolumeId,
+        order: &VolumeOrder,
+        commands: &mut Vec<Command>,
+    ) -> Option<Error> {
+        let state = world.state;
+        let may_end_some = match order {
+            VolumeOrder::Attach { mode, .. } => *mode == AttachMode::Force,
+            VolumeOrder::Detach(_) => true,
+            _ => return None,
+        };
+        let why = match self.gateways.tell_of_doors(world, id, commands).first() {
+            Some((lane, _)) => {
+                format!("{} has writes that do not finish", state.name_of(Peer::Gateway(*lane)))
+            }
+            None if may_end_some && state.catalogue.get(id)?.fence > state.forest.spread => {
+                self.layers.wants_spread = true;
+                UNSPREAD.into()
+            }
+            None => return None,
+        };
+        Some(Error::Refused(format!(
+            "the change is on record, but an earlier write may still land: {why}. Give the same \
+             order again"
+        )))
+    }
+}
+
+impl Gateways {
+    /// Returns the holders that have yet to act on the volume's doors. Those that stay silent are ended.
+    fn tell_of_doors(
+        &mut self,
+        world: &mut World,
+        id: VolumeId,
+        commands: &mut Vec<Command>,
+    ) -> Vec<Life> {
+        let state = world.state;
+        let behind = state.catalogue.get(id).map_or(Vec::new(), |it| state.behind_on_doors(it));
+        self.announce(world, id);
+        self.contend(world.now, &behind, world.now, commands);
+        behind
+    }
+}

@@ -1,0 +1,254 @@
+//! Attachments: who may write a volume, as a record that outlives connections and gateways.
+//!
+//! Each has a token, which is part of the name by which its holder opens the volume. A token is made
+//! from a number that the volume never gives out again, and it opens nothing once its record has gone.
+//! So a VM that has been replaced is refused, however late it returns and through whichever gateway.
+//!
+//! A volume that is not shared has at most one attachment that can write. The others are the targets
+//! of migrations. What a gateway makes of them is in [`super::doors`].
+
+use std::collections::BTreeMap;
+
+use ballast_map::VolumeId;
+use ballast_wire::control::with_token;
+use serde::{Deserialize, Serialize};
+
+use super::domains::Saved;
+use super::{State, Volume, short_hash};
+use crate::admin::{
+    Answer, AttachMode, AttachmentState, AttachmentSummary, Error, EventKind, ImportStep, Order,
+    Reply, SnapshotOrder, VolumeOrder,
+};
+
+/// Every grant of a volume carries those of its gateway.
+pub const MAX_ATTACHMENTS: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Attachments {
+    /// By number, which is also that of its door.
+    pub standing: BTreeMap<u64, Attachment>,
+    /// The last number that was given out.
+    pub(super) last: u64,
+    /// The number of the door for plain clients of the bare name.
+    pub(super) plain: u64,
+    /// The revision at which one last began or ended. A holder that has heeded it has no client left
+    /// that has lost its door, and no write of one.
+    pub changed_at: u64,
+    pub(super) saved: Saved,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attachment {
+    pub holder: String,
+    pub token: String,
+    pub role: Role,
+    /// The number of the only gateway that serves it, from its first use on.
+    pub gateway: Option<u32>,
+    /// libvirt's hook has made it, so the bare name leads to it on that gateway.
+    pub is_domain: bool,
+    /// The revision at which it was made.
+    pub since: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    Writer,
+    /// A migration's target. It reads beside the writer, whose place its first write may take.
+    Target,
+    /// A domain that is a target, and whose source has gone. Its gateway must still see that the first
+    /// write is its guest's.
+    Heir,
+    /// A target that tried to write while its source still ran. It never will.
+    Refused,
+}
+
+impl Attachment {
+    /// Whether the volume is its own.
+    pub fn is_owner(&self) -> bool {
+        matches!(self.role, Role::Writer | Role::Heir)
+    }
+
+    /// Whether its first write must be shown to be its guest's.
+    pub fn is_target(&self) -> bool {
+        matches!(self.role, Role::Target | Role::Heir)
+    }
+}
+
+impl Attachments {
+    pub fn owner(&self) -> Option<&Attachment> {
+        self.standing.values().find(|it| it.is_owner())
+    }
+
+    pub(super) fn numbers(&self, chosen: impl Fn(&Attachment) -> bool) -> Vec<u64> {
+        self.standing.iter().filter(|(_, it)| chosen(it)).map(|(number, _)| *number).collect()
+    }
+
+    pub(super) fn next_number(&mut self) -> u64 {
+        self.last += 1;
+        self.last
+    }
+}
+
+impl State {
+    pub(super) fn order_attach(&mut self, name: &str, holder: String, mode: AttachMode) -> Answer {
+        self.check_unmarked(name)?;
+        let (id, volume) = self.catalogue.find(name)?;
+        let is_own = |it: &Attachment| !it.is_domain && it.holder == holder;
+        let own = volume.attachments.numbers(is_own).pop();
+        let role = match mode {
+            _ if volume.is_shared() => Role::Writer,
+            AttachMode::Migrating => Role::Target,
+            AttachMode::Plain | AttachMode::Force => Role::Writer,
+        };
+        if mode == AttachMode::Force {
+            let others = volume.attachments.numbers(|it| !is_own(it));
+            if !volume.is_shared() && volume.attachments.owner().is_none() {
+                self.cut_off_plain_clients(id);
+            }
+            others
+                .into_iter()
+                .for_each(|it| self.evict(id, it, &format!("forced out by {holder}")));
+            own.into_iter().for_each(|own| self.set_role(id, own, Role::Writer));
+        } else if own.is_none() {
+            let other = volume.attachments.standing.values().next();
+            if let Some(other) = other.filter(|_| mode == AttachMode::Plain && !volume.is_shared())
+            {
+                return Err(Error::Refused(format!(
+                    "{name} is attached to {}. Detach it, or say --force to end that attachment",
+                    self.describe_holder(other)
+                )));
+            }
+            if volume.attachments.standing.len() >= MAX_ATTACHMENTS {
+                let why = format!("{name} has {MAX_ATTACHMENTS} attachments, which is the limit");
+                return Err(Error::Refused(why));
+            }
+        }
+        let number = own.unwrap_or_else(|| self.add_attachment(id, holder, role, None));
+        let token = &self.volume_mut(id).attachments.standing[&number].token;
+        Ok(Reply::Attached { export: with_token(name, token) })
+    }
+
+    /// With no holder it ends them all.
+    pub(super) fn order_detach(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
+        let (id, volume) = self.catalogue.find(name)?;
+        let had_owner = volume.attachments.owner().is_some();
+        for number in volume.attachments.numbers(|it| holder.is_none_or(|one| it.holder == one)) {
+            self.evict(id, number, "detached");
+        }
+        if had_owner {
+            self.pass_to_target(id);
+        }
+        Ok(())
+    }
+
+    /// `domain_on` is the gateway whose hook asks for it.
+    pub(super) fn add_attachment(
+        &mut self,
+        id: VolumeId,
+        holder: String,
+        role: Role,
+        domain_on: Option<u32>,
+    ) -> u64 {
+        let number = self.volume_mut(id).attachments.next_number();
+        let (token, since) = (self.token_of(id, number), self.revise_doors(id));
+        let (gateway, is_domain) = (domain_on, domain_on.is_some());
+        let new = Attachment { holder, token, role, gateway, is_domain, since };
+        let attachments = &mut self.volume_mut(id).attachments;
+        if new.is_owner() {
+            attachments.saved = Saved::Outdated;
+        }
+        attachments.standing.insert(number, new);
+        number
+    }
+
+    /// The key keeps the tokens of different clusters apart. The letter tells it from an import's.
+    pub(super) fn token_of(&self, id: VolumeId, number: u64) -> String {
+        let [a, b, c, d, e, f] = short_hash(&(&self.key, id, number));
+        format!("a{:012x}", u64::from_be_bytes([0, 0, a, b, c, d, e, f]))
+    }
+
+    /// Ends an attachment whose holder is known to have gone.
+    pub(super) fn end_attachment(&mut self, id: VolumeId, number: u64) -> Option<Attachment> {
+        let ended = self.volume_mut(id).attachments.standing.remove(&number)?;
+        self.revise_doors(id);
+        Some(ended)
+    }
+
+    /// Ends one whose holder may still be running.
+    pub(super) fn evict(&mut self, id: VolumeId, number: u64, why: &str) {
+        let Some(ended) = self.end_attachment(id, number) else { return };
+        if let Some(gateway) = ended.gateway.filter(|_| ended.is_domain) {
+            self.shut_out(id, gateway);
+        }
+        let detail = format!("the attachment of {} has ended: {why}", self.describe_holder(&ended));
+        let name = self.volume_mut(id).name.clone();
+        self.record(EventKind::Ordered, name, detail);
+    }
+
+    /// A migration's source has let go. Between several targets only a first write can decide.
+    pub(super) fn pass_to_target(&mut self, id: VolumeId) {
+        let attachments = &self.volume_mut(id).attachments;
+        if let [only] = attachments.numbers(|it| it.role != Role::Refused)[..]
+            && let Attachment { role: Role::Target, is_domain, .. } = attachments.standing[&only]
+        {
+            self.set_role(id, only, if is_domain { Role::Heir } else { Role::Writer });
+        }
+    }
+
+    pub(super) fn set_role(&mut self, id: VolumeId, number: u64, role: Role) {
+        let attachments = &mut self.volume_mut(id).attachments;
+        let Some(it) = attachments.standing.get_mut(&number).filter(|it| it.role != role) else {
+            return;
+        };
+        it.role = role;
+        if it.is_owner() {
+            attachments.saved = Saved::Outdated;
+        }
+        self.revise_doors(id);
+        self.review_sides(id);
+    }
+
+    /// Refuses what would give a holder other data under its name, or leave the volume two writers.
+    pub fn check_unattached(&self, order: &Order) -> Result<(), Error> {
+        let (name, allowed, or_else) = match order {
+            Order::Volume { name, order: VolumeOrder::Delete }
+            | Order::Snapshot { volume: name, order: SnapshotOrder::Rollback, .. } => {
+                (name, 0, ", or say --force")
+            }
+            Order::Volume { name, order: VolumeOrder::Rename(_) }
+            | Order::Import { volume: name, step: ImportStep::Begin { .. }, .. } => (name, 0, ""),
+            Order::Volume { name, order: VolumeOrder::Share(false) } => (name, 1, ""),
+            _ => return Ok(()),
+        };
+        let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
+        let mut all =
+            volume.attachments.standing.values().filter(|it| allowed == 0 || it.is_owner());
+        let Some(extra) = all.nth(allowed) else { return Ok(()) };
+        let holder = self.describe_holder(extra);
+        Err(Error::Refused(format!("{name} is attached to {holder}. Detach it first{or_else}")))
+    }
+
+    pub(super) fn describe_holder(&self, attachment: &Attachment) -> String {
+        let kind = if attachment.is_domain { "domain " } else { "" };
+        let place = attachment.gateway.map(|it| format!(" on {}", self.name_of_gateway(it)));
+        format!("{kind}{}{}", attachment.holder, place.unwrap_or_default())
+    }
+
+    pub fn attachments_of(&self, volume: &Volume) -> Vec<AttachmentSummary> {
+        let summary = |it: &Attachment| AttachmentSummary {
+            holder: it.holder.clone(),
+            export: with_token(&volume.name, &it.token),
+            gateway: it.gateway.map(|number| self.name_of_gateway(number)),
+            state: match it.role {
+                Role::Writer | Role::Heir => AttachmentState::Writer,
+                Role::Target => AttachmentState::Migrating,
+                Role::Refused => AttachmentState::Refused,
+            },
+        };
+        volume.attachments.standing.values().map(summary).collect()
+    }
+
+    pub(super) fn volume_mut(&mut self, id: VolumeId) -> &mut Volume {
+        self.catalogue.get_mut(id).expect("it is in the catalogue")
+    }
+}

@@ -1,0 +1,148 @@
+//! The attachments that libvirt's hook makes for its domains, through their own gateway.
+//!
+//! A hook cannot put a token into a domain that is starting, so on that gateway the bare name leads to
+//! the attachment. That is safe because libvirt runs one instance of a domain on a host: when it
+//! prepares one, the last has ended. A gateway needs no admin credential for this, since it could open
+//! the volume anyway. It never ends an attachment that an operator has made.
+
+use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
+use ballast_wire::control::{AttachError, DomainStep};
+use serde::{Deserialize, Serialize};
+
+use super::attachments::{Attachment, MAX_ATTACHMENTS, Role};
+use super::{State, Volume};
+
+type Life = (GatewayId, Incarnation);
+
+/// Whose saved memory still fits the volume.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Saved {
+    /// It has never had an attachment, or an operator has vouched for it since.
+    #[default]
+    Unknown,
+    /// Nothing has changed it since this domain was released.
+    Current(String),
+    Outdated,
+}
+
+/// What keeps a domain from having its volume.
+#[derive(Default)]
+pub struct Hindrances {
+    pub attachments: Vec<u64>,
+    /// Other gateways that have it open with no attachment.
+    pub holders: Vec<Life>,
+}
+
+impl Saved {
+    pub(super) fn is_current(&self) -> bool {
+        matches!(self, Self::Current(_))
+    }
+
+    pub(super) fn outdate(&mut self) {
+        if self.is_current() {
+            *self = Self::Outdated;
+        }
+    }
+}
+
+fn is_own(attachment: &Attachment, gateway: u32, holder: &str) -> bool {
+    attachment.is_domain && attachment.gateway == Some(gateway) && attachment.holder == holder
+}
+
+impl State {
+    /// An error is final. What is returned may yet go away.
+    pub fn hindrances(
+        &self,
+        volume: &Volume,
+        gateway: u32,
+        holder: &str,
+        step: DomainStep,
+    ) -> Result<Hindrances, AttachError> {
+        if step == DomainStep::Release || volume.is_shared() {
+            return Ok(Hindrances::default());
+        }
+        volume.admits(None)?;
+        let all = &volume.attachments;
+        if step == DomainStep::Arrive {
+            let is_full = all.standing.len() >= MAX_ATTACHMENTS;
+            let is_other = |it: &Attachment| !it.is_domain || it.holder != holder;
+            let attachments = all.numbers(|it| is_other(it) || is_full && !it.is_owner());
+            return Ok(Hindrances { attachments, holders: Vec::new() });
+        }
+        let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
+        let fits = is_here || [Saved::Unknown, Saved::Current(holder.into())].contains(&all.saved);
+        if step == DomainStep::Restore && !fits {
+            return Err(AttachError::Changed);
+        }
+        let others = volume.holders.iter().filter(|(lane, it)| {
+            lane.number != gateway && !it.is_beside && all.standing.is_empty()
+        });
+        Ok(Hindrances {
+            attachments: all.numbers(|it| !is_own(it, gateway, holder)),
+            holders: others.map(|(lane, it)| (*lane, it.incarnation)).collect(),
+        })
+    }
+
+    /// The refusal for a domain or a write that one of these attachments keeps out.
+    pub fn refusal_for(&self, attachment: &Attachment) -> AttachError {
+        AttachError::Attached(self.describe_holder(attachment))
+    }
+
+    pub(super) fn take_domain_step(
+        &mut self,
+        id: VolumeId,
+        (lane, life): Life,
+        token: u64,
+        holder: String,
+        step: DomainStep,
+    ) {
+        let (volume, gateway) = (self.catalogue.get(id).expect("it exists"), lane.number);
+        let is_clear = |it: Hindrances| it.attachments.is_empty() && it.holders.is_empty();
+        if !self.is_current(lane, life)
+            || token <= self.gateways[&lane].last_step
+            || !volume.is_granted_to(&self.name_of(Peer::Gateway(lane)))
+            || !self.hindrances(volume, gateway, &holder, step).is_ok_and(is_clear)
+        {
+            return;
+        }
+        let own = volume.attachments.numbers(|it| is_own(it, gateway, &holder)).pop();
+        let is_shared = volume.is_shared();
+        self.gateway_mut(lane).last_step = token;
+        // bar: the domain's last instance here has ended, so the bar on this gateway is lifted.
+        match (step, own) {
+            (DomainStep::Release, Some(own)) => self.release_domain(id, own),
+            (DomainStep::Release, None) => {}
+            _ if is_shared => {}
+            // It is a new instance, so nothing that the last has left may be taken for its own.
+            (_, own) => {
+                own.into_iter().for_each(|own| _ = self.end_attachment(id, own));
+                let role = if step == DomainStep::Arrive { Role::Target } else { Role::Writer };
+                self.add_attachment(id, holder, role, Some(gateway));
+            }
+        }
+    }
+
+    fn release_domain(&mut self, id: VolumeId, number: u64) {
+        let ended = self.end_attachment(id, number).expect("it stands");
+        let volume = self.volume_mut(id);
+        let is_here = |lane: &GatewayId| Some(lane.number) == ended.gateway;
+        let was_alone = ended.is_owner() || volume.holders.keys().all(is_here);
+        if was_alone && volume.attachments.owner().is_none() && !volume.is_shared() {
+            volume.attachments.saved = Saved::Current(ended.holder.clone());
+        }
+        if ended.is_owner() {
+            self.pass_to_target(id);
+        }
+    }
+
+    /// The gateway's machine has booted, so its domains have ended with no word from the hook.
+    #[expect(dead_code, reason = "boot ids are yet to be reported")]
+    pub(super) fn end_domains_of(&mut self, gateway: u32) {
+        for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
+            let attachments = &self.volume_mut(id).attachments;
+            for number in attachments.numbers(|it| it.is_domain && it.gateway == Some(gateway)) {
+                self.end_attachment(id, number);
+            }
+        }
+    }
+}

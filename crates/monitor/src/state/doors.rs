@@ -1,0 +1,265 @@
+//! By which names each lane may serve a volume, and who may write through them.
+//!
+//! A lane that holds a volume only for a migration's target stands *beside* the other holder. It has
+//! no lease and cannot write, so the source keeps both. When the volume becomes the target's, the
+//! source loses every door. The target stops standing beside it only once it has detached or been
+//! ended, as for any other change of hands. So at no moment can both sides write.
+
+use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
+use ballast_wire::control::{AttachError, DomainStep, Door};
+use serde::{Deserialize, Serialize};
+
+use super::attachments::{Attachment, Role};
+use super::{State, Volume};
+use crate::admin::EventKind;
+
+/// The number of an import's door, which is its volume's only one.
+const IMPORT: u64 = u64::MAX;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DoorCommand {
+    /// From libvirt's hook, by way of this lane.
+    Domain { lane: GatewayId, life: Incarnation, token: u64, holder: String, step: DomainStep },
+    /// The gateway of the domain that has this attachment has been silent for too long.
+    Abandon(u64),
+    /// A write waits at this door. If it is a target's, its source has not objected.
+    Write { lane: GatewayId, life: Incarnation, door: u64 },
+    /// The source of this target still runs.
+    Refuse(u64),
+}
+
+impl Volume {
+    fn has_owner_on(&self, gateway: u32) -> bool {
+        self.attachments.standing.values().any(|it| it.is_owner() && it.gateway == Some(gateway))
+    }
+
+    /// Whether `lane` holds it only to read beside the writer.
+    pub fn is_mere_target(&self, lane: GatewayId) -> bool {
+        self.is_beside(lane) && !self.has_owner_on(lane.number)
+    }
+
+    pub(super) fn is_beside(&self, lane: GatewayId) -> bool {
+        self.holders.get(&lane).is_some_and(|holder| holder.is_beside)
+    }
+
+    /// The target that has won the volume, and waits for the source to let go.
+    fn successor(&self) -> Option<GatewayId> {
+        self.holders.keys().copied().find(|it| self.is_beside(*it) && self.has_owner_on(it.number))
+    }
+
+    pub(super) fn is_for_target(&self, attachment: Option<u64>) -> bool {
+        attachment
+            .and_then(|it| self.attachments.standing.get(&it))
+            .is_some_and(|it| !it.is_owner())
+    }
+
+    pub(super) fn is_migrating(&self) -> bool {
+        self.attachments.standing.values().any(|it| it.role == Role::Target)
+    }
+}
+
+impl State {
+    /// The attachment to which a name with this token leads on `gateway`, if it leads to one.
+    pub fn attachment_for(
+        &self,
+        volume: &Volume,
+        gateway: u32,
+        token: Option<&str>,
+    ) -> Result<Option<u64>, AttachError> {
+        let mut all = volume.attachments.standing.iter();
+        let found = match token {
+            Some(token) if token.starts_with('a') => {
+                Some(all.find(|(_, it)| it.token == token).ok_or(AttachError::Ended)?)
+            }
+            Some(_) => None,
+            None => all.find(|(_, it)| it.is_domain && it.gateway == Some(gateway)),
+        };
+        let Some((&number, attachment)) = found else {
+            // bar: a plain client of a barred name is refused here.
+            return volume.admits(token).map(|()| None);
+        };
+        match attachment.gateway {
+            Some(other) if other != gateway => {
+                Err(AttachError::BoundTo(self.name_of_gateway(other)))
+            }
+            _ => Ok(Some(number)),
+        }
+    }
+
+    /// Returns whether the attachment stands, and is now this gateway's.
+    pub(super) fn bind(&mut self, id: VolumeId, number: u64, gateway: u32) -> bool {
+        let volume = self.volume_mut(id);
+        let Some(attachment) = volume.attachments.standing.get_mut(&number) else { return false };
+        if attachment.gateway.is_none() {
+            volume.revision += 1;
+        }
+        *attachment.gateway.get_or_insert(gateway) == gateway
+    }
+
+    pub fn doors(&self, volume: &Volume, lane: GatewayId) -> Vec<Door> {
+        if let Some(import) = volume.import {
+            let door = |token: u64| Door {
+                id: IMPORT,
+                token: Some(token.to_string()),
+                is_bare: false,
+                ..Door::plain()
+            };
+            return Vec::from_iter(import.token.map(door));
+        }
+        let is_beside = volume.is_beside(lane);
+        if !is_beside && volume.successor().is_some() {
+            return Vec::new();
+        }
+        let door = |(&id, it): (&u64, &Attachment)| Door {
+            id,
+            token: Some(it.token.clone()),
+            is_bare: it.is_domain,
+            may_write: it.role == Role::Writer && !is_beside && !self.must_ask(volume, lane),
+            is_target: it.is_target(),
+        };
+        let own = volume.attachments.standing.iter();
+        let mut doors =
+            Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
+        if !is_beside && self.attachment_for(volume, lane.number, None) == Ok(None) {
+            let is_free = volume.is_shared() || volume.attachments.owner().is_none();
+            let may_write = is_free && !self.must_ask(volume, lane);
+            doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
+        }
+        doors
+    }
+
+    /// Whether a write from `lane` would have consequences that must first be on record.
+    fn must_ask(&self, volume: &Volume, _lane: GatewayId) -> bool {
+        // bar: or another gateway has lost clients of this name.
+        volume.attachments.saved.is_current()
+    }
+
+    /// Puts them on record, after which [`State::must_ask`] is false.
+    fn note_first_write(&mut self, id: VolumeId, _lane: GatewayId) {
+        // bar: the name is barred on the other gateways that have lost clients.
+        self.volume_mut(id).attachments.saved.outdate();
+    }
+
+    /// A client of the bare name on `gateway` has lost the volume, and may still be running.
+    pub(super) fn shut_out(&mut self, _id: VolumeId, _gateway: u32) {
+        // bar: the name is barred on that gateway.
+    }
+
+    /// The attachments that keep a write at `door` out, and that it may not end by itself.
+    pub fn in_the_way_of_write(&self, volume: &Volume, door: u64) -> Vec<u64> {
+        let is_plain = !volume.attachments.standing.contains_key(&door);
+        volume.attachments.numbers(|it| is_plain && it.is_owner() && !volume.is_shared())
+    }
+
+    pub(super) fn command_doors(&mut self, id: VolumeId, command: DoorCommand) {
+        if self.catalogue.get(id).is_none() {
+            return;
+        }
+        match command {
+            DoorCommand::Domain { lane, life, token, holder, step } => {
+                self.take_domain_step(id, (lane, life), token, holder, step);
+            }
+            DoorCommand::Abandon(number) => self.evict(id, number, "its gateway was silent"),
+            DoorCommand::Write { lane, life, door } => {
+                if self.is_current(lane, life) && self.holder(lane, life, id).is_some() {
+                    self.let_write(id, lane, door);
+                }
+            }
+            DoorCommand::Refuse(number) => self.refuse_target(id, number),
+        }
+    }
+
+    fn let_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
+        let volume = self.catalogue.get(id).expect("it is held");
+        let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
+        if !is_shut || !self.in_the_way_of_write(volume, door).is_empty() {
+            return;
+        }
+        match volume.attachments.standing.get(&door).map(|it| it.role) {
+            Some(Role::Refused) => return,
+            Some(Role::Target) => {
+                let sources = volume.attachments.numbers(Attachment::is_owner);
+                if sources.is_empty() {
+                    self.cut_off_plain_clients(id);
+                }
+                sources.into_iter().for_each(|it| self.evict(id, it, "its guest has migrated"));
+            }
+            Some(Role::Writer | Role::Heir) | None => {}
+        }
+        self.set_role(id, door, Role::Writer);
+        self.note_first_write(id, lane);
+        self.volume_mut(id).revision += 1;
+    }
+
+    fn refuse_target(&mut self, id: VolumeId, number: u64) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        let target = volume.attachments.standing.get(&number).filter(|it| it.is_target());
+        let Some(target) = target.map(|it| self.describe_holder(it)) else { return };
+        let detail = format!(
+            "the migration to {target} was refused a write while its source still ran; do not \
+             copy this volume, as --copy-storage-all does"
+        );
+        self.record(EventKind::Ordered, volume.name.clone(), detail);
+        self.set_role(id, number, Role::Refused);
+    }
+
+    /// The volume's writers have had no attachment, and somebody who has one takes it from them.
+    pub(super) fn cut_off_plain_clients(&mut self, id: VolumeId) {
+        let volume = self.volume_mut(id);
+        volume.attachments.plain = volume.attachments.next_number();
+        let lanes = volume.holders.iter().filter(|(_, holder)| !holder.is_beside);
+        for gateway in lanes.map(|(lane, _)| lane.number).collect::<Vec<_>>() {
+            self.shut_out(id, gateway);
+        }
+        self.revise_doors(id);
+    }
+
+    /// Its holders must hear that they have other doors. Returns the revision that says so.
+    pub(super) fn revise_doors(&mut self, id: VolumeId) -> u64 {
+        let volume = self.volume_mut(id);
+        volume.revision += 1;
+        volume.attachments.changed_at = volume.revision;
+        volume.revision
+    }
+
+    /// Gives the volume to a target that has won it, if the source has let go.
+    pub(super) fn review_sides(&mut self, id: VolumeId) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        if let Some(lane) = volume.successor().filter(|it| self.rivals(volume, *it).is_empty()) {
+            self.step_forward(id, lane);
+        }
+    }
+
+    pub(super) fn step_forward(&mut self, id: VolumeId, lane: GatewayId) {
+        let volume = self.volume_mut(id);
+        volume.holders.get_mut(&lane).expect("it is a holder").is_beside = false;
+        volume.revision += 1;
+    }
+
+    /// A volume that has become shared has no sides.
+    pub(super) fn level_sides(&mut self, id: VolumeId) {
+        let volume = self.volume_mut(id);
+        volume.holders.values_mut().for_each(|holder| holder.is_beside = false);
+        for number in volume.attachments.numbers(|it| it.role == Role::Target) {
+            self.set_role(id, number, Role::Writer);
+        }
+    }
+
+    /// The holders that may still have a client, or a write, that has lost its door.
+    pub fn behind_on_doors(&self, volume: &Volume) -> Vec<(GatewayId, Incarnation)> {
+        let holders = self.users_of(volume).map(|lane| (lane, volume.holders[&lane]));
+        let behind = holders.filter(|(_, holder)| holder.heeded < volume.attachments.changed_at);
+        behind.map(|(lane, holder)| (lane, holder.incarnation)).collect()
+    }
+
+    /// Every lane that the gateway with this number has had, with its latest life.
+    pub fn lanes_of(&self, number: u32) -> impl Iterator<Item = (GatewayId, Incarnation)> {
+        let all = GatewayId { number, lane: 0 }..=GatewayId { number, lane: u8::MAX };
+        self.gateways.range(all).map(|(lane, it)| (*lane, it.latest))
+    }
+
+    pub(super) fn name_of_gateway(&self, number: u32) -> String {
+        let lane = self.lanes_of(number).next().map(|(lane, _)| lane);
+        self.name_of(Peer::Gateway(lane.unwrap_or(GatewayId { number, lane: 0 })))
+    }
+}

@@ -1,0 +1,112 @@
+//! The names by which a lane may serve a volume, and how it asks to write through them.
+
+use ballast_map::{Incarnation, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use crate::control::Arrival;
+
+/// One name by which a lane may serve a volume. Each client comes in by one door, and is cut off
+/// when that leaves the [`Grant`](crate::control::Grant).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Door {
+    /// No other door of the volume ever has this number.
+    pub id: u64,
+    /// That of an attachment or an import. Without one, nothing is known of who the clients are.
+    pub token: Option<String>,
+    /// Whether the bare name leads here.
+    pub is_bare: bool,
+    /// If not, a write waits for the answer to [`DoorRequest::Write`].
+    pub may_write: bool,
+    /// It is for the target of a live migration, which has yet to write.
+    pub is_target: bool,
+}
+
+impl Door {
+    /// The bare name of a volume that has no attachment.
+    pub fn plain() -> Self {
+        Self { id: 0, token: None, is_bare: true, may_write: true, is_target: false }
+    }
+
+    /// Whether a name with this token, or with none, leads here.
+    pub fn admits(&self, token: Option<&str>) -> bool {
+        if token.is_some() { self.token.as_deref() == token } else { self.is_bare }
+    }
+}
+
+/// What libvirt's hook says of a domain, for each of its volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DomainStep {
+    /// It is about to boot on the gateway's machine.
+    Start,
+    /// It is about to come there by a live migration.
+    Arrive,
+    /// It is about to go on there from a saved image of its memory.
+    Restore,
+    /// It has ended there.
+    Release,
+}
+
+/// What the target's machine knows of a migration's first write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writer {
+    /// The guest has been handed over, and the write is its own.
+    Guest,
+    /// QEMU is copying the source's disk, whose guest still runs.
+    Mirror,
+    /// Only the source can tell.
+    Unknown,
+}
+
+/// What a lane tells the leader about a volume's doors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DoorRequest {
+    /// Repeated until [`ToGateway::Stepped`](crate::control::ToGateway::Stepped). A lane takes
+    /// one step at a time, and the monitors take none after a later one.
+    Domain {
+        /// Rises with each step of the incarnation, and is echoed in the answer.
+        token: u64,
+        /// The volume or snapshot.
+        name: String,
+        /// The domain's UUID.
+        holder: String,
+        /// What is happening to it.
+        step: DomainStep,
+    },
+    /// A write waits at this door. Repeated until
+    /// [`ToGateway::Attached`](crate::control::ToGateway::Attached), which lets it through or refuses it.
+    Write {
+        /// Echoed in the answer.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// The door's number.
+        door: u64,
+        /// Whose it is, if the door is a target's.
+        writer: Writer,
+        /// All that waits there writes zeroes, as a mirror may before it has asked its source anything.
+        only_zeroes: bool,
+    },
+    /// Answers a [`HandOver`].
+    Source {
+        /// Echoes the question's.
+        target: Arrival,
+        /// Whether a client has shown that its guest has not been handed over.
+        still_runs: bool,
+        /// Changes with each write that it is sent.
+        last_write: u64,
+    },
+}
+
+/// The target of a migration would write, so the source is asked whether its guest still runs.
+/// Repeated until [`DoorRequest::Source`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HandOver {
+    /// The life that is asked.
+    pub incarnation: Incarnation,
+    /// The volume.
+    pub volume: VolumeId,
+    /// Names the target's request.
+    pub target: Arrival,
+    /// The revision at which the target was attached.
+    pub since: u64,
+}
