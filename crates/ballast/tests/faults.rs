@@ -36,12 +36,9 @@ fn fault_disk() -> Option<PathBuf> {
     Some(Path::new(PROGRAM).with_file_name("fault-disk")).filter(|it| may_mount && it.exists())
 }
 
-/// Uses the built-in injector, unless the scenario cannot do with it, or has the second client.
 fn scenario(scenario: &'static Scenario, fuse: Option<&Path>) -> Trial {
-    let mut setting = Setting { program: PROGRAM.into(), fuse: None, seed: 1 };
-    if scenario.obstacle(&setting).is_some() || scenario.uses_second_client() {
-        setting.fuse = fuse.map(Into::into);
-    }
+    let setting =
+        scenario.suit(&Setting { fuse: fuse.map(Into::into), ..Setting::new(PROGRAM, 1) });
     let obstacle = scenario.obstacle(&setting);
     let play = move || scenario.play(&setting).map(drop).map_err(Into::into);
     needs::trial(scenario.name, obstacle, play)

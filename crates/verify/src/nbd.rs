@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use ballast_cast::Cast;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{Timeout, set_socket_keepalive, set_socket_timeout, set_tcp_keepidle};
-use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, recv, send};
 use slab::Slab;
 
 const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
@@ -23,6 +23,8 @@ const REPLY_ERROR: u32 = 1 << 31;
 const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_HEADER: usize = 16;
+const COMMAND_DISCONNECT: u32 = 2;
+const FLAG_MULTI_CONN: u64 = 1 << 8;
 
 /// Long enough for a gateway to take a volume over from one that has died.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -68,6 +70,7 @@ pub type Reply<'a> = Result<&'a [u8], u32>;
 /// What the server has said of the volume.
 struct Export {
     size: u64,
+    flags: u64,
     description: Option<String>,
 }
 
@@ -87,6 +90,17 @@ impl<T> Connection<T> {
     /// Connects, and opens the volume that `uri` names.
     pub fn open(uri: &str) -> Result<Self, Error> {
         let (socket, export) = dial(uri)?;
+        Self::over(socket, export)
+    }
+
+    /// The same, from one of this machine's IPv4 addresses. `uri` must give an address and a port.
+    pub fn open_from(source: IpAddr, uri: &str) -> Result<Self, Error> {
+        let server = uri.strip_prefix("nbd://").and_then(|it| it.split('/').next()?.parse().ok());
+        let stream = dial_from(source, server.ok_or(Error::Uri)?).map_err(io::Error::from)?;
+        Self::over(stream.into(), export_name(uri))
+    }
+
+    fn over(socket: OwnedFd, export: &str) -> Result<Self, Error> {
         set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE)).map_err(io::Error::from)?;
         let mut socket = File::from(socket);
         let export = negotiate(&mut socket, export)?;
@@ -102,6 +116,11 @@ impl<T> Connection<T> {
     /// How the server describes the volume, if it does.
     pub fn description(&self) -> Option<&str> {
         self.export.description.as_deref()
+    }
+
+    /// Whether the server invites several connections to one volume.
+    pub fn offers_multi_conn(&self) -> bool {
+        self.export.flags & FLAG_MULTI_CONN != 0
     }
 
     /// How many requests are waiting for their answers.
@@ -181,6 +200,14 @@ impl<T> Connection<T> {
         Ok(())
     }
 
+    /// Tells the server that this client has finished, and closes the connection.
+    pub fn disconnect(mut self) -> Result<(), Error> {
+        self.output.extend(REQUEST_MAGIC.to_be_bytes());
+        self.output.extend(COMMAND_DISCONNECT.to_be_bytes());
+        self.output.extend([0; 20]);
+        self.send()
+    }
+
     /// Closes the connection, and returns the requests that were never answered.
     pub fn abandon(self) -> impl Iterator<Item = T> {
         self.in_flight.into_iter().map(|(_, (_, tag))| tag)
@@ -242,6 +269,15 @@ fn dial(uri: &str) -> Result<(OwnedFd, &str), Error> {
     Ok((stream.into(), export_name(uri)))
 }
 
+fn dial_from(source: IpAddr, server: SocketAddr) -> Result<TcpStream, Errno> {
+    let socket =
+        net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    net::bind(&socket, &SocketAddr::new(source, 0))?;
+    net::connect(&socket, &server)?;
+    let stream = TcpStream::from(socket);
+    keep_alive(&stream).map(|()| stream)
+}
+
 /// The server speaks first, so a connection that it lost as its listener closed would never be found
 /// dead. A live kernel answers these probes, and so they excuse no server that hangs.
 fn keep_alive(stream: &TcpStream) -> Result<(), Errno> {
@@ -258,14 +294,19 @@ fn negotiate(socket: &mut File, export: &str) -> Result<Export, Error> {
     request.extend([OPTION_GO, length + 6, length].iter().flat_map(|word| word.to_be_bytes()));
     request.extend(export.bytes().chain([0, 0]));
     socket.write_all(&request)?;
-    let (mut size, mut description) = (None, None);
+    let (mut size, mut flags, mut description) = (None, 0, None);
     loop {
         let header = take(socket, 20)?;
         let length = u16::try_from(number(&header[16..])).map_err(|_| Error::Protocol)?;
         let body = take(socket, length.into())?;
         match number(&header[12..16]).exact::<u32>() {
-            REPLY_ACK => return Ok(Export { size: size.ok_or(Error::Protocol)?, description }),
-            REPLY_INFO if body.starts_with(&[0, 0]) => size = body.get(2..10).map(number),
+            REPLY_ACK => {
+                return Ok(Export { size: size.ok_or(Error::Protocol)?, flags, description });
+            }
+            REPLY_INFO if body.starts_with(&[0, 0]) => {
+                size = body.get(2..10).map(number);
+                flags = body.get(10..12).map_or(0, number);
+            }
             REPLY_INFO if body.starts_with(&[0, 2]) => {
                 description = Some(String::from_utf8_lossy(&body[2..]).into());
             }

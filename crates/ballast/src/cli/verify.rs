@@ -80,8 +80,10 @@ impl Verify {
     }
 
     fn play(&self, scenarios: &[&Scenario], aloud: bool) -> anyhow::Result<Vec<Played>> {
-        let setting =
-            Setting { program: std::env::current_exe()?, fuse: self.fuse.clone(), seed: self.seed };
+        let setting = Setting {
+            fuse: self.fuse.clone(),
+            ..Setting::new(std::env::current_exe()?, self.seed)
+        };
         let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
         Ok(play_all(scenarios, &setting, jobs, |played| {
             if aloud {

@@ -9,9 +9,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ballast_verify::scenario::{self, Scenario};
+use ballast_verify::scenario::{self, Scenario, Setting, Verdict};
 use ballast_verify::scoreboard::{
-    self, Catalogue, FIGURES, Hardware, Incident, Results, Run, ScenarioResults, Settings,
+    self, Catalogue, FIGURES, Hardware, Incident, Promises, Results, Run, ScenarioResults, Settings,
 };
 use clap::Parser;
 use humantime::parse_duration;
@@ -41,6 +41,8 @@ enum Command {
     Play(Play),
     /// Play fault scenarios side by side, and keep their verdicts; needs root
     Verify(Verify),
+    /// Play the scenarios that check the promises, and give each promise its verdict; needs root
+    Promises(Check),
     /// List the incidents and their targets
     List,
     /// Say what each figure means
@@ -125,6 +127,24 @@ struct Verify {
     labels: Labels,
 }
 
+#[derive(clap::Args)]
+struct Check {
+    /// The ballast program to check [default: the one beside this program]
+    program: Option<PathBuf>,
+    /// Promises such as P28, names of scenarios, long, or all [default: each that a promise names]
+    #[arg(long, value_name = "WORDS", value_delimiter = ',')]
+    only: Vec<String>,
+    /// How many MiB a big group holds; its scenarios need twelve times as much memory
+    #[arg(long, value_name = "MIB", default_value_t = 3072)]
+    big_group: u64,
+    /// How many to play at once [default: one for every four cores]
+    #[arg(long, short)]
+    jobs: Option<NonZeroUsize>,
+    /// Decides the requests and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
 /// What results are judged by.
 struct Standard {
     catalogue: Catalogue,
@@ -147,6 +167,7 @@ fn run(Arguments { incidents, baseline, command }: Arguments) -> anyhow::Result<
     match command {
         Command::Play(play) => play.run(&standard)?,
         Command::Verify(verify) => verify.run()?,
+        Command::Promises(check) => check.run()?,
         Command::List => standard.catalogue.incidents().iter().for_each(describe),
         Command::Figures => {
             FIGURES.iter().for_each(|(name, what)| say(format!("{name:<21}{what}")))
@@ -234,7 +255,7 @@ impl Verify {
         let selections = self.names.iter().map(|word| scoreboard::select_scenarios(word));
         let scenarios = selections.collect::<anyhow::Result<Vec<_>>>()?.concat();
         let (program, fault_disk) = find_programs(self.binary.as_deref())?;
-        let setting = scenario::Setting { program, fuse: Some(fault_disk), seed: self.seed };
+        let setting = Setting { fuse: Some(fault_disk), ..Setting::new(program, self.seed) };
         fs::create_dir_all(&self.output)?;
         let path = self.output.join("scenarios.json");
         let mut results = ScenarioResults::load(&path)?;
@@ -246,6 +267,22 @@ impl Verify {
         results.runs.extend(runs);
         results.save(&path)?;
         ensure!(failed == 0, "{failed} scenarios failed");
+        Ok(())
+    }
+}
+
+impl Check {
+    fn run(self) -> anyhow::Result<()> {
+        let promises = Promises::load(Path::new("."))?;
+        let scenarios = promises.select(&self.only)?;
+        let (program, fault_disk) = find_programs(self.program.as_deref())?;
+        let (fuse, big_group) = (Some(fault_disk), self.big_group << 20);
+        let setting = Setting { program, fuse, seed: self.seed, big_group };
+        let jobs = self.jobs.map_or_else(Scenario::at_once, NonZeroUsize::get);
+        let runs = scenario::play_apart(&scenarios, &setting, jobs, |run| say(run))?;
+        say(promises.report(&runs));
+        let passed = runs.iter().filter(|run| matches!(run.verdict, Verdict::Passed(_))).count();
+        ensure!(passed == runs.len(), "{} scenarios did not pass", runs.len() - passed);
         Ok(())
     }
 }

@@ -24,9 +24,12 @@ use std::path::PathBuf;
 use crate::check::{Stuck, Summary, Violation};
 use crate::cluster::{Cluster, Injector, Options};
 use crate::{bench, cluster, nbd};
-pub use run::{Played, Verdict, play_all};
+pub use run::{Played, Verdict, play_all, play_apart};
 use trial::Trial;
 pub use trial::{Clients, Tolerance};
+
+/// How many processors a scenario may keep busy.
+const PROCESSORS_EACH: usize = 4;
 
 /// Why a scenario failed.
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +82,15 @@ pub struct Setting {
     pub fuse: Option<PathBuf>,
     /// Decides what the clients ask for, and any faults that are drawn.
     pub seed: u64,
+    /// How much cold data a big group holds, in bytes. Its scenarios need twelve times as much memory.
+    pub big_group: u64,
+}
+
+impl Setting {
+    /// With the built-in injector, and big groups that any machine has room for.
+    pub fn new(program: impl Into<PathBuf>, seed: u64) -> Self {
+        Self { program: program.into(), fuse: None, seed, big_group: 256 << 20 }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -209,9 +221,10 @@ impl Scenario {
         matches!(self.play, Play::Second(_))
     }
 
-    /// How many this machine can play side by side: each keeps up to four cores busy.
+    /// How many this machine can play side by side.
     pub fn at_once() -> usize {
-        std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))
+        std::thread::available_parallelism()
+            .map_or(1, |cores| cores.get().div_ceil(PROCESSORS_EACH))
     }
 
     /// Why it cannot be played here, if it cannot.
@@ -223,6 +236,12 @@ impl Scenario {
             Needs::BuiltInInjector if setting.fuse.is_some() => Some("needs the built-in injector"),
             _ => None,
         }
+    }
+
+    /// `setting`, with its FUSE injector only if this scenario has a use for one.
+    pub fn suit(&self, setting: &Setting) -> Setting {
+        let fuse = setting.fuse.clone().filter(|_| self.prefers_fuse);
+        Setting { fuse, ..setting.clone() }
     }
 
     /// Moves the calling thread into the cluster's network namespace.

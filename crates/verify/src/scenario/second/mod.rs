@@ -5,8 +5,14 @@
 //! of every byte. So a mistake that Ballast and the first client have in common is still caught.
 //! The cluster and its faults are driven from here, as in every other scenario.
 
+mod attachments;
+mod bare_names;
+mod big_groups;
+mod busy;
 mod client;
+mod contract;
 mod faults;
+mod guest;
 mod mistakes;
 mod overload;
 mod races;
@@ -16,6 +22,7 @@ mod snapshots;
 mod storms;
 mod trial;
 mod trust;
+mod twins;
 mod upkeep;
 
 pub use client::is_installed;
@@ -23,7 +30,9 @@ pub use trial::Trial;
 
 use super::{Play, Result, Scenario, scenario};
 
-pub const FAMILIES: [&[Scenario]; 9] = [
+pub const FAMILIES: [&[Scenario]; 15] = [
+    big_groups::ALL,
+    busy::ALL,
     overload::ALL,
     storms::ALL,
     races::ALL,
@@ -33,6 +42,10 @@ pub const FAMILIES: [&[Scenario]; 9] = [
     upkeep::ALL,
     routine::ALL,
     trust::ALL,
+    attachments::ALL,
+    bare_names::ALL,
+    twins::ALL,
+    contract::ALL,
 ];
 
 /// A scenario on the usual cluster, which admits its own tenants.

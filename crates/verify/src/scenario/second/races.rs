@@ -153,7 +153,7 @@ pub fn strike(trial: &Trial, seconds: u64) -> Result {
     strike_among(trial, &[trial.everyone(), trial.nodes(), trial.nodes()].concat(), seconds)
 }
 
-fn strike_among(trial: &Trial, names: &[String], seconds: u64) -> Result {
+pub fn strike_among(trial: &Trial, names: &[String], seconds: u64) -> Result {
     use Fault::{Crash, CrashInStart, HostLosesPower, Pause};
     let menu = [Crash, Crash, CrashInStart, Pause, HostLosesPower, HostLosesPower];
     let is_over = after(seconds);

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::ops::Deref;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
@@ -21,7 +21,7 @@ use crate::check::Summary;
 use crate::cluster::{Action, Cluster, Handle, Injector, Status};
 pub use crate::scenario::trial::sleep;
 use crate::scenario::trial::{keep_evidence, no_panic, require_agreement};
-use crate::scenario::{Error, Failure, Result, Scenario, Setting, require};
+use crate::scenario::{Error, Failure, Needs, Result, Scenario, Setting, require};
 
 pub const CHUNK: u64 = 4 << 20;
 /// In seconds: for most things that a scenario waits for, and for the cluster to heal.
@@ -41,6 +41,8 @@ pub struct Parts {
     random: Mutex<SmallRng>,
     /// What was done and when, to be read beside the daemons' logs.
     diary: File,
+    /// The reads and the writes that the scenario has checked by itself.
+    checked: [AtomicUsize; 2],
 }
 
 impl Deref for Trial {
@@ -63,7 +65,12 @@ impl Trial {
     pub fn start(scenario: &Scenario, setting: &Setting) -> Result<Self> {
         let fuse = setting.fuse.clone().filter(|_| scenario.prefers_fuse);
         let has_fuse = fuse.is_some();
-        let cluster = scenario.start(setting, fuse.map_or(Injector::None, Injector::Fuse))?;
+        let plain = if scenario.needs == Needs::BuiltInInjector {
+            Injector::BuiltIn
+        } else {
+            Injector::None
+        };
+        let cluster = scenario.start(setting, fuse.map_or(plain, Injector::Fuse))?;
         let diary = File::options().create(true).append(true).open(cluster.log_path("diary"))?;
         Ok(Self(Arc::new(Parts {
             client: SecondClient::start(&cluster)?,
@@ -72,6 +79,7 @@ impl Trial {
             has_fuse,
             random: Mutex::new(SmallRng::seed_from_u64(setting.seed)),
             diary,
+            checked: Default::default(),
         })))
     }
 
@@ -82,9 +90,10 @@ impl Trial {
         let counts = self.audit()?;
         let sum = |name| counts.iter().map(|it| it.get(name)).sum::<f64>().clamped::<usize>();
         let refused = Some((libc::ENOSPC.unsigned_abs(), sum("refused")));
+        let [reads, writes] = self.checked.each_ref().map(|it| it.load(Ordering::Relaxed));
         Ok(Summary {
-            reads: sum("read"),
-            writes: sum("write") + sum("trim") + sum("zero"),
+            reads: reads + sum("read"),
+            writes: writes + sum("write") + sum("trim") + sum("zero"),
             longest_stall_ms: counts.iter().map(|it| it.get("longest ms")).fold(0.0, f64::max),
             errors: refused.into_iter().filter(|(_, times)| *times > 0).collect(),
             broken_connections: sum("broken"),
@@ -97,6 +106,13 @@ impl Trial {
         let verdict = self.client.check().and(no_panic(&self.cluster)).and(played);
         let evidence = || keep_evidence(&self.cluster, &[]);
         verdict.map_err(|error| Failure { error: Box::new(error), evidence: evidence() })
+    }
+
+    /// Counts answers that were checked by some other client than the tenants.
+    pub fn count(&self, reads: usize, writes: usize) {
+        for (total, more) in self.checked.iter().zip([reads, writes]) {
+            total.fetch_add(more, Ordering::Relaxed);
+        }
     }
 
     pub fn note(&self, what: impl AsRef<str>) {
@@ -146,6 +162,11 @@ impl Trial {
             tenant.gateways.iter().map(|it| self.cluster.uri(*it, &tenant.name)).collect()
         };
         self.client.add(&tenant, &places)
+    }
+
+    /// One tenant, on the first gateway.
+    pub fn admit_bystander(&self) -> Result {
+        self.admit(Tenant::new("bystander", 16, &[0]).at_rate(500))
     }
 
     pub fn admit_usual(&self) -> Result {

@@ -64,14 +64,14 @@ fn old_across_splits(trial: &Trial) -> Result {
 }
 
 /// Returns the backup's path.
-fn back_up_monitors(trial: &Trial) -> Result<String> {
+pub fn back_up_monitors(trial: &Trial) -> Result<String> {
     let path = trial.cluster.scratch("backup").display().to_string();
     trial.run(format!("monitor backup {path}"))?;
     Ok(path)
 }
 
 /// Follows the runbook.
-fn restore_monitors(trial: &Trial, backup: &str) -> Result {
+pub fn restore_monitors(trial: &Trial, backup: &str) -> Result {
     trial.kill(&trial.everyone())?;
     let config = trial.cluster.process("monitor-0")?.config();
     let mut line = format!("monitor restore {} {backup}", config.display());
