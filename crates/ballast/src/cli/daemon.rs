@@ -36,6 +36,9 @@ pub enum Daemon {
         #[arg(long)]
         memory_slots: bool,
     },
+    /// Hold copies of a gateway's NVMe sockets, and close them gently; the gateway runs this
+    #[command(hide = true)]
+    Holder,
 }
 
 impl Daemon {
@@ -55,6 +58,7 @@ impl Daemon {
             Self::Keeper { volume, socket, memory_slots } => {
                 ballast_daemon::gateway::keeper::run(volume, &socket, memory_slots)
             }
+            Self::Holder => ballast_daemon::gateway::holder::run(),
         }
     }
 }

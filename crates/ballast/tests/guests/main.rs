@@ -24,6 +24,7 @@ mod migration;
 #[expect(dead_code, reason = "other test programs use the rest")]
 mod needs;
 mod nvme;
+mod nvme_holder;
 mod nvme_linux;
 mod qemu;
 mod raw;

@@ -31,6 +31,17 @@ fn connect(cluster: &Cluster, machine: &mut Machine) {
     ));
 }
 
+/// A host that counts every broken connection against its requests' retries, and has the volume "disk".
+/// Its kernel gets these `parameters` too.
+pub fn boot_without_multipath(cluster: &Cluster, kernel: &str, parameters: &str) -> Machine {
+    let line = format!("console=ttyS0 quiet no_timer_check nvme_core.multipath=N {parameters}");
+    let devices = format!("{NETWORK} -kernel {GUEST}/{kernel} -append '{line}'");
+    let mut machine = Machine::boot(cluster, &devices);
+    machine.run("grep N /sys/module/nvme_core/parameters/multipath");
+    connect(cluster, &mut machine);
+    machine
+}
+
 /// Its readers go past the page cache.
 fn boot_and_begin_work() -> (Cluster, Machine) {
     let cluster = qemu::cluster();
@@ -43,9 +54,6 @@ fn boot_and_begin_work() -> (Cluster, Machine) {
         until("[ -e /dev/nvme0n1 ]")
     ));
     machine.run("[ $(cat /sys/class/nvme/nvme0/queue_count) = 3 ]");
-    // This kernel raises SIGPIPE in whichever process it was sending for when the connection broke.
-    // The request itself is sent again, so an error or a wrong byte must still fail the test.
-    machine.run("trap '' PIPE");
     machine.begin_writing();
     machine.begin_reading_directly();
     (cluster, machine)
@@ -185,10 +193,8 @@ fn linux_shows_that_it_is_alive_after_each_newcomer_and_is_never_disconnected() 
 fn a_host_without_multipath_waits_out_a_stall_of_many_timeouts() {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
     export(&cluster, MIB);
-    let line = "console=ttyS0 quiet no_timer_check nvme_core.multipath=N nvme_core.io_timeout=3";
-    let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -append '{line}'"));
-    connect(&cluster, &mut machine);
-    machine.run(&format!("grep N /sys/module/nvme_core/parameters/multipath && {WRITE_BLOCK}"));
+    let mut machine = boot_without_multipath(&cluster, "kernel", "nvme_core.io_timeout=3");
+    machine.run(WRITE_BLOCK);
     let nodes = cluster.names("node");
     for request in [WRITE_BLOCK, "dd if=/dev/nvme0n1 of=/dev/null bs=4k count=1 iflag=direct"] {
         nodes.iter().for_each(|node| cluster.pause(node).unwrap());

@@ -14,12 +14,8 @@ use crate::Expected::{Always, Sometimes};
 use crate::script::Outcome;
 
 /// Each bug's id, its script with any arguments, and how surely that shows it.
-const OPEN_BUGS: &[(&str, &str, Expected)] = &[
-    ("ci-5", "sigpipe.py", Sometimes),
-    ("clients-1b", "deep_queue.py", Sometimes),
-    ("own-10", "bystander.py", Sometimes),
-    ("own-11", "crowded_fleet.py", Sometimes),
-];
+const OPEN_BUGS: &[(&str, &str, Expected)] =
+    &[("own-10", "bystander.py", Sometimes), ("own-11", "crowded_fleet.py", Sometimes)];
 
 #[derive(Clone, Copy)]
 enum Expected {

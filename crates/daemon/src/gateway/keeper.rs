@@ -4,18 +4,16 @@
 use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{self, Command};
+use std::process;
 use std::sync::Mutex;
-use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use ballast_vhost::{Keeper, Slots};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::net::UnixStream;
-use tokio::time::sleep;
 
+use super::detached;
 use super::exports::Export;
 use super::stream::{FarEnd, far_end};
 
@@ -24,7 +22,6 @@ const ADDRESS: &str = "ballast-keeper-";
 
 /// A VM needs one. Without a bound, one tenant could use up the machine's processes.
 const MAX_ON_A_SOCKET: usize = 8;
-const START_POLL: Duration = Duration::from_millis(1);
 
 /// The keepers that have been started for one socket, each as a pipe that it holds open.
 #[derive(Default)]
@@ -41,24 +38,15 @@ impl Keepers {
         // Each would also be left as a zombie.
         ensure!(process::id() != 1, "none can outlive a container's first process");
         let (ours, theirs) = UnixStream::pair()?;
-        // Whatever has been installed since, this is the program that is running.
-        let mut child = Command::new("/proc/self/exe")
-            .arg0("ballast")
-            .args(["daemon", "keeper"])
+        let mut command = detached::command("keeper");
+        command
             .args((slots == Slots::Offered).then_some("--memory-slots"))
             .args(["--".as_ref(), export.volume.as_ref(), export.socket.as_os_str()])
             .stdin(front_end.as_fd().try_clone_to_owned()?)
             .stdout(OwnedFd::from(theirs.into_std()?))
-            .stderr(self.count_one()?)
-            .spawn()?;
-        // The child may have had the last process that we are allowed, so no thread can wait for it.
-        loop {
-            match child.try_wait()? {
-                Some(status) if status.success() => return Ok(ours),
-                Some(status) => bail!("it ended with {status}"),
-                None => sleep(START_POLL).await,
-            }
-        }
+            .stderr(self.count_one()?);
+        detached::start(command).await?;
+        Ok(ours)
     }
 
     /// Counts one more for as long as the result is open.
@@ -82,20 +70,10 @@ pub(super) fn is_returning(socket: &UnixStream) -> bool {
 /// Keeps the front end on standard input, for the gateway on standard output and then for whichever
 /// listens at `path`. The process that was started ends at once, and a child of it goes on.
 pub fn run(volume: String, path: &Path, memory_slots: bool) -> anyhow::Result<()> {
-    // Whoever started the gateway may have left it a lock or a pipe, and wait for that to close.
-    // SAFETY: nothing here owns a descriptor yet.
-    unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0) };
-    let _counted = io::stderr().as_fd().try_clone_to_owned()?;
-    let front_end = io::stdin().as_fd().try_clone_to_owned()?;
-    let gateway = io::stdout().as_fd().try_clone_to_owned()?;
-    // It leaves the gateway's session, so that no signal to that reaches it, and closes those three.
-    // SAFETY: the process has one thread, and the name ends in a zero.
-    unsafe {
-        libc::prctl(libc::PR_SET_NAME, c"ballast-keeper".as_ptr());
-        if libc::daemon(1, 0) != 0 {
-            return Err(io::Error::last_os_error().into());
-        }
-    }
+    let copy = |stream: &dyn AsFd| stream.as_fd().try_clone_to_owned();
+    let keep = || Ok((copy(&io::stdin())?, copy(&io::stdout())?, copy(&io::stderr())?));
+    // SAFETY: the process has only begun.
+    let (front_end, gateway, _counted) = unsafe { detached::detach(c"ballast-keeper", keep) }?;
     let slots = if memory_slots { Slots::Offered } else { Slots::Withheld };
     Err(Keeper::new(front_end, volume, slots)
         .run(gateway, || connect(path).ok())

@@ -8,6 +8,7 @@
 mod accounts;
 mod budget;
 mod channel;
+mod detached;
 pub mod exports;
 mod guest;
 pub mod keeper;
@@ -45,6 +46,7 @@ use crate::metrics::gateway::{LaneSnapshot, describe};
 use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
+pub use nvme::holder;
 pub(crate) use reload::{Invocation, Kept, inherited_listener, take_over};
 pub(crate) use setup::Setup;
 pub(crate) use trial::try_start;
@@ -148,7 +150,9 @@ async fn serve(
     tracing::info!("stopping");
     let began = Instant::now();
     lanes.stop().await;
-    nvme::await_hosts(began).await;
+    if let Some(target) = nvme {
+        target.await_hosts(began).await;
+    }
     Ok(())
 }
 

@@ -9,10 +9,11 @@ use tokio::time::{Instant, sleep_until};
 use super::super::lanes::{Claim, Lanes};
 use super::super::lobby::LISTS;
 use super::super::reload::Kept;
-use super::allows;
 use super::controllers::Registration;
-use super::linger::see_out;
+use super::holder::see_out;
 use super::link::Link;
+use super::tether::Tether;
+use super::{HANG_UP_WAIT, allows};
 
 /// A keep-alive may be this late. Ending a controller early costs its host a reconnection, and
 /// ending it late only keeps the volume open for longer.
@@ -21,6 +22,7 @@ const GRACE: Duration = Duration::from_secs(5);
 /// Serves a volume's controller. When it ends, so do its I/O queues.
 pub async fn serve(
     mut link: Link,
+    tether: Tether,
     mut controller: Controller,
     mut claim: Claim,
     mut registration: Registration,
@@ -41,7 +43,7 @@ pub async fn serve(
             saved = &mut registration.reload => {
                 // A newer controller has replaced it.
                 let Ok(saved) = saved else { return Ok(()) };
-                if let Some(guest) = link.save(connect, controller).await? {
+                if let Some(guest) = link.save(connect, controller, &tether).await? {
                     _ = saved.send(Kept { standing: claim.standing, guest });
                 }
                 return Ok(());
@@ -70,7 +72,7 @@ pub async fn serve(
     }
     // The lane takes nothing more from the I/O queues. A successor still shuts them down at once.
     tokio::select! {
-        () = see_out(&mut link.socket) => {}
+        () = see_out(&mut link.socket, HANG_UP_WAIT) => {}
         _ = &mut registration.reload => {}
     }
     Ok(())

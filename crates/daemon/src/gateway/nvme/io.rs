@@ -19,10 +19,10 @@ use super::super::guest::{Guest, Intake, Pulled};
 use super::super::probe::Route;
 use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
-use super::linger::Linger;
 use super::pings::{Ping, Pings};
 use super::saved::Saved;
 use super::stalls::{self, Stalls};
+use super::tether::Tether;
 use super::waits::Waiter;
 
 /// What a queue shares with the lobby.
@@ -45,7 +45,7 @@ struct Pending {
 
 pub struct Connection {
     channel: Channel,
-    linger: Linger,
+    tether: Tether,
     connect: Connect,
     is_authenticated: bool,
     queue: Queue,
@@ -62,7 +62,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(
         mut channel: Channel,
-        linger: Linger,
+        tether: Tether,
         connect: Connect,
         mut queue: Queue,
         output: SendQueue,
@@ -73,7 +73,7 @@ impl Connection {
         channel.unfinished = queue.held();
         Self {
             channel,
-            linger,
+            tether,
             connect,
             is_authenticated,
             queue,
@@ -213,10 +213,8 @@ impl Guest for Connection {
         let Some(socket) = self.channel.stream.share() else { return Ok(None) };
         let (connect, queue) = (self.connect.clone(), mem::take(&mut self.queue));
         let saved =
-            Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated }
-                .pack(&socket, &self.channel.input)?;
-        self.linger.cancel();
-        Ok(saved)
+            Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated };
+        Ok(saved.pack(&socket, &self.channel.input, &self.tether)?)
     }
 
     fn has_hung_up(&self) -> bool {

@@ -17,8 +17,8 @@ use super::super::lobby::STEP_LIMIT;
 use super::super::reload::SavedGuest;
 use super::super::stream::Stream;
 use super::io::{Connection, Ties};
-use super::linger::Linger;
 use super::saved::Saved;
+use super::tether::Tether;
 
 const READ_BYTES: usize = 2048;
 
@@ -48,6 +48,7 @@ impl Link {
         mut self,
         connect: Connect,
         controller: Controller,
+        tether: &Tether,
     ) -> io::Result<Option<SavedGuest>> {
         self.flush().await?;
         let socket = self.share()?;
@@ -57,7 +58,7 @@ impl Link {
             controller: Some(controller),
             is_authenticated: self.is_authenticated,
         }
-        .pack(&socket, &self.input)
+        .pack(&socket, &self.input, tether)
     }
 
     /// The next command of a handshake.
@@ -127,10 +128,16 @@ impl Link {
     }
 
     /// Goes on as an I/O queue, over a socket from [`Self::share`].
-    pub fn into_io(self, connect: Connect, socket: Arc<Socket>, ties: Ties) -> Connection {
+    pub fn into_io(
+        self,
+        connect: Connect,
+        socket: Arc<Socket>,
+        tether: Tether,
+        ties: Ties,
+    ) -> Connection {
         Connection::new(
-            Channel::new(Stream::Plain(socket.clone()), self.input),
-            Linger::new(socket),
+            Channel::new(Stream::Plain(socket), self.input),
+            tether,
             connect,
             self.queue,
             self.output,

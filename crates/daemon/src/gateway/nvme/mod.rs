@@ -3,13 +3,14 @@
 
 mod admin;
 mod controllers;
+pub mod holder;
 mod io;
-mod linger;
 mod link;
 mod pings;
 mod saved;
 mod secrets;
 mod stalls;
+mod tether;
 mod waits;
 
 use std::net::SocketAddr;
@@ -26,7 +27,7 @@ use ballast_wire::control::{AttachError, Grant};
 use socket2::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::lanes::{Claim, Lanes, OpenError};
 use super::lobby::spawn_logged;
@@ -34,16 +35,18 @@ use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration};
 use io::Ties;
-use linger::Linger;
-pub use linger::await_hosts;
 use link::Link;
 use saved::Saved;
 pub use saved::{ADMIN, IO};
 use secrets::SecretsFile;
 use stalls::Stalls;
+use tether::{Tether, Tethers};
 
 /// How long a volume that is open here may take to hear of a host that the monitors know it names.
 const NEWS_LIMIT: Duration = Duration::from_secs(5);
+/// How long a gateway that stops waits for hosts to hang up. It is less than a stop allows the lanes,
+/// so that a host that never hangs up leaves no volume attached.
+const HANG_UP_WAIT: Duration = Duration::from_secs(2);
 
 /// What all of a gateway's NVMe connections share.
 pub struct Target {
@@ -51,6 +54,7 @@ pub struct Target {
     secrets: Option<SecretsFile>,
     controllers: Arc<Controllers>,
     stalls: Arc<Stalls>,
+    tethers: Tethers,
 }
 
 impl Target {
@@ -66,7 +70,8 @@ impl Target {
             "anyone who reaches {address} could pose as any NVMe host: \
              set nvme-secrets, or set nvme-insecure = true"
         );
-        Ok(Self { cluster, secrets, controllers: Arc::default(), stalls: Arc::default() })
+        let (controllers, stalls) = Default::default();
+        Ok(Self { cluster, secrets, controllers, stalls, tethers: Tethers::new() })
     }
 
     /// Fails if the file of secrets would let no host in.
@@ -104,7 +109,8 @@ impl Target {
         let socket = link.share()?;
         let place = link.check(ticket, self.enter(&connect, &socket, None, lanes).await).await?;
         link.answer(ticket, Ok(reply));
-        place.start(link, connect, socket, None);
+        let tether = self.tethers.tie(socket.clone(), None);
+        place.start(link, connect, socket, tether, None);
         Ok(())
     }
 
@@ -113,22 +119,27 @@ impl Target {
         self.controllers.save(saved);
     }
 
+    /// Gives the hosts of a gateway that `began` to stop their time to hang up. The holder would wait
+    /// for them, but in a container it ends with the gateway.
+    pub async fn await_hosts(&self, began: Instant) {
+        _ = timeout_at(began + HANG_UP_WAIT, self.tethers.finish()).await;
+    }
+
     /// Takes over a queue that the last program had admitted.
     pub async fn restore(
         &self,
         Kept { standing, guest }: Kept,
         lanes: &Lanes,
     ) -> anyhow::Result<()> {
-        let (Saved { connect, queue, controller, is_authenticated }, socket, input) =
+        let (Saved { connect, queue, controller, is_authenticated }, socket, input, pipe) =
             Saved::unpack(guest)?;
         let mut link = Link::restore(socket, queue, input)?;
         link.is_authenticated = is_authenticated;
         let socket = link.share()?;
-        let mut linger = Linger::new(socket.clone());
+        let tether = self.tethers.tie(socket.clone(), pipe);
         ensure!(is_authenticated || self.secrets.is_none(), "its host must now be authenticated");
         let place = self.enter(&connect, &socket, Some(standing), lanes).await?;
-        linger.cancel();
-        place.start(link, connect, socket, controller);
+        place.start(link, connect, socket, tether, controller);
         Ok(())
     }
 
@@ -215,7 +226,14 @@ enum Place {
 
 impl Place {
     /// `socket` is from [`Link::share`]. An admin queue may have a controller from the last program.
-    fn start(self, link: Link, connect: Connect, socket: Arc<Socket>, saved: Option<Controller>) {
+    fn start(
+        self,
+        link: Link,
+        connect: Connect,
+        socket: Arc<Socket>,
+        tether: Tether,
+        saved: Option<Controller>,
+    ) {
         match self {
             Self::Admin(claim, namespace, registration) => {
                 let size = namespace.size;
@@ -227,10 +245,10 @@ impl Place {
                 registration.pings.poll_send(&mut controller);
                 spawn_logged(
                     "an NVMe controller",
-                    admin::serve(link, controller, claim, registration),
+                    admin::serve(link, tether, controller, claim, registration),
                 );
             }
-            Self::Io(claim, ties) => claim.seat(link.into_io(connect, socket, ties)),
+            Self::Io(claim, ties) => claim.seat(link.into_io(connect, socket, tether, ties)),
         }
     }
 }

@@ -13,14 +13,15 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 
 use super::super::reload::{SavedGuest, contents_of, file_of};
+use super::tether::Tether;
 
 /// An admin queue's name in a [`SavedGuest`].
 pub const ADMIN: &str = "nvme-admin";
 /// An I/O queue's.
 pub const IO: &str = "nvme-io";
 
-/// Beside it go the socket, a file of what has been read from that but not yet taken, and one of
-/// the commands that await data.
+/// Beside it go the socket, a file of what has been read from that but not yet taken, one of
+/// the commands that await data, and the pipe to the socket's holder if it has one.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
     pub connect: Connect,
@@ -33,30 +34,33 @@ pub struct Saved {
 
 impl Saved {
     /// Nothing if the queue serves no volume.
-    pub fn pack(self, socket: &Socket, input: &[u8]) -> io::Result<Option<SavedGuest>> {
+    pub fn pack(
+        self,
+        socket: &Socket,
+        input: &[u8],
+        tether: &Tether,
+    ) -> io::Result<Option<SavedGuest>> {
         let Some(volume) = self.connect.volume() else {
             return Ok(None);
         };
-        Ok(Some(SavedGuest {
-            volume: volume.to_owned(),
-            transport: if self.controller.is_some() { ADMIN } else { IO }.into(),
-            state: serde_json::to_value(&self)?,
-            files: vec![
-                socket.try_clone()?.into(),
-                file_of(input)?,
-                file_of(&self.queue.save_transfers())?,
-            ],
-        }))
+        let state = serde_json::to_value(&self)?;
+        let transport = if self.controller.is_some() { ADMIN } else { IO }.into();
+        let transfers = file_of(&self.queue.save_transfers())?;
+        let mut files = vec![socket.try_clone()?.into(), file_of(input)?, transfers];
+        files.extend(tether.save());
+        Ok(Some(SavedGuest { volume: volume.to_owned(), transport, state, files }))
     }
 
-    /// With the socket and the input.
-    pub fn unpack(guest: SavedGuest) -> anyhow::Result<(Self, OwnedFd, BytesMut)> {
-        let Ok([socket, input, transfers]) = <[_; 3]>::try_from(guest.files) else {
+    /// With the socket, the input and the pipe.
+    pub fn unpack(guest: SavedGuest) -> anyhow::Result<(Self, OwnedFd, BytesMut, Option<OwnedFd>)> {
+        let mut files = guest.files.into_iter();
+        let [Some(socket), Some(input), Some(transfers), pipe] = [(); 4].map(|()| files.next())
+        else {
             bail!("files are missing")
         };
         let saved: Self = serde_json::from_value(guest.state)?;
         let queue = saved.queue.with_transfers(&contents_of(transfers)?);
         let queue = queue.context("its unfinished commands are cut short")?;
-        Ok((Self { queue, ..saved }, socket, contents_of(input)?[..].into()))
+        Ok((Self { queue, ..saved }, socket, contents_of(input)?[..].into(), pipe))
     }
 }
