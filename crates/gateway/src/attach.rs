@@ -106,7 +106,7 @@ impl Gateway {
         };
         let backlog = &self.lane.volumes[client.volume].backlog;
         let Limits { operations_per_second, bytes_per_second, .. } = backlog.limiter.limits;
-        if operations_per_second == 0 && bytes_per_second == 0 {
+        if operations_per_second == 0 && bytes_per_second == 0 || !client.savings.is_nothing() {
             Throttle::Unlimited
         } else if backlog.limited.is_empty() && backlog.limiter.next_start() <= now {
             Throttle::Ready

@@ -27,6 +27,8 @@ pub struct Job {
     pub error: Option<CommandError>,
     /// What it counts for against the bounds on what is outstanding.
     pub weight: u64,
+    /// The limits have been paid for it already.
+    pub is_prepaid: bool,
     pub tag: u64,
     pub submitted: Time,
 }

@@ -31,6 +31,7 @@ mod layers;
 mod limit;
 mod piece;
 mod read;
+mod savings;
 mod session;
 mod slot;
 mod stats;
@@ -61,6 +62,7 @@ use lane::Lane;
 use layers::Layering;
 pub use limit::Throttle;
 use piece::Piece;
+pub use savings::Cost;
 use session::Session;
 pub use stats::{Counters, Latencies, VolumeStats};
 

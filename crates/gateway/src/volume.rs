@@ -16,6 +16,7 @@ use crate::doors::{Doors, Entry};
 use crate::drain::Drain;
 use crate::guest::{ClientId, Event, Opener};
 use crate::limit::Debts;
+use crate::savings::Cost;
 use crate::slot::VolumeSlot;
 use crate::stats::VolumeMeter;
 use crate::tempo::Depth;
@@ -66,11 +67,13 @@ pub struct Client {
     /// The weight of its unfinished commands.
     pub outstanding: u64,
     pub entry: Entry,
+    /// What its next commands may cost without waiting for the limits.
+    pub savings: Cost,
 }
 
 impl Client {
     pub fn new(volume: VolumeSlot, entry: Entry) -> Self {
-        Self { volume, entry, outstanding: 0 }
+        Self { volume, entry, outstanding: 0, savings: Cost::default() }
     }
 }
 

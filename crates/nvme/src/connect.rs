@@ -33,7 +33,8 @@ pub struct Connect {
     pub subsystem: String,
     /// Zero is the admin queue, which makes a new controller.
     pub queue: u16,
-    pub(crate) entries: u16,
+    /// The host has no more commands than this under way on the queue.
+    pub entries: u16,
     pub(crate) wants_flow_control: bool,
     pub(crate) keep_alive: Duration,
 }

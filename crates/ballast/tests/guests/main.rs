@@ -25,6 +25,7 @@ mod migration;
 mod needs;
 mod nvme;
 mod nvme_holder;
+mod nvme_limits;
 mod nvme_linux;
 mod qemu;
 mod raw;

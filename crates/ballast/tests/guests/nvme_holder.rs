@@ -110,7 +110,7 @@ fn a_holder_that_dies_is_replaced_and_one_that_is_paused_holds_up_no_host() {
 fn a_holder_keeps_no_queue_that_has_ended_and_ends_after_its_gateway_and_hosts() {
     let cluster = start();
     let host = export(&cluster, MIB);
-    assert_eq!(holders(), []);
+    await_holder(None, 0);
     let (_replaced, current) = (host.open().unwrap(), host.open().unwrap());
     let extra = host.connect(2).unwrap();
     await_holder(None, 3);

@@ -24,6 +24,9 @@ pub trait Guest: Send {
     /// Asks for events under `token`, the first of its [`TOKENS`].
     fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()>;
 
+    /// The lane is about to close it, and this is how its volume stands with its limits.
+    fn handle_closing(&mut self, _throttle: Throttle) {}
+
     fn dismiss(self: Box<Self>, reactor: &Reactor);
 
     fn handle_ready(&mut self, ready: Ready) -> io::Result<()>;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{process, thread};
 
-use ballast_gateway::{ClientId, Gateway, Opened, Opener};
+use ballast_gateway::{ClientId, Cost, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
@@ -328,6 +328,12 @@ impl Claim {
         let (Some(client), (done, wait)) = (self.place.client, oneshot::channel()) else { return };
         self.place.lane_handle.tell(move |lane, now| lane.touch(now, client, offset, done));
         _ = wait.await;
+    }
+
+    /// See [`Gateway::save_up`].
+    pub async fn save_up(&self, owed: Cost) -> Option<(Cost, Duration)> {
+        let (lane_handle, client) = (&self.place.lane_handle, self.place.client?);
+        lane_handle.ask(move |lane, now| lane.gateway.save_up(now, client, owed)).await.ok()?
     }
 
     /// Moves the guest to the volume's lane.

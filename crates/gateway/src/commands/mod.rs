@@ -23,6 +23,7 @@ use crate::job::{Job, Kind};
 use crate::lane::Lane;
 use crate::layers;
 use crate::piece::Piece;
+use crate::savings::Cost;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::stats::{Completion, Latencies, Meter};
 
@@ -95,6 +96,7 @@ impl Commands {
             volume.grant().expect("a volume with clients is attached");
         let payload = if let Command::Write { data, .. } = &command { data.len() } else { 0 };
         let is_zeroes = matches!(command, Command::Zero { .. } | Command::Fill { .. });
+        let is_prepaid = state.savings.spend(Cost::of(&command));
         let work = interpret(command, size).and_then(|work| match work {
             Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
                 Err(CommandError::ReadOnly)
@@ -134,6 +136,7 @@ impl Commands {
             pieces: 0,
             error: None,
             weight: COMMAND_BYTES,
+            is_prepaid,
             tag,
             submitted: now,
         };

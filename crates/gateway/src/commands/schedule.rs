@@ -29,8 +29,13 @@ const TURN_COST: u32 = 128;
 
 impl Commands {
     pub(super) fn enqueue(&mut self, lane: &mut Lane, slot: JobSlot) {
-        let volume = self.jobs[slot.0].volume;
-        lane.volumes[volume].backlog.limited.push_back(slot);
+        let Job { volume, is_prepaid, .. } = self.jobs[slot.0];
+        let limited = &mut lane.volumes[volume].backlog.limited;
+        if is_prepaid {
+            limited.push_front(slot)
+        } else {
+            limited.push_back(slot)
+        }
         self.wake_volume(lane, volume);
     }
 
@@ -108,7 +113,7 @@ impl Commands {
     ) {
         while let Some(&slot) = lane.volumes[volume].backlog.limited.front() {
             let (backlog, job) = (&mut lane.volumes[volume].backlog, &self.jobs[slot.0]);
-            if job.error.is_none() {
+            if job.error.is_none() && !job.is_prepaid {
                 let start = backlog.limiter.next_start();
                 if start > now && !self.is_hurried {
                     if std::mem::replace(&mut backlog.alarm, start) != start {

@@ -308,6 +308,9 @@ impl Lane {
     }
 
     pub fn close(&mut self, now: Time, client: ClientId) {
+        if let Some(seat) = self.seats.get_mut(&client) {
+            seat.guest.handle_closing(self.gateway.throttle(now, client));
+        }
         if self.forget(client) {
             self.gateway.close(now, client);
             self.stirred = true;

@@ -1,5 +1,6 @@
 //! An admin queue, after its handshake.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -30,11 +31,13 @@ pub async fn serve(
     let connect = registration.connect.clone();
     let Connect { host, subsystem, .. } = &connect;
     let mut heard = Instant::now();
+    let terms = registration.shared.terms.clone();
+    let mut all_counted = pin!(terms.all_counted());
     loop {
         if let Some((ticket, event)) = controller.poll_event() {
             link.answer(ticket, Ok(event));
         }
-        if let Some((ticket, ping)) = registration.pings.poll_send(&mut controller) {
+        if let Some((ticket, ping)) = registration.shared.pings.poll_send(&mut controller) {
             link.answer(ticket, Ok(ping));
         }
         let deadline = keep_alive_deadline(&controller, &registration, heard);
@@ -55,7 +58,8 @@ pub async fn serve(
                 ensure!(allows(&grant, host), "{subsystem} no longer allows {host}");
                 grant.iter().for_each(|grant| controller.resize(grant.size));
             }
-            () = registration.pings.asked() => {}
+            () = registration.shared.pings.asked() => {}
+            () = &mut all_counted => break,
             capsule = link.wait() => {
                 let capsule = capsule?;
                 heard = Instant::now();
@@ -70,7 +74,7 @@ pub async fn serve(
             }
         }
     }
-    // The lane takes nothing more from the I/O queues. A successor still shuts them down at once.
+    // The I/O queues stay open meanwhile, so that no send fails. A successor still shuts them down at once.
     tokio::select! {
         () = see_out(&mut link.socket, HANG_UP_WAIT) => {}
         _ = &mut registration.reload => {}
@@ -87,7 +91,7 @@ fn keep_alive_deadline(
     let since = if controller.has_kept_alive() {
         heard
     } else {
-        registration.waits.unexcused_since(heard, Instant::now())
+        registration.shared.waits.unexcused_since(heard, Instant::now())
     };
     controller.keep_alive().map(|promised| since + promised + GRACE)
 }

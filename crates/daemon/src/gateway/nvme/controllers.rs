@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::super::reload::Kept;
 use super::super::stream::{FarEnd, far_end};
+use super::backlog::Terms;
 use super::pings::Pings;
-use super::waits::{Waiter, Waits};
+use super::waits::Waits;
 
 /// A host's NQN, and a subsystem's.
 pub type Names = (String, String);
@@ -42,9 +43,16 @@ struct Entry {
     serial: u64,
     reload: oneshot::Sender<Saving>,
     io: Sockets,
-    pings: Arc<Pings>,
-    waits: Arc<Waits>,
+    shared: Shared,
     is_ready: bool,
+}
+
+/// What a controller's admin queue and its I/O queues share.
+#[derive(Clone)]
+pub struct Shared {
+    pub pings: Arc<Pings>,
+    pub waits: Arc<Waits>,
+    pub terms: Arc<Terms>,
 }
 
 /// By their queues' numbers. They are shut down when this is dropped. Their lane owns them.
@@ -56,34 +64,31 @@ pub struct Registration {
     pub connect: Connect,
     /// Says where to save the controller, or closes when it has been replaced.
     pub reload: oneshot::Receiver<Saving>,
-    pub pings: Arc<Pings>,
-    pub waits: Arc<Waits>,
+    pub shared: Shared,
     controllers: Arc<Controllers>,
     serial: u64,
 }
 
 impl Controllers {
     /// Adds a controller, and ends the one that it replaces.
-    pub fn register(self: &Arc<Self>, connect: Connect) -> Result<Registration, Status> {
+    pub fn register(
+        self: &Arc<Self>,
+        connect: Connect,
+        terms: Terms,
+    ) -> Result<Registration, Status> {
         let mut table = self.table();
         if table.is_reloading {
             return Err(Status::Busy);
         }
         table.last_serial += 1;
         let (serial, (sender, reload)) = (table.last_serial, oneshot::channel());
-        let (io, pings, waits): (Sockets, Arc<Pings>, Arc<Waits>) = Default::default();
-        let entry = Entry {
-            serial,
-            reload: sender,
-            io,
-            pings: pings.clone(),
-            waits: waits.clone(),
-            is_ready: false,
-        };
+        let shared = Shared { pings: Arc::default(), waits: Arc::default(), terms: terms.into() };
+        let io = Sockets::default();
+        let entry = Entry { serial, reload: sender, io, shared: shared.clone(), is_ready: false };
         if table.entries.insert(names(&connect), entry).is_some() {
             tracing::info!(connect.host, connect.subsystem, "a host has replaced its controller");
         }
-        Ok(Registration { connect, reload, pings, waits, controllers: self.clone(), serial })
+        Ok(Registration { connect, reload, shared, controllers: self.clone(), serial })
     }
 
     /// Whether an I/O queue has a controller to join.
@@ -94,19 +99,15 @@ impl Controllers {
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
     /// queue is open, so that it cannot hold a write that was meant for an earlier controller. A number
     /// that is in use is refused.
-    pub fn adopt(
-        &self,
-        connect: &Connect,
-        socket: &Arc<Socket>,
-    ) -> Result<(Arc<Pings>, Waiter), Status> {
-        self.with_ready(connect, |Entry { io: Sockets(all), pings, waits, .. }| {
+    pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<Shared, Status> {
+        self.with_ready(connect, |Entry { io: Sockets(all), shared, .. }| {
             let former = all.get(&connect.queue).and_then(Weak::upgrade);
             if former.is_some_and(|former| far_end(&*former) == FarEnd::Open) {
                 return Err(Status::InvalidQueue);
             }
             let former = all.insert(connect.queue, Arc::downgrade(socket));
             former.iter().for_each(shut_down);
-            Ok((pings.clone(), Waiter::new(waits.clone())))
+            Ok(shared.clone())
         })?
     }
 

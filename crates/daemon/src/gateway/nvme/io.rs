@@ -2,10 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::ops::Range;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
-use ballast_gateway::{Answer, Command, CommandError};
+use ballast_gateway::{Answer, Command, CommandError, Cost, Throttle};
 use ballast_map::Time;
 use ballast_nvme::{
     self as nvme, Capsule, Connect, Queue, Reply, Status, StreamError, Taken, Ticket,
@@ -19,6 +19,7 @@ use super::super::guest::{Guest, Intake, Pulled};
 use super::super::probe::Route;
 use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
+use super::backlog::{Left, Terms};
 use super::pings::{Ping, Pings};
 use super::saved::Saved;
 use super::stalls::{self, Stalls};
@@ -29,12 +30,15 @@ use super::waits::Waiter;
 pub struct Ties {
     pub pings: Arc<Pings>,
     pub waiter: Waiter,
+    pub terms: Arc<Terms>,
     pub stalls: Arc<Stalls>,
 }
 
 struct Pending {
     ticket: Ticket,
     cost: usize,
+    /// What it counts for against the limits.
+    price: Cost,
     /// How many of the gateway's commands are unanswered. Only a discard has several.
     parts: usize,
     failure: Option<Status>,
@@ -57,6 +61,16 @@ pub struct Connection {
     ping: Option<Ping>,
     /// Its last turn ended at a command for which there was no room.
     is_blocked: bool,
+    /// What has been paid for its first commands, until the gateway has been told.
+    savings: Option<Cost>,
+    /// How many more commands may be of the [backlog](super::backlog) that its controller is counting.
+    countable: u16,
+    /// The command that is arriving is only to be counted.
+    is_counting: bool,
+    /// The cost of those that have been.
+    counted: Cost,
+    /// Its volume's limits were holding commands back when it was closed.
+    was_throttled: bool,
 }
 
 impl Connection {
@@ -72,6 +86,11 @@ impl Connection {
         queue.begin_io();
         channel.unfinished = queue.held();
         Self {
+            savings: ties.terms.take_savings(connect.queue),
+            countable: if matches!(*ties.terms, Terms::Count(_)) { connect.entries } else { 0 },
+            is_counting: false,
+            counted: Cost::default(),
+            was_throttled: false,
             channel,
             tether,
             connect,
@@ -96,11 +115,15 @@ impl Connection {
         let is_admitted =
             self.channel.arriving.is_some() || self.queue.is_continuation(&self.channel.input);
         if !is_admitted && !intake.admits(self.held(), cost) {
-            // Writes that are half sent end only through what is refused here, and so wake nobody.
-            if self.is_drained() {
-                intake.wait_in_line();
+            self.is_counting =
+                self.countable > 0 && self.queue.held() == 0 && intake.is_throttled();
+            if !self.is_counting {
+                // Writes that are half sent end only through what is refused here, and so wake nobody.
+                if self.is_drained() {
+                    intake.wait_in_line();
+                }
+                return Ok(Pulled::Blocked);
             }
-            return Ok(Pulled::Blocked);
         }
         if !self.queue.has_pdu(&mut self.channel.input)? {
             self.channel.arriving = Some(cost);
@@ -111,6 +134,7 @@ impl Connection {
             Taken::Part => {}
             Taken::Refused => intake.refuse(cost),
         }
+        self.is_counting = false;
         self.channel.unfinished = self.queue.held();
         self.channel.handle_taken();
         Ok(Pulled::Turn)
@@ -118,12 +142,27 @@ impl Connection {
 
     fn start(&mut self, intake: &mut Intake, capsule: Capsule) {
         let (ticket, cost) = (capsule.ticket(), capsule.data_len());
+        let price =
+            |commands: &[Command]| commands.iter().map(Cost::of).fold(Cost::default(), Add::add);
+        self.countable = self.countable.saturating_sub(1);
         match nvme::io::commands(capsule) {
             Ok(commands) if commands.is_empty() => self.answer(ticket, Ok(Reply::default())),
+            Ok(commands) if self.is_counting => {
+                self.counted = self.counted + price(&commands);
+                self.ties.terms.handle_counted();
+            }
             Ok(commands) => {
                 self.pending_bytes += cost;
                 let (parts, range, since) = (commands.len(), commands[0].range(), intake.now);
-                let pending = Pending { ticket, cost, parts, failure: None, since, range };
+                let pending = Pending {
+                    ticket,
+                    cost,
+                    price: price(&commands),
+                    parts,
+                    failure: None,
+                    since,
+                    range,
+                };
                 let tag = self.pending.insert(pending) as u64;
                 commands.into_iter().for_each(|command| self.channel.submit(intake, tag, command));
             }
@@ -138,9 +177,22 @@ impl Connection {
         self.queue.answer(&mut self.output, ticket, result);
     }
 
+    /// What its host will send again, if that has been waiting for the limits.
+    fn left(&self) -> Option<Left> {
+        if !self.was_throttled && self.counted.is_nothing() {
+            return None;
+        }
+        if self.is_blocked || self.channel.arriving.is_some() {
+            return Some(Left::Unread);
+        }
+        let cost = self.pending.iter().fold(self.counted, |sum, (_, it)| sum + it.price);
+        (!cost.is_nothing()).then_some(Left::Counted(cost))
+    }
+
     /// A host that leaves its answers unread is not waiting for the gateway.
     fn report_waiting(&mut self) {
-        self.ties.waiter.set(!self.pending.is_empty() || self.is_blocked && self.is_drained());
+        let is_unanswered = !self.pending.is_empty() || !self.counted.is_nothing();
+        self.ties.waiter.set(is_unanswered || self.is_blocked && self.is_drained());
     }
 }
 
@@ -149,12 +201,14 @@ impl Guest for Connection {
         self.channel.register(reactor, token)
     }
 
+    fn handle_closing(&mut self, throttle: Throttle) {
+        self.was_throttled = throttle == Throttle::Waiting;
+    }
+
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
         let oldest = self.pending.iter().map(|(_, it)| it).min_by_key(|it| it.since);
-        if let Some(it) = oldest.filter(|it| ballast_runtime::now() - it.since >= stalls::MIN_WAIT)
-        {
-            self.ties.stalls.note(&self.connect, it.range.clone());
-        }
+        let stalled = oldest.filter(|it| ballast_runtime::now() - it.since >= stalls::MIN_WAIT);
+        self.ties.stalls.note(&self.connect, stalled.map(|it| it.range.clone()), self.left());
         self.channel.dismiss(reactor);
     }
 
@@ -163,6 +217,9 @@ impl Guest for Connection {
     }
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
+        if let Some(saved) = self.savings.take() {
+            intake.gateway.grant_savings(intake.client, saved);
+        }
         let take = |it: &mut Self| {
             it.take_pdu(intake).map_err(|error| {
                 error.report(&mut it.output);
@@ -210,7 +267,9 @@ impl Guest for Connection {
     }
 
     fn save(&mut self, _volume: String) -> anyhow::Result<Option<SavedGuest>> {
-        let Some(socket) = self.channel.stream.share() else { return Ok(None) };
+        // Commands that have only been counted come again only if the queue ends.
+        let socket = self.channel.stream.share().filter(|_| self.counted.is_nothing());
+        let Some(socket) = socket else { return Ok(None) };
         let (connect, queue) = (self.connect.clone(), mem::take(&mut self.queue));
         let saved =
             Saved { connect, queue, controller: None, is_authenticated: self.is_authenticated };

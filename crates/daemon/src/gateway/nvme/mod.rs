@@ -2,6 +2,7 @@
 //! there, in `admin`, and keeps its volume open. An I/O queue moves to the volume's lane, as `io`.
 
 mod admin;
+mod backlog;
 mod controllers;
 pub mod holder;
 mod io;
@@ -33,7 +34,7 @@ use super::lanes::{Claim, Lanes, OpenError};
 use super::lobby::spawn_logged;
 use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
-use controllers::{Controllers, Registration};
+use controllers::{Controllers, Registration, Shared};
 use io::Ties;
 use link::Link;
 use saved::Saved;
@@ -41,6 +42,7 @@ pub use saved::{ADMIN, IO};
 use secrets::SecretsFile;
 use stalls::Stalls;
 use tether::{Tether, Tethers};
+use waits::Waiter;
 
 /// How long a volume that is open here may take to hear of a host that the monitors know it names.
 const NEWS_LIMIT: Duration = Duration::from_secs(5);
@@ -156,13 +158,15 @@ impl Target {
         if connect.queue == 0 {
             let (claim, namespace) =
                 self.open_namespace(&connect.host, volume, resumed, lanes).await?;
-            self.stalls.wait_out(connect, &claim, socket).await?;
-            return Ok(Place::Admin(claim, namespace, self.controllers.register(connect.clone())?));
+            let terms = self.stalls.wait_out(connect, &claim, socket).await?;
+            let registration = self.controllers.register(connect.clone(), terms)?;
+            return Ok(Place::Admin(claim, namespace, registration));
         }
         self.controllers.check(connect)?;
         let claim = open(volume, resumed, Opener::Companion, lanes).await?;
-        let (pings, waiter) = self.controllers.adopt(connect, socket)?;
-        Ok(Place::Io(claim, Ties { pings, waiter, stalls: self.stalls.clone() }))
+        let Shared { pings, waits, terms } = self.controllers.adopt(connect, socket)?;
+        let (waiter, stalls) = (Waiter::new(waits), self.stalls.clone());
+        Ok(Place::Io(claim, Ties { pings, waiter, terms, stalls }))
     }
 
     /// Returns the handshake's last command, and its answer if the queue is then admitted.
@@ -242,7 +246,7 @@ impl Place {
                 controller.resize(size);
                 registration.set_ready(controller.is_ready());
                 // No ping is due, but its queues must know whether they can ask for one.
-                registration.pings.poll_send(&mut controller);
+                registration.shared.pings.poll_send(&mut controller);
                 spawn_logged(
                     "an NVMe controller",
                     admin::serve(link, tether, controller, claim, registration),

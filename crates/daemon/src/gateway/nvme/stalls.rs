@@ -1,8 +1,9 @@
-//! Keeps a host from using up a command's retries while its group is stalled.
+//! Keeps a host from using up a command's retries while its group is stalled, or its volume is limited.
 //!
 //! When a command times out, Linux reconnects and sends it again. Without the kernel's multipath it
 //! does so five times, and then fails it. But the time that it spends in reconnecting is not counted.
-//! So a host that has given up on a command gets a new controller only once the volume answers there.
+//! So a host that has given up on a command gets a new controller only once the volume answers there,
+//! and the limits have saved up for its [backlog](super::backlog).
 //!
 //! By default Linux also gives up after sixty attempts to connect, and a controller resets that count.
 //! So a host that seems to have the defaults is let in before then, at the price of one retry.
@@ -15,10 +16,11 @@ use std::time::{Duration, Instant};
 use ballast_nvme::{Connect, Status};
 use rustc_hash::FxHashMap;
 use socket2::Socket;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::super::lanes::Claim;
 use super::super::stream::{FarEnd, far_end};
+use super::backlog::{Backlog, Left, Terms};
 use super::controllers::{Names, names};
 
 /// A command that has waited so long when its queue closes is taken to have timed out.
@@ -39,6 +41,7 @@ pub struct Stalls(Mutex<FxHashMap<Names, Stall>>);
 struct Stall {
     /// The oldest command's, by the number of its queue.
     ranges: BTreeMap<u16, Range<u64>>,
+    backlog: Backlog,
     /// When the host's last controller, or its last attempt to get one, ended.
     heard: Instant,
     long_rests: u32,
@@ -46,7 +49,7 @@ struct Stall {
 
 impl Stall {
     fn new(now: Instant) -> Self {
-        Self { ranges: BTreeMap::new(), heard: now, long_rests: 0 }
+        Self { ranges: BTreeMap::new(), backlog: Backlog::default(), heard: now, long_rests: 0 }
     }
 
     /// The host tries to connect. Returns whether it is to be held.
@@ -58,12 +61,17 @@ impl Stall {
 }
 
 impl Stalls {
-    /// The I/O queue has closed, with no answer to a command for `range`.
-    pub fn note(&self, connect: &Connect, range: Range<u64>) {
+    /// The I/O queue has closed. It may have had no answer to a command for a `range`, and have `left`
+    /// commands waiting for the limits.
+    pub fn note(&self, connect: &Connect, range: Option<Range<u64>>, left: Option<Left>) {
+        if range.is_none() && left.is_none() {
+            return;
+        }
         let (mut all, heard) = (self.all(), Instant::now());
         all.retain(|_, stall| stall.heard.elapsed() < KEEP);
         let stall = all.entry(names(connect)).or_insert(Stall::new(heard));
-        stall.ranges.insert(connect.queue, range);
+        stall.ranges.extend(range.map(|range| (connect.queue, range)));
+        left.into_iter().for_each(|left| stall.backlog.note(connect.queue, left));
     }
 
     /// Succeeds once the host at `socket` would be answered where it last waited in vain.
@@ -72,32 +80,49 @@ impl Stalls {
         connect: &Connect,
         claim: &Claim,
         socket: &Socket,
-    ) -> Result<(), Status> {
+    ) -> Result<Terms, Status> {
         let names = names(connect);
         let ranges = self
             .all()
             .get_mut(&names)
             .and_then(|stall| stall.handle_attempt(Instant::now()).then(|| stall.ranges.clone()));
-        let ranges = ranges.unwrap_or_default();
-        // A read or a write is shorter than a chunk, so its two ends cover its groups.
-        let ends =
-            ranges.into_values().flat_map(|range| [range.start, range.end.saturating_sub(1)]);
-        let answered = async {
-            for offset in ends {
-                claim.touch(offset).await;
+        let is_ready = async {
+            let Some(ranges) = ranges else { return true };
+            // A read or a write is shorter than a chunk, so its two ends cover its groups.
+            for range in ranges.into_values() {
+                claim.touch(range.start).await;
+                claim.touch(range.end.saturating_sub(1)).await;
             }
+            self.all().entry(names.clone()).and_modify(|stall| stall.ranges.clear());
+            self.save_up(&names, claim).await.is_some()
         };
-        tokio::select! {
+        let is_ready = tokio::select! {
             biased;
-            () = answered => {
-                self.all().remove(&names);
-                return Ok(());
-            }
-            () = sleep(HOLD_LIMIT) => {}
-            () = hung_up(socket) => {}
+            is_ready = is_ready => is_ready,
+            () = sleep(HOLD_LIMIT) => false,
+            () = hung_up(socket) => false,
+        };
+        let mut all = self.all();
+        if is_ready {
+            return Ok(all.remove(&names).map_or(Terms::Usual, |it| it.backlog.into_terms()));
         }
-        self.all().entry(names).and_modify(|stall| stall.heard = Instant::now());
+        all.entry(names).and_modify(|stall| stall.heard = Instant::now());
         Err(Status::Busy)
+    }
+
+    /// Pays for the host's backlog. What has been paid is kept for the next attempt, if this one fails.
+    async fn save_up(&self, names: &Names, claim: &Claim) -> Option<()> {
+        loop {
+            let (owed, due) = self.all().get(names)?.backlog.debt();
+            if let Some(due) = due {
+                sleep_until(due).await;
+            }
+            if owed.is_nothing() {
+                return Some(());
+            }
+            let (rest, wait) = claim.save_up(owed).await?;
+            self.all().get_mut(names)?.backlog.handle_paid(owed, rest, wait);
+        }
     }
 
     fn all(&self) -> MutexGuard<'_, FxHashMap<Names, Stall>> {

@@ -22,7 +22,7 @@ use super::holder;
 /// So that a holder which cannot run does not keep the gateway busy.
 const MIN_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
-/// Makes a gateway's tethers. The first one starts the holder.
+/// Makes a gateway's tethers, and keeps a holder running for them.
 pub struct Tethers(mpsc::UnboundedSender<Order>);
 
 enum Order {
@@ -84,25 +84,33 @@ impl Drop for Tether {
 }
 
 async fn supervise(mut inbox: mpsc::UnboundedReceiver<Order>) {
-    let Some(Order::Hold(first)) = inbox.recv().await else { return };
-    let mut tethers = vec![first];
+    let mut tethers = Vec::new();
     loop {
         let began = Instant::now();
-        let Err(error) = supply_one_holder(&mut inbox, &mut tethers).await else { return };
+        let Err(error) = run_one_holder(&mut inbox, &mut tethers).await else { return };
         tracing::warn!("the holder of NVMe sockets must be started again: {error:#}");
         sleep_until(began + MIN_BETWEEN_STARTS).await;
     }
 }
 
-/// Starts a holder, and gives it all the `tethers` and then each new one. Succeeds when the gateway stops.
-async fn supply_one_holder(
+/// Succeeds when the gateway stops.
+async fn run_one_holder(
     inbox: &mut mpsc::UnboundedReceiver<Order>,
     tethers: &mut Vec<Weak<Shared>>,
 ) -> anyhow::Result<()> {
-    let (mut holder, theirs) = UnixStream::pair()?;
+    let (holder, theirs) = UnixStream::pair()?;
     let mut command = detached::command("holder");
     command.stdin(OwnedFd::from(theirs.into_std()?));
-    detached::start(command).await?;
+    // A socket that waits in the channel is kept open too.
+    tokio::try_join!(detached::start(command), supply(holder, inbox, tethers)).map(drop)
+}
+
+/// Gives the holder all the `tethers`, and then each new one.
+async fn supply(
+    mut holder: UnixStream,
+    inbox: &mut mpsc::UnboundedReceiver<Order>,
+    tethers: &mut Vec<Weak<Shared>>,
+) -> anyhow::Result<()> {
     for tether in &*tethers {
         hand_over(&holder, tether).await?;
     }
