@@ -52,6 +52,8 @@ mod log {
     pub const FIRMWARE: u8 = 0x03;
     pub const CHANGED_NAMESPACES: u8 = 0x04;
     pub const DISCOVERY: u8 = 0x70;
+    /// A vendor's own, and empty. A host reads it to acknowledge a ping.
+    pub const PINGS: u8 = 0xc0;
 }
 
 /// One host's use of one volume, or of discovery, for as long as its admin queue is connected.
@@ -75,6 +77,9 @@ pub struct Controller {
     has_kept_alive: bool,
     /// The host has yet to be told of a resize.
     is_resized: bool,
+    /// It has yet to read of one in the log of changed namespaces.
+    #[serde(default)]
+    has_unread_change: bool,
 }
 
 impl Controller {
@@ -91,6 +96,7 @@ impl Controller {
             has_listened: false,
             has_kept_alive: false,
             is_resized: false,
+            has_unread_change: false,
         }
     }
 
@@ -112,7 +118,7 @@ impl Controller {
     /// Notes the volume's size, which the host is told of if it has changed.
     pub fn resize(&mut self, size: u64) {
         if let Some(namespace) = self.namespace.as_mut().filter(|it| it.size != size) {
-            (namespace.size, self.is_resized) = (size, true);
+            (namespace.size, self.is_resized, self.has_unread_change) = (size, true, true);
         }
     }
 
@@ -148,9 +154,10 @@ impl Controller {
     }
 
     /// Answers that command with an event that means nothing, so that a live host sends another.
+    /// Linux never reads a vendor's log, so the next ping does not wait for that.
     pub fn ping(&mut self) -> Option<(Ticket, Reply)> {
         const VENDOR_SPECIFIC: u32 = 7;
-        Some((self.listener.take()?, Reply::value(VENDOR_SPECIFIC)))
+        Some((self.listener.take()?, Reply::value(VENDOR_SPECIFIC | u32::from(log::PINGS) << 16)))
     }
 
     /// Answers a command, unless it is one that waits for an event.
@@ -234,16 +241,22 @@ impl Controller {
         self.feature(number).map(Reply::value)
     }
 
-    fn log(&self, capsule: &Capsule) -> Result<Reply, Status> {
+    fn log(&mut self, capsule: &Capsule) -> Result<Reply, Status> {
+        const RETAIN_EVENT: u32 = 1 << 15;
         let (number, offset) = log_of(&capsule.entry);
         let mut page = vec![0; 512];
         match (number, &self.namespace) {
             (log::DISCOVERY, None) => return Ok(capsule.reply_with(self.discovery.read(offset)?)),
             _ if offset != 0 => return Err(Status::InvalidField),
-            (log::ERRORS | log::FIRMWARE, Some(_)) => {}
+            (log::ERRORS | log::FIRMWARE | log::PINGS, Some(_)) => {}
             // All of the spare capacity is left.
             (log::HEALTH, Some(_)) => page.set(3, [100]),
-            (log::CHANGED_NAMESPACES, Some(_)) => page.set(0, NAMESPACE.to_le_bytes()),
+            (log::CHANGED_NAMESPACES, Some(_)) => {
+                if self.has_unread_change {
+                    page.set(0, NAMESPACE.to_le_bytes());
+                }
+                self.has_unread_change &= capsule.entry.dword(10) & RETAIN_EVENT != 0;
+            }
             _ => return Err(Status::InvalidField),
         }
         Ok(capsule.reply_with(page))

@@ -484,3 +484,26 @@ fn nor_does_a_lane_that_ends_one_queue() {
     late::kill(doomed.socket)();
     assert_holds(&mut queue, 0, &noise(1, 4096));
 }
+
+#[test]
+fn each_event_names_a_log_that_can_be_read_and_a_change_is_listed_only_until_it_has_been() {
+    let cluster = start();
+    let (mut admin, mut queue) = export(&cluster, SIZE).open().unwrap();
+    admin.ask(Entry::new(0x09, 0).with(40, &[0x0b]).with(45, &[1]), &[]).unwrap();
+    // The third byte of an event's value is its log.
+    let next_log = |admin: &mut Queue| {
+        admin.submit(Entry::new(0x0c, 0), &[]);
+        Entry::new(0x02, 512).with(40, &[admin.receive().unwrap()[10]])
+    };
+    cluster.run("volume resize disk --size 65M").unwrap();
+    let changes = next_log(&mut admin);
+    let retaining = changes.with(41, &[0x80]);
+    let listed = [retaining, changes, changes].map(|it| admin.ask(it, &[]).unwrap()[0]);
+    assert_eq!(listed, [1, 1, 0]);
+
+    assert_eq!(Raw::open(&cluster.uri(0, "disk")).unwrap().write(0, b"newcomer"), 0);
+    queue.submit(Entry::io(WRITE, 0, 512), &[2; 512]);
+    queue.flush().unwrap();
+    let pings = next_log(&mut admin);
+    assert_eq!(admin.ask(pings, &[]), Ok(vec![0; 512]));
+}
