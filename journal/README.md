@@ -52,6 +52,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |
 | | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |
+| | [nvme-holder](nvme-holder.md) | a second process holds the NVMe sockets | |
+| | [nvme-backlog](nvme-backlog.md) | an NVMe host waits while its limit saves up | |
 | | [migration](migration.md) | who shares a volume while its VM moves | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |

@@ -167,10 +167,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
 - [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
 - [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
+- [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
 - [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md): a busy NVMe host lost its controller for want of a keep-alive
-- [clients-1b](clients-1b-a-queue-deeper-than-its-retries.md): an NVMe host without multipath fails requests that wait minutes for a limit; it is open
+- [clients-1b](clients-1b-a-queue-deeper-than-its-retries.md): an NVMe host without multipath failed requests that waited minutes for a limit
 - [clients-3](clients-3-write-zeroes-never-ended.md): write-zeroes over NVMe never ended on a limited volume
-- [clients-4](clients-4-a-reset-failed-the-hosts-sends.md): a gateway's restart failed the writes of an NVMe host without multipath; it is open for a kill
+- [clients-4](clients-4-a-reset-failed-the-hosts-sends.md): a gateway's restart failed the writes of an NVMe host without multipath
 - [ci-4](ci-4-the-stalled-node-was-no-member.md): a test stalled a node that was lagging
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
