@@ -28,7 +28,7 @@ pub use map::{
     COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Roles, Settings,
 };
 pub use placement::FailureDomain;
-pub use rewrites::{ImportBase, MAX_REWRITES, Rewrite, Rewrites};
+pub use rewrites::{ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing};
 pub use tally::{LEAP, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};

@@ -13,6 +13,9 @@ use crate::{Epoch, VolumeId};
 
 /// How many are remembered. Every checkpoint writes them, at about ten bytes each.
 pub const MAX_REWRITES: usize = 4096;
+/// How many changes to attachments are remembered besides, at about twenty bytes each. To forget one
+/// costs an operator's confirmation, so they must not push the others out.
+pub const MAX_ATTACHMENT_CHANGES: usize = 2048;
 
 /// One such change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +57,32 @@ pub enum Rewrite {
     },
     /// An operator has given writes up, so [`Settings::given_up`](crate::Settings::given_up) became this.
     GivenUp(Epoch),
+    /// An attachment has begun, changed or ended. These are many, and have a limit of their own.
+    Attachment {
+        /// Whose it is.
+        volume: VolumeId,
+        /// Puts in order those of one epoch.
+        revision: u64,
+        /// From which its token is made.
+        number: u64,
+        /// Nothing if it has ended.
+        standing: Option<Standing>,
+    },
+    /// Changes to attachments have been forgotten up to this one's epoch.
+    AttachmentsForgotten,
+}
+
+/// An attachment, with enough for a restore to make it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    /// A hash of its holder.
+    pub holder: u32,
+    /// The number of the gateway that serves it.
+    pub gateway: Option<u32>,
+    /// libvirt's hook has made it.
+    pub is_domain: bool,
+    /// It is no migration's target.
+    pub is_owner: bool,
 }
 
 /// The snapshot that an import builds on, with enough for a restore to make it again.
@@ -79,16 +108,50 @@ impl Rewrites {
     /// Adds one, and forgets the oldest if there are then too many.
     pub fn insert(&mut self, epoch: Epoch, rewrite: Rewrite) {
         self.recent.insert((epoch, rewrite));
-        if self.recent.len() > MAX_REWRITES {
-            let (oldest, _) = self.recent.pop_first().expect("there are many");
-            self.horizon = self.horizon.max(oldest);
-        }
+        self.trim();
     }
 
     /// Adds what `other` knows of the same history.
     pub fn merge(&mut self, other: &Self) {
         self.horizon = self.horizon.max(other.horizon);
-        other.recent.iter().for_each(|&(epoch, rewrite)| self.insert(epoch, rewrite));
+        self.recent.extend(&other.recent);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        if self.recent.len() <= MAX_ATTACHMENT_CHANGES {
+            return;
+        }
+        let (mut attachments, mut others, mut forgotten) = (0, 0, None);
+        let is_surplus = |&&(epoch, rewrite): &&(Epoch, Rewrite)| match rewrite {
+            Rewrite::Attachment { .. } if attachments < MAX_ATTACHMENT_CHANGES => {
+                attachments += 1;
+                false
+            }
+            Rewrite::Attachment { .. } | Rewrite::AttachmentsForgotten => {
+                forgotten = forgotten.max(Some(epoch));
+                true
+            }
+            _ if others < MAX_REWRITES => {
+                others += 1;
+                false
+            }
+            _ => {
+                self.horizon = self.horizon.max(epoch);
+                true
+            }
+        };
+        for surplus in self.recent.iter().rev().filter(is_surplus).copied().collect::<Vec<_>>() {
+            self.recent.remove(&surplus);
+        }
+        self.recent.extend(forgotten.map(|epoch| (epoch, Rewrite::AttachmentsForgotten)));
+    }
+
+    /// Every change to an attachment that is later than this is here.
+    pub fn horizon_of_attachments(&self) -> Epoch {
+        let mut latest_first = self.recent.iter().rev();
+        let found = latest_first.find(|(_, rewrite)| *rewrite == Rewrite::AttachmentsForgotten);
+        found.map_or(Epoch(0), |(epoch, _)| *epoch)
     }
 
     /// The epoch of the latest, or zero.

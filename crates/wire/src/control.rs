@@ -859,6 +859,11 @@ pub enum AttachError {
     /// The name has the token of no attachment that stands. That is so for ever.
     #[error("this attachment has ended")]
     Ended,
+    /// A restore of the monitors cannot tell whether the attachment has ended.
+    #[error(
+        "the monitors have been restored, and this attachment waits for `ballast volume confirm`"
+    )]
+    Suspended,
     /// The attachment was first used through the gateway with this name.
     #[error("this attachment is served only by {0}; detach it and attach it again to move it")]
     BoundTo(String),

@@ -47,6 +47,7 @@ pub fn holders(attachments: &[AttachmentSummary]) -> Vec<String> {
             AttachmentState::Writer => "",
             AttachmentState::Migrating => " (a migration's target)",
             AttachmentState::Refused => " (a migration's target that may not write)",
+            AttachmentState::Suspended => " (suspended)",
         };
         format!("{holder}{place} as {export}{state}")
     };

@@ -70,6 +70,17 @@ pub enum Volume {
         #[arg(long, value_name = "TEXT")]
         holder: String,
     },
+    /// Say that the attachments which a restore of the monitors has suspended are still right
+    ///
+    /// For a volume that has no attachment, it says that nothing has changed it since its libvirt domain
+    /// was saved. A holder that is wrongly confirmed overwrites its successor's data.
+    Confirm {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Only this holder's
+        #[arg(long, value_name = "TEXT")]
+        holder: Option<String>,
+    },
     /// Make a volume larger, even while it is open
     Resize {
         name: String,
@@ -222,6 +233,11 @@ impl Volume {
             Self::Detach { name, holder } => {
                 client.order(&["volumes", &name], &VolumeOrder::Detach(Some(holder.clone())))?;
                 options.done(format!("{name} is not attached to {holder}."))
+            }
+            Self::Confirm { names, holder } => {
+                let confirm = VolumeOrder::Confirm(holder);
+                names.iter().try_for_each(|name| client.order(&["volumes", name], &confirm))?;
+                options.done(format!("Confirmed {}.", names.join(", ")))
             }
             Self::Resize { name, size } => {
                 let present = client.get::<VolumeDetail>(&["volumes", &name])?.size;

@@ -77,6 +77,27 @@ fn restore(cluster: &Cluster, backup: &str) -> Command {
 }
 
 #[test]
+fn a_restore_revives_no_token_and_forgets_none() {
+    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+    cluster.create_volume("disk", 8 * MIB).unwrap();
+    let attach = |holder: &str| {
+        let export = cluster.run(&format!("volume attach disk --holder {holder} --force"));
+        cluster.uri(0, export.unwrap().trim())
+    };
+    let old = attach("old");
+    io(&old, "write -P 1 0 1M");
+    cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+    let new = attach("new");
+    io(&new, "write -P 2 0 1M");
+    assert!(restore(&cluster, "backup").status().unwrap().success());
+    cluster.up().unwrap();
+    refused(&mut command(&cluster, &format!("qemu-io -f raw -c 'write 0 1M' {old}")), "has ended");
+    io(&new, "read -P 2 0 1M");
+    io(&new, "write -P 3 0 1M");
+    assert_eq!(attach("new"), new);
+}
+
+#[test]
 fn a_restore_repeats_the_rollbacks_flattenings_and_deletions_that_its_backup_missed() {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
     let run = |line: &str| eventually(line, || cluster.run(line).ok());

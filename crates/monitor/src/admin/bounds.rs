@@ -140,7 +140,10 @@ impl Order {
             } => check_length(name).and(check_nqn(host)),
             Self::Volume {
                 name,
-                order: VolumeOrder::Attach { holder, .. } | VolumeOrder::Detach(Some(holder)),
+                order:
+                    VolumeOrder::Attach { holder, .. }
+                    | VolumeOrder::Detach(Some(holder))
+                    | VolumeOrder::Confirm(Some(holder)),
             } => check_length(name).and(check_holder(holder)),
             Self::Volume { name, order: VolumeOrder::Rename(new) } => {
                 check_length(name).and(check_name(new))

@@ -425,6 +425,9 @@ pub enum VolumeOrder {
     /// Ends this holder's attachment if it has one, or with no holder, all of them. Once it is
     /// answered, no write through them can land.
     Detach(Option<String>),
+    /// Says that this holder, or every one, still has the attachment that a restore has suspended. For
+    /// a volume that has none, it says that the memory of a saved domain still fits it.
+    Confirm(Option<String>),
 }
 
 /// What a new attachment does about the others.

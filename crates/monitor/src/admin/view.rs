@@ -376,6 +376,8 @@ pub enum AttachmentState {
     Migrating,
     /// It is a target that wrote while its source still ran, so it can only read.
     Refused,
+    /// A restore of the monitors cannot tell whether it has ended, so it opens nothing until confirmed.
+    Suspended,
 }
 
 /// All that the monitors know of one volume.

@@ -11,7 +11,7 @@ use ballast_wire::control::{
     Arrival, AttachError, DomainStep, DoorRequest, Grant, HandOver, Listing, ToGateway, Writer,
 };
 
-use super::gateways::{CLOSING, Gateways, find, listing};
+use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
 use super::layers::UNSPREAD;
 use super::reminders::REMIND_EVERY;
 use super::{Leader, World};
@@ -224,12 +224,11 @@ impl Turn<'_, '_> {
         for attachment in numbers.iter().map(|number| &volume.attachments.standing[number]) {
             let gateway = attachment.gateway.filter(|_| attachment.is_domain);
             let lanes = state.lanes_of(gateway.ok_or_else(|| state.refusal_for(attachment))?);
-            for life in lanes {
-                if self.gateways.renewed_at(life) >= since + CLOSING {
-                    return Err(state.refusal_for(attachment));
-                }
-                are_all_silent &= self.gateways.has_lapsed(now, life);
+            let heard = lanes.map(|life| self.gateways.renewed_at(life)).max().unwrap_or_default();
+            if heard >= since + CLOSING {
+                return Err(state.refusal_for(attachment));
             }
+            are_all_silent &= now - heard >= LEASE_WITH_MARGIN;
         }
         let ends = numbers.iter().map(|number| Command::Doors(id, DoorCommand::Abandon(*number)));
         self.commands.extend(ends.filter(|_| are_all_silent));
@@ -240,6 +239,7 @@ impl Turn<'_, '_> {
 impl Leader {
     /// Why an order that has been carried out cannot be answered yet: a write might still land through
     /// an attachment that has ended. A holder that has been ended is refused once that map has spread.
+    /// And until some node knows of the end, a restore would undo it.
     pub(super) fn delay_of_doors(
         &mut self,
         world: &mut World,
@@ -253,13 +253,18 @@ impl Leader {
             VolumeOrder::Detach(_) => true,
             _ => return None,
         };
+        let &Volume { fence, ref attachments, .. } = state.catalogue.get(id)?;
+        let noted_in = attachments.noted_in;
         let why = match self.gateways.tell_of_doors(world, id, commands).first() {
             Some((lane, _)) => {
                 format!("{} has writes that do not finish", state.name_of(Peer::Gateway(*lane)))
             }
-            None if may_end_some && state.catalogue.get(id)?.fence > state.forest.spread => {
+            None if may_end_some && fence > state.forest.spread => {
                 self.layers.wants_spread = true;
                 UNSPREAD.into()
+            }
+            None if may_end_some && !self.layers.is_known(state, noted_in) => {
+                "no node has heard of it".into()
             }
             None => return None,
         };

@@ -21,7 +21,7 @@ use crate::admin::MAX_NAME;
 use crate::state::{Command, GatewayCommand, State, Volume};
 
 const LEASE: Duration = Duration::from_secs(3);
-const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
+pub const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
 /// How long a holder has to say that it has just closed the volume, before that counts as in use.
 pub const CLOSING: Duration = Duration::from_millis(700);
 /// A lane that holds nothing is ended after this long a silence, so that groups can forget its requests.
@@ -134,11 +134,6 @@ impl Gateways {
 
     pub fn renewed_at(&self, life: Life) -> Time {
         self.renewed.get(&life).copied().unwrap_or_default()
-    }
-
-    /// Whether it has been silent for long enough to lose its volumes.
-    pub fn has_lapsed(&self, now: Time, life: Life) -> bool {
-        self.silence(now, life) >= LEASE_WITH_MARGIN
     }
 
     /// Says whether the request is left for [`Gateways::decide`].
@@ -427,7 +422,7 @@ impl Gateways {
     ) -> Option<GatewayId> {
         let mut user = None;
         for &(gateway, incarnation) in holders {
-            let renewed = self.renewed.get(&(gateway, incarnation)).copied().unwrap_or_default();
+            let renewed = self.renewed_at((gateway, incarnation));
             if renewed >= since + CLOSING {
                 user = Some(gateway);
             } else if now - renewed >= LEASE_WITH_MARGIN

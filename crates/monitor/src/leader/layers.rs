@@ -59,6 +59,11 @@ impl Layers {
         self.epochs.insert(node, epoch);
     }
 
+    /// Whether some node has had the map of this epoch, or no data is stored at all.
+    pub fn is_known(&self, state: &State, epoch: Epoch) -> bool {
+        state.map.groups.is_empty() || self.epochs.values().any(|known| *known >= epoch)
+    }
+
     pub fn hear_reclaimed(
         &mut self,
         state: &State,

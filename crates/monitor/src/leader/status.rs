@@ -363,5 +363,13 @@ fn warnings(state: &State) -> impl Iterator<Item = String> {
             state.name_of(Peer::Node(node))
         )
     });
-    unfounded.into_iter().chain(cuts).chain(detours).chain(last_hopes)
+    let mut suspended = state.with_suspended_attachments();
+    let suspended = suspended.next().map(|first| {
+        format!(
+            "the restore of the monitors has suspended the attachments of {first} and {} other \
+             volumes. Check their holders in `ballast volume list`, and then confirm or detach each",
+            suspended.count()
+        )
+    });
+    unfounded.into_iter().chain(suspended).chain(cuts).chain(detours).chain(last_hopes)
 }

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::VolumeId;
+use ballast_map::{Epoch, VolumeId};
 use ballast_wire::control::with_token;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub struct Attachments {
     /// The revision at which one last began or ended. A holder that has heeded it has no client left
     /// that has lost its door, and no write of one.
     pub changed_at: u64,
+    /// The map that lists the last change to one.
+    pub noted_in: Epoch,
     pub(super) saved: Saved,
 }
 
@@ -48,6 +50,8 @@ pub struct Attachment {
     pub is_domain: bool,
     /// The revision at which it was made.
     pub since: u64,
+    /// A restore cannot tell whether it has ended. See [`super::recall`].
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,7 +97,7 @@ impl State {
     pub(super) fn order_attach(&mut self, name: &str, holder: String, mode: AttachMode) -> Answer {
         self.check_unmarked(name)?;
         let (id, volume) = self.catalogue.find(name)?;
-        let is_own = |it: &Attachment| !it.is_domain && it.holder == holder;
+        let is_own = |it: &Attachment| !it.is_domain && it.is_held_by(&holder) && !it.is_suspended;
         let own = volume.attachments.numbers(is_own).pop();
         let role = match mode {
             _ if volume.is_shared() => Role::Writer,
@@ -110,7 +114,14 @@ impl State {
                 .for_each(|it| self.evict(id, it, &format!("forced out by {holder}")));
             own.into_iter().for_each(|own| self.set_role(id, own, Role::Writer));
         } else if own.is_none() {
-            let other = volume.attachments.standing.values().next();
+            let mut all = volume.attachments.standing.values();
+            if all.clone().any(|it| it.is_suspended && it.is_held_by(&holder)) {
+                return Err(Error::Refused(format!(
+                    "the monitors have been restored, and cannot tell whether {holder} still has \
+                     {name}. If it does, run `ballast volume confirm {name}`; if not, detach it"
+                )));
+            }
+            let other = all.next();
             if let Some(other) = other.filter(|_| mode == AttachMode::Plain && !volume.is_shared())
             {
                 return Err(Error::Refused(format!(
@@ -123,16 +134,19 @@ impl State {
                 return Err(Error::Refused(why));
             }
         }
-        let number = own.unwrap_or_else(|| self.add_attachment(id, holder, role, None));
-        let token = &self.volume_mut(id).attachments.standing[&number].token;
-        Ok(Reply::Attached { export: with_token(name, token) })
+        let number = own.unwrap_or_else(|| self.add_attachment(id, holder.clone(), role, None));
+        let attachment = self.volume_mut(id).attachments.standing.get_mut(&number);
+        let attachment = attachment.expect("it stands");
+        // A restore may have lost the text.
+        attachment.holder = holder;
+        Ok(Reply::Attached { export: with_token(name, &attachment.token) })
     }
 
     /// With no holder it ends them all.
     pub(super) fn order_detach(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
         let (id, volume) = self.catalogue.find(name)?;
         let had_owner = volume.attachments.owner().is_some();
-        for number in volume.attachments.numbers(|it| holder.is_none_or(|one| it.holder == one)) {
+        for number in volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one))) {
             self.evict(id, number, "detached");
         }
         if had_owner {
@@ -152,12 +166,14 @@ impl State {
         let number = self.volume_mut(id).attachments.next_number();
         let (token, since) = (self.token_of(id, number), self.revise_doors(id));
         let (gateway, is_domain) = (domain_on, domain_on.is_some());
-        let new = Attachment { holder, token, role, gateway, is_domain, since };
+        let new =
+            Attachment { holder, token, role, gateway, is_domain, since, is_suspended: false };
         let attachments = &mut self.volume_mut(id).attachments;
         if new.is_owner() {
             attachments.saved = Saved::Outdated;
         }
         attachments.standing.insert(number, new);
+        self.note_attachment(id, number);
         number
     }
 
@@ -171,6 +187,7 @@ impl State {
     pub(super) fn end_attachment(&mut self, id: VolumeId, number: u64) -> Option<Attachment> {
         let ended = self.volume_mut(id).attachments.standing.remove(&number)?;
         self.revise_doors(id);
+        self.note_attachment(id, number);
         Some(ended)
     }
 
@@ -189,7 +206,8 @@ impl State {
     pub(super) fn pass_to_target(&mut self, id: VolumeId) {
         let attachments = &self.volume_mut(id).attachments;
         if let [only] = attachments.numbers(|it| it.role != Role::Refused)[..]
-            && let Attachment { role: Role::Target, is_domain, .. } = attachments.standing[&only]
+            && let Attachment { role: Role::Target, is_suspended: false, is_domain, .. } =
+                attachments.standing[&only]
         {
             self.set_role(id, only, if is_domain { Role::Heir } else { Role::Writer });
         }
@@ -205,6 +223,7 @@ impl State {
             attachments.saved = Saved::Outdated;
         }
         self.revise_doors(id);
+        self.note_attachment(id, number);
         self.review_sides(id);
     }
 
@@ -240,6 +259,7 @@ impl State {
             export: with_token(&volume.name, &it.token),
             gateway: it.gateway.map(|number| self.name_of_gateway(number)),
             state: match it.role {
+                _ if it.is_suspended => AttachmentState::Suspended,
                 Role::Writer | Role::Heir => AttachmentState::Writer,
                 Role::Target => AttachmentState::Migrating,
                 Role::Refused => AttachmentState::Refused,

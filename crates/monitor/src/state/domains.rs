@@ -46,7 +46,7 @@ impl Saved {
 }
 
 fn is_own(attachment: &Attachment, gateway: u32, holder: &str) -> bool {
-    attachment.is_domain && attachment.gateway == Some(gateway) && attachment.holder == holder
+    attachment.is_domain && attachment.gateway == Some(gateway) && attachment.is_held_by(holder)
 }
 
 impl State {
@@ -65,7 +65,7 @@ impl State {
         let all = &volume.attachments;
         if step == DomainStep::Arrive {
             let is_full = all.standing.len() >= MAX_ATTACHMENTS;
-            let is_other = |it: &Attachment| !it.is_domain || it.holder != holder;
+            let is_other = |it: &Attachment| !it.is_domain || !it.is_held_by(holder);
             let attachments = all.numbers(|it| is_other(it) || is_full && !it.is_owner());
             return Ok(Hindrances { attachments, holders: Vec::new() });
         }

@@ -82,6 +82,7 @@ impl State {
             Some(other) if other != gateway => {
                 Err(AttachError::BoundTo(self.name_of_gateway(other)))
             }
+            _ if attachment.is_suspended => Err(AttachError::Suspended),
             _ => Ok(Some(number)),
         }
     }
@@ -90,10 +91,13 @@ impl State {
     pub(super) fn bind(&mut self, id: VolumeId, number: u64, gateway: u32) -> bool {
         let volume = self.volume_mut(id);
         let Some(attachment) = volume.attachments.standing.get_mut(&number) else { return false };
-        if attachment.gateway.is_none() {
-            volume.revision += 1;
+        if let Some(bound) = attachment.gateway {
+            return bound == gateway;
         }
-        *attachment.gateway.get_or_insert(gateway) == gateway
+        attachment.gateway = Some(gateway);
+        volume.revision += 1;
+        self.note_attachment(id, number);
+        true
     }
 
     pub fn doors(&self, volume: &Volume, lane: GatewayId) -> Vec<Door> {
@@ -117,7 +121,7 @@ impl State {
             may_write: it.role == Role::Writer && !is_beside && !self.must_ask(volume, lane),
             is_target: it.is_target(),
         };
-        let own = volume.attachments.standing.iter();
+        let own = volume.attachments.standing.iter().filter(|(_, it)| !it.is_suspended);
         let mut doors =
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
         if !is_beside && self.attachment_for(volume, lane.number, None) == Ok(None) {

@@ -29,6 +29,7 @@ mod numbered;
 mod orders;
 mod passes;
 mod plan;
+mod recall;
 mod replay;
 mod reserve;
 mod restore;

@@ -67,6 +67,9 @@ impl State {
             Order::Volume { name, order: VolumeOrder::Detach(holder) } => {
                 self.order_detach(&name, holder.as_deref())?
             }
+            Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
+                self.order_confirm(&name, holder.as_deref())?
+            }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
             Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,
             Order::Node { name, order: NodeOrder::Remove } if self.is_unstarted(&name) => {
@@ -163,7 +166,7 @@ impl State {
             VolumeOrder::ForgetGuests => {
                 unreachable!("it needs no volume, so it takes another path")
             }
-            VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) => {
+            VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) | VolumeOrder::Confirm(_) => {
                 unreachable!("it changes no terms, so it takes another path")
             }
             VolumeOrder::Flatten => return self.begin_flattening(id),

@@ -177,9 +177,10 @@ impl State {
             }
         }
         let missed = rewrites.after(backup);
-        self.leap(config, inventories);
+        let leaps = self.leap(config, inventories);
         self.adopt_layers_in_use(inventories, &missed);
         self.replay(&missed);
+        self.recall_attachments(backup, &missed, leaps);
         let forgets_all = options.forget_snapshots && !are_snapshots_known;
         let mut deleted = VolumeSet::default();
         deleted.extend(inventories.iter().flat_map(|it| it.deleted.iter()));
@@ -215,8 +216,9 @@ impl State {
         Ok((self, renamed))
     }
 
-    /// From what the nodes have seen, too: the same backup may have been restored before.
-    fn leap(&mut self, config: &Config, inventories: &[Inventory]) {
+    /// From what the nodes have seen, too: the same backup may have been restored before. Returns
+    /// how many restores there have been since it was made, counting this one.
+    fn leap(&mut self, config: &Config, inventories: &[Inventory]) -> u64 {
         let incarnations = inventories.iter().map(|it| it.boot.mark.incarnation);
         let highest = incarnations.fold(self.last_incarnation, Ord::max);
         // One for this restore, and one for each other since the backup was made.
@@ -248,6 +250,7 @@ impl State {
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());
+        leaps
     }
 
     /// A volume may have gained more layers since the backup than a leap allows for.
@@ -395,6 +398,8 @@ mod tests {
     use super::*;
     use crate::admin::{ImportStep, Key, NewVolume, NodeOrder, Order, SnapshotOrder, VolumeOrder};
     use crate::state::tests::boot_of;
+
+    mod attachments;
 
     /// A founded cluster of three nodes, with the volumes `a` and `b` of 1 MiB.
     fn cluster() -> State {

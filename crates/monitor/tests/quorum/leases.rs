@@ -15,24 +15,24 @@ const MOMENT: Duration = Duration::from_millis(250);
 
 /// Speaks for one incarnation of a gateway, about the volume `v`.
 #[derive(Clone, Copy)]
-struct Gateway(GatewayId, Incarnation);
+pub struct Gateway(pub GatewayId, pub Incarnation);
 
-fn cluster() -> Quorum {
+pub fn cluster() -> Quorum {
     let mut quorum = Quorum::new(3, 0);
     quorum.ask(1, create("v")).unwrap();
     quorum
 }
 
-fn order(quorum: &mut Quorum, order: VolumeOrder) -> Answer {
+pub fn order(quorum: &mut Quorum, order: VolumeOrder) -> Answer {
     quorum.ask(1, Request::Order(Order::Volume { name: "v".into(), order }))
 }
 
 impl Gateway {
-    fn boot(quorum: &mut Quorum, number: u32) -> Self {
+    pub fn boot(quorum: &mut Quorum, number: u32) -> Self {
         Self::boot_lane(quorum, GatewayId { number, lane: 0 })
     }
 
-    fn boot_lane(quorum: &mut Quorum, id: GatewayId) -> Self {
+    pub fn boot_lane(quorum: &mut Quorum, id: GatewayId) -> Self {
         quorum.sent.clear();
         let gateway = Self(id, Incarnation(0));
         let nonce = quorum.random();
@@ -53,7 +53,7 @@ impl Gateway {
         Self(gateway.0, incarnation)
     }
 
-    fn say(self, quorum: &mut Quorum, message: FromGateway) {
+    pub fn say(self, quorum: &mut Quorum, message: FromGateway) {
         quorum.deliver(
             quorum.leader().unwrap(),
             Peer::Gateway(self.0),
@@ -63,7 +63,7 @@ impl Gateway {
     }
 
     /// The latest first.
-    fn heard(self, quorum: &Quorum) -> impl Iterator<Item = ToGateway> {
+    pub fn heard(self, quorum: &Quorum) -> impl Iterator<Item = ToGateway> {
         quorum.sent.iter().rev().filter_map(move |sent| match sent {
             (to, Message::ToGateway(it)) if *to == Peer::Gateway(self.0) => Some(it.clone()),
             _ => None,
@@ -74,7 +74,7 @@ impl Gateway {
         self.heard(quorum).next()
     }
 
-    fn attach(self, quorum: &mut Quorum, token: u64) -> Option<Result<Grant, AttachError>> {
+    pub fn attach(self, quorum: &mut Quorum, token: u64) -> Option<Result<Grant, AttachError>> {
         self.resume(quorum, token, None)
     }
 
@@ -95,14 +95,14 @@ impl Gateway {
         Some(Tenure { volume: self.attach(quorum, 1)?.ok()?.volume, incarnation: self.1 })
     }
 
-    fn outcome(self, quorum: &Quorum, asked: u64) -> Option<Result<Grant, AttachError>> {
+    pub fn outcome(self, quorum: &Quorum, asked: u64) -> Option<Result<Grant, AttachError>> {
         self.heard(quorum).find_map(|message| match message {
             ToGateway::Attached { token, result, .. } if token == asked => Some(result),
             _ => None,
         })
     }
 
-    fn renew_for(self, quorum: &mut Quorum, duration: Duration) {
+    pub fn renew_for(self, quorum: &mut Quorum, duration: Duration) {
         for sent in 0..duration.div_duration_f32(MOMENT).clamped::<u64>() {
             self.say(quorum, FromGateway::Renew { incarnation: self.1, sent });
         }

@@ -1,5 +1,6 @@
 //! Whole monitors, through their public interface. The simulator adds real nodes and gateways.
 
+mod attachments;
 mod consensus;
 mod harness;
 mod intake;

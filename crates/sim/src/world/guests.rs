@@ -36,6 +36,8 @@ struct Guest {
     gateway: GatewayId,
     client: ClientId,
     volume: Arc<str>,
+    /// In the name that it opened.
+    token: Option<String>,
     state: ConnectionState,
     asked: Time,
     opened: Time,
@@ -53,7 +55,12 @@ pub(super) struct Guests {
 impl Guest {
     /// Whether no write of `old` may land once this guest has been served, unless the volume is shared.
     fn supersedes(&self, old: &Self) -> bool {
-        if old.gateway == self.gateway { old.closed <= self.asked } else { old.opened < self.asked }
+        if old.gateway == self.gateway {
+            old.closed <= self.asked
+        } else {
+            // Between attachments it is not the order of opening that counts. See `note_ended`.
+            old.opened < self.asked && (old.token.is_none() || self.token.is_none())
+        }
     }
 }
 
@@ -61,7 +68,8 @@ impl Cluster {
     /// Begins to open a volume on a gateway that is running.
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
         let client = self.call(gateway, |machine, now| machine.open(now, volume));
-        let volume = Arc::<str>::from(split_token(volume).0);
+        let (volume, token) = split_token(volume);
+        let (volume, token) = (Arc::<str>::from(volume), token.map(str::to_owned));
         let connection = self.history.connect(volume.clone(), gateway);
         self.trace.note(
             self.now,
@@ -74,12 +82,24 @@ impl Cluster {
             gateway,
             client,
             volume,
+            token,
             state,
             asked: self.now,
             opened,
             closed,
         });
         connection
+    }
+
+    /// The monitors have said that no write can land any more through the attachment with this export.
+    pub fn note_ended(&mut self, export: &str) {
+        let (volume, token) = split_token(export);
+        for old in self.guests.by_volume.get(volume).into_iter().flatten() {
+            let guest = &self.guests.all[old.0];
+            if guest.token.as_deref() == token {
+                self.history.fence(self.now, *old, guest.gateway);
+            }
+        }
     }
 
     /// Where the connection stands.

@@ -2,6 +2,7 @@
 //! diff (`cargo insta review`). The simulator's checkers watch them as they do any run.
 
 mod advice;
+mod attachments;
 mod catch_up;
 mod cut_leader;
 mod damage;

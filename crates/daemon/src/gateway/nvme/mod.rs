@@ -279,14 +279,14 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
         Attached, BadHolder, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing, InUse,
-        Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Undrained, Unknown,
+        Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained, Unknown,
     };
     let status = match error {
         OpenError::Attach(
             Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_),
         ) => Status::InvalidHost,
         OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum | Importing)
-        | OpenError::Attach(Attached(_) | Changed | SourceRuns | BadHolder)
+        | OpenError::Attach(Attached(_) | Changed | SourceRuns | Suspended | BadHolder)
         | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)

@@ -1,0 +1,125 @@
+//! Keeps a restore of the monitors from reviving an attachment that has ended.
+//!
+//! A backup knows only the attachments of its day. So each change to one is listed in the map, which
+//! the nodes keep, and a restore makes it again. That list is bounded. If it no longer reaches back to
+//! the backup, an attachment that it does not mention may have ended. That one is *suspended*: it
+//! opens nothing, and keeps others out, until an operator confirms it or ends it.
+
+use std::collections::BTreeSet;
+
+use ballast_map::{Epoch, LEAP, Rewrite, Rewrites, Standing, VolumeId};
+
+use super::attachments::{Attachment, Role};
+use super::domains::Saved;
+use super::{State, short_hash};
+use crate::admin::{Error, EventKind};
+
+impl Attachment {
+    /// A restore may know only the hash of its holder.
+    pub fn is_held_by(&self, holder: &str) -> bool {
+        self.holder == holder || self.holder == unknown_holder(hash(holder))
+    }
+}
+
+const UNKNOWN: &str = "unknown-";
+
+fn unknown_holder(hash: u32) -> String {
+    format!("{UNKNOWN}{hash:08x}")
+}
+
+fn hash(holder: &str) -> u32 {
+    let known = holder.strip_prefix(UNKNOWN).and_then(|it| u32::from_str_radix(it, 16).ok());
+    known.unwrap_or_else(|| u32::from_le_bytes(short_hash(&holder)))
+}
+
+impl State {
+    /// To be called whenever an attachment has begun, changed or ended, with a new revision for that.
+    pub(super) fn note_attachment(&mut self, id: VolumeId, number: u64) {
+        let epoch = self.step.epoch;
+        let volume = self.volume_mut(id);
+        volume.attachments.noted_in = epoch;
+        let standing = volume.attachments.standing.get(&number).map(|it| Standing {
+            holder: hash(&it.holder),
+            gateway: it.gateway,
+            is_domain: it.is_domain,
+            is_owner: it.is_owner(),
+        });
+        let revision = volume.revision;
+        self.note_rewrite(Rewrite::Attachment { volume: id, revision, number, standing });
+    }
+
+    /// `missed` are the rewrites since a backup of this epoch, from which the state has made `leaps`.
+    pub(super) fn recall_attachments(&mut self, backup: Epoch, missed: &Rewrites, leaps: u64) {
+        for rewrite in missed.iter() {
+            if let Rewrite::Attachment { volume, number, standing, .. } = rewrite
+                && self.catalogue.get(volume).is_some()
+            {
+                self.recall_attachment(volume, number, standing);
+            }
+        }
+        let horizon = missed.horizon_of_attachments();
+        let sure = missed.after(horizon);
+        let sure = BTreeSet::from_iter(sure.iter().filter_map(|rewrite| match rewrite {
+            Rewrite::Attachment { volume, number, .. } => Some((volume, number)),
+            _ => None,
+        }));
+        for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
+            let volume = self.volume_mut(id);
+            let (is_shared, all) = (volume.is_shared(), &mut volume.attachments);
+            all.last += leaps * LEAP;
+            // The nodes do not know who has written under the bare name.
+            all.saved.outdate();
+            for (&number, it) in &mut all.standing {
+                it.is_suspended =
+                    (it.is_suspended || horizon > backup) && !sure.contains(&(id, number));
+            }
+            // An owner that is sure has taken the place of any other.
+            if !is_shared && all.standing.values().any(|it| it.is_owner() && !it.is_suspended) {
+                all.standing.retain(|_, it| !(it.is_owner() && it.is_suspended));
+            }
+        }
+    }
+
+    fn recall_attachment(&mut self, id: VolumeId, number: u64, standing: Option<Standing>) {
+        let token = self.token_of(id, number);
+        let volume = self.volume_mut(id);
+        let (since, all) = (volume.revision, &mut volume.attachments);
+        (all.last, all.saved) = (all.last.max(number), Saved::Outdated);
+        let known = all.standing.remove(&number);
+        let Some(Standing { holder, gateway, is_domain, is_owner }) = standing else { return };
+        let holder = known.map_or(unknown_holder(holder), |it| it.holder);
+        let role = if is_owner { Role::Writer } else { Role::Target };
+        let recalled =
+            Attachment { holder, token, role, gateway, is_domain, since, is_suspended: false };
+        all.standing.insert(number, recalled);
+    }
+
+    /// On an operator's word. With no holder it is for them all, and for any saved domain too.
+    pub(super) fn order_confirm(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
+        let (id, volume) = self.catalogue.find(name)?;
+        let meant = volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one)));
+        match holder {
+            Some(holder) if meant.is_empty() => {
+                return Err(Error::NotFound(format!("attachment of {name} to {holder}")));
+            }
+            None if meant.is_empty() => self.volume_mut(id).attachments.saved = Saved::Unknown,
+            _ => {}
+        }
+        for number in meant {
+            let attachment = self.volume_mut(id).attachments.standing.get_mut(&number);
+            if attachment.is_some_and(|it| std::mem::take(&mut it.is_suspended)) {
+                self.revise_doors(id);
+                self.note_attachment(id, number);
+            }
+        }
+        self.record(EventKind::Ordered, name.into(), "its holders are confirmed");
+        Ok(())
+    }
+
+    /// The names of the volumes that have a suspended attachment.
+    pub fn with_suspended_attachments(&self) -> impl Iterator<Item = &str> {
+        let all = self.catalogue.after(None);
+        let chosen = all.filter(|it| it.attachments.standing.values().any(|it| it.is_suspended));
+        chosen.map(|volume| volume.name.as_str())
+    }
+}

@@ -1,0 +1,220 @@
+//! What the monitors let gateways do with tokens, with domains and with a migration's first write.
+
+use ballast_monitor::admin::{AttachMode, Error, Query, Reply, Request, VolumeOrder};
+use ballast_wire::control::{
+    AttachError, DomainStep, DoorRequest, FromGateway, Grant, ToGateway, Writer,
+};
+
+use crate::harness::Quorum;
+use crate::leases::{Gateway, cluster, order};
+use crate::seconds;
+
+type Outcome = Option<Result<(), AttachError>>;
+
+fn attachments(quorum: &mut Quorum) -> Vec<String> {
+    let answer = quorum.ask(1, Request::Query(Query::Volume { name: "v".into() }));
+    let Ok(Reply::Volume(volume)) = answer else { panic!("{answer:?}") };
+    assert!(!volume.shared);
+    let all = volume.attachments.into_iter();
+    all.map(|it| format!("{} {:?}", it.gateway.unwrap_or(it.holder), it.state)).collect()
+}
+
+impl Gateway {
+    fn tell(self, quorum: &mut Quorum, request: DoorRequest) {
+        self.say(quorum, FromGateway::Doors { incarnation: self.1, request });
+    }
+
+    fn step(self, quorum: &mut Quorum, token: u64, step: DomainStep) -> Outcome {
+        self.tell(
+            quorum,
+            DoorRequest::Domain { token, name: "v".into(), holder: "vm".into(), step },
+        );
+        self.stepped(quorum, token)
+    }
+
+    fn stepped(self, quorum: &Quorum, asked: u64) -> Outcome {
+        self.heard(quorum).find_map(|message| match message {
+            ToGateway::Stepped { token, result, .. } if token == asked => Some(result.map(drop)),
+            _ => None,
+        })
+    }
+
+    /// Acts on the last change that it has been told of.
+    fn heed(self, quorum: &mut Quorum) -> Grant {
+        let changed = self.heard(quorum).find_map(|message| match message {
+            ToGateway::Changed { grant, .. } => Some(grant),
+            _ => None,
+        });
+        let grant = changed.unwrap();
+        let Grant { volume, revision, .. } = grant;
+        self.say(quorum, FromGateway::Heeded { incarnation: self.1, volume, revision });
+        grant
+    }
+
+    fn write(self, quorum: &mut Quorum, token: u64, grant: &Grant, writer: Writer) {
+        let (volume, door) = (grant.volume, grant.doors[0].id);
+        self.tell(quorum, DoorRequest::Write { token, volume, door, writer, only_zeroes: false });
+    }
+
+    fn start_domain(quorum: &mut Quorum, number: u32) -> (Self, Grant) {
+        let gateway = Self::boot(quorum, number);
+        assert_eq!(gateway.step(quorum, 1, DomainStep::Start), Some(Ok(())));
+        (gateway, gateway.attach(quorum, 2).unwrap().unwrap())
+    }
+}
+
+/// The source and the target, each with the volume open, and the target's grant.
+fn migration(quorum: &mut Quorum) -> (Gateway, Gateway, Grant) {
+    let ((source, _), target) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
+    assert_eq!(target.step(quorum, 1, DomainStep::Arrive), None);
+    let kept = source.heed(quorum);
+    assert!(kept.exclusive && kept.is_migrating && kept.doors[0].may_write);
+    assert_eq!(target.stepped(quorum, 1), Some(Ok(())));
+    let grant = target.attach(quorum, 2).unwrap().unwrap();
+    assert!(!grant.exclusive && !grant.doors[0].may_write);
+    (source, target, grant)
+}
+
+fn is_attached(outcome: Option<Result<impl Sized, AttachError>>) -> bool {
+    matches!(outcome, Some(Err(AttachError::Attached(_))))
+}
+
+#[test]
+fn a_domain_takes_its_volume_from_a_silent_gateway_and_not_from_a_live_one() {
+    let quorum = &mut cluster();
+    let ((old, _), new) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
+    new.step(quorum, 1, DomainStep::Start);
+    old.renew_for(quorum, seconds(1));
+    assert!(is_attached(new.stepped(quorum, 1)));
+    new.step(quorum, 2, DomainStep::Start);
+    new.renew_for(quorum, seconds(4));
+    assert_eq!((new.stepped(quorum, 2), attachments(quorum)), (None, vec!["g1 Writer".into()]));
+    new.renew_for(quorum, seconds(1));
+    assert_eq!(new.stepped(quorum, 2), Some(Ok(())));
+    assert_eq!(attachments(quorum), ["g2 Writer"]);
+}
+
+#[test]
+fn no_gateway_ends_an_attachment_that_an_operator_has_made() {
+    let quorum = &mut cluster();
+    order(quorum, VolumeOrder::Attach { holder: "vm".into(), mode: AttachMode::Plain }).unwrap();
+    let gateway = Gateway::boot(quorum, 1);
+    gateway.renew_for(quorum, seconds(10));
+    assert!(is_attached(gateway.step(quorum, 1, DomainStep::Start)));
+    assert!(is_attached(gateway.step(quorum, 2, DomainStep::Arrive)));
+    assert_eq!(gateway.step(quorum, 3, DomainStep::Release), Some(Ok(())));
+    let grant = gateway.attach(quorum, 4).unwrap().unwrap();
+    gateway.write(quorum, 5, &grant, Writer::Guest);
+    assert!(is_attached(gateway.outcome(quorum, 5)));
+    assert_eq!(attachments(quorum), ["vm Writer"]);
+}
+
+/// This was awaited-1.
+#[test]
+fn a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look() {
+    let quorum = &mut cluster();
+    let (_, visitor) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
+    visitor.attach(quorum, 1);
+    visitor.renew_for(quorum, seconds(6));
+    let grant = visitor.outcome(quorum, 1).unwrap().unwrap();
+    assert!(!grant.doors[0].may_write);
+    assert_eq!(attachments(quorum), ["g1 Writer"]);
+    visitor.write(quorum, 2, &grant, Writer::Unknown);
+    assert!(visitor.outcome(quorum, 2).unwrap().unwrap().doors[0].may_write);
+    assert!(attachments(quorum).is_empty());
+}
+
+#[test]
+fn a_stray_copy_of_a_release_does_not_end_the_domains_next_start() {
+    let quorum = &mut cluster();
+    let gateway = Gateway::boot(quorum, 1);
+    for (token, step) in [(2, DomainStep::Start), (1, DomainStep::Release)] {
+        gateway.step(quorum, token, step);
+    }
+    assert_eq!(attachments(quorum), ["g1 Writer"]);
+}
+
+#[test]
+fn a_target_that_has_won_waits_for_its_source_to_be_ended_even_across_an_election() {
+    let quorum = &mut cluster();
+    let (source, target, grant) = migration(quorum);
+    target.write(quorum, 3, &grant, Writer::Guest);
+    assert!(source.heed(quorum).doors.is_empty());
+    let third = Gateway::boot(quorum, 3);
+    assert!(!matches!(third.attach(quorum, 1), Some(Ok(_))), "a second start was let in");
+
+    let leader = quorum.leader().unwrap();
+    quorum.kill(leader);
+    quorum.run(seconds(1));
+    quorum.start(leader);
+    target.write(quorum, 3, &grant, Writer::Guest);
+    target.renew_for(quorum, seconds(2));
+    assert_eq!(target.outcome(quorum, 3), None);
+    target.renew_for(quorum, seconds(6));
+    let grant = target.outcome(quorum, 3).unwrap().unwrap();
+    assert!(grant.exclusive && grant.doors[0].may_write && grant.fence.0 > 0);
+    assert_eq!(attachments(quorum), ["g2 Writer"]);
+}
+
+#[test]
+fn a_mirrors_write_is_refused_for_good_even_if_its_source_has_been_released() {
+    for is_released in [false, true] {
+        let quorum = &mut cluster();
+        let (source, target, grant) = migration(quorum);
+        if is_released {
+            source.step(quorum, 3, DomainStep::Release);
+        }
+        for (token, writer) in [(3, Writer::Mirror), (4, Writer::Guest)] {
+            target.write(quorum, token, &grant, writer);
+            assert_eq!(target.outcome(quorum, token), Some(Err(AttachError::SourceRuns)));
+        }
+        assert_eq!(attachments(quorum).len(), if is_released { 1 } else { 2 });
+    }
+}
+
+/// These were awaited-5 and its kin, which each had a timer.
+#[test]
+fn a_migration_waits_for_either_side_however_long_and_however_often_they_restart() {
+    let quorum = &mut cluster();
+    let (source, target, grant) = migration(quorum);
+    target.write(quorum, 3, &grant, Writer::Unknown);
+    target.renew_for(quorum, seconds(700));
+    assert_eq!(target.outcome(quorum, 3), None);
+    Gateway::boot_lane(quorum, target.0);
+    quorum.run(seconds(700));
+    let source = Gateway::boot_lane(quorum, source.0);
+    let grant = source.attach(quorum, 1).unwrap().unwrap();
+    assert!(grant.exclusive && grant.doors[0].may_write);
+    assert!(Gateway::boot_lane(quorum, target.0).attach(quorum, 1).unwrap().is_ok());
+    assert_eq!(attachments(quorum), ["g1 Writer", "g2 Migrating"]);
+}
+
+#[test]
+fn a_dead_target_keeps_nobody_from_the_next_migration_and_lets_no_third_gateway_in() {
+    let quorum = &mut cluster();
+    let (source, ..) = migration(quorum);
+    let next = Gateway::boot(quorum, 3);
+    next.attach(quorum, 1);
+    source.renew_for(quorum, seconds(1));
+    assert_eq!(next.outcome(quorum, 1), Some(Err(AttachError::InUse("g1".into()))));
+    next.step(quorum, 2, DomainStep::Arrive);
+    source.heed(quorum);
+    for _ in 0..6 {
+        [source, next].into_iter().for_each(|side| side.renew_for(quorum, seconds(1) / 2));
+    }
+    assert_eq!(next.stepped(quorum, 2), Some(Ok(())));
+    assert!(next.attach(quorum, 3).unwrap().is_ok());
+}
+
+#[test]
+fn a_holder_is_one_line_of_bounded_text() {
+    let quorum = &mut cluster();
+    let mut attach = |holder: &str| {
+        order(quorum, VolumeOrder::Attach { holder: holder.into(), mode: AttachMode::Migrating })
+    };
+    for holder in ["", "two\nlines", &"x".repeat(256)] {
+        assert!(matches!(attach(holder), Err(Error::Invalid(_))));
+    }
+    (0..64).for_each(|number| _ = attach(&format!("höst {number}/~")).unwrap());
+    assert!(matches!(attach("one more"), Err(Error::Refused(_))));
+}
