@@ -1,10 +1,14 @@
 //! `ballast volume attach`.
 
 use ballast_daemon::api::Client;
-use ballast_monitor::admin::{AttachMode, AttachmentState, AttachmentSummary, VolumeOrder};
+use ballast_monitor::admin::{
+    AttachMode, AttachmentState, AttachmentSummary, EventKind, VolumeOrder,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Options;
+use super::status::events_after;
+use crate::output::note;
 
 #[derive(clap::Args)]
 pub struct Attach {
@@ -34,7 +38,16 @@ impl Attach {
             _ => AttachMode::Plain,
         };
         let order = VolumeOrder::Attach { holder: self.holder, mode };
+        let last_event = match mode {
+            AttachMode::Force => events_after(client, 0)?.last().map(|it| it.number),
+            AttachMode::Plain | AttachMode::Migrating => None,
+        };
         let attached: Attached = client.post(&["volumes", &self.name], &order)?;
+        // The attachment stands whether or not these can be had.
+        let events = last_event.and_then(|last| events_after(client, last).ok());
+        for event in events.into_iter().flatten().filter(|it| it.kind == EventKind::Takeover) {
+            note(format!("note: {}: {}", event.subject, event.detail));
+        }
         options.show(&attached, |it| it.export.clone())
     }
 }

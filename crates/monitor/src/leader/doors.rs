@@ -41,9 +41,16 @@ struct Write {
     since: Time,
     writer: Writer,
     only_zeroes: bool,
-    /// The sources that have seen no sign of their guest, each with its last write.
-    yielded: BTreeMap<Life, u64>,
+    /// The sources that have seen no sign of their guest, each as it first said so.
+    quiet: BTreeMap<Life, Quiet>,
     next_question: Time,
+}
+
+/// One answer may fall between two of a guest's writes, so a source yields only with its next.
+struct Quiet {
+    since: Time,
+    last_write: u64,
+    has_yielded: bool,
 }
 
 /// What is at hand while a request is judged.
@@ -69,9 +76,9 @@ impl Doors {
                 match self.writes.get_mut(&(life, volume, door)) {
                     Some(known) if known.token >= token => known.only_zeroes &= only_zeroes,
                     _ => {
-                        let (yielded, next_question) = (BTreeMap::new(), since);
+                        let (quiet, next_question) = (BTreeMap::new(), since);
                         let write =
-                            Write { token, since, writer, only_zeroes, yielded, next_question };
+                            Write { token, since, writer, only_zeroes, quiet, next_question };
                         self.writes.insert((life, volume, door), write);
                     }
                 }
@@ -81,8 +88,10 @@ impl Doors {
                     if (asker.1, write.token) == (target.incarnation, target.token)
                         && state.holder(life.0, life.1, volume).is_some()
                     {
-                        let before = write.yielded.insert(life, last_write);
-                        if still_runs || before.is_some_and(|it| it != last_write) {
+                        let first = Quiet { since, last_write, has_yielded: false };
+                        let quiet = write.quiet.entry(life).or_insert(first);
+                        quiet.has_yielded |= since - quiet.since >= REMIND_EVERY / 2;
+                        if still_runs || quiet.last_write != last_write {
                             write.writer = Writer::Mirror;
                         }
                     }
@@ -207,7 +216,7 @@ impl Turn<'_, '_> {
                 self.world.tell_gateway(lane, ToGateway::HandOver(question));
             }
         }
-        sources.iter().all(|it| write.yielded.contains_key(it))
+        sources.iter().all(|it| write.quiet.get(it).is_some_and(|it| it.has_yielded))
     }
 
     /// Ends these attachments once all are of domains whose gateways are silent. Refuses if one is an

@@ -35,6 +35,7 @@ mod stalls;
 mod status;
 mod steps;
 mod strain;
+mod unheard;
 mod unjoined;
 mod upgrade;
 mod waits;
@@ -124,6 +125,7 @@ pub struct Leader {
     gateways: gateways::Gateways,
     migrations: migrations::Migrations,
     doors: doors::Doors,
+    unheard: unheard::Unheard,
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
@@ -163,6 +165,7 @@ impl Leader {
             gateways: Default::default(),
             migrations: Default::default(),
             doors: Default::default(),
+            unheard: Default::default(),
             groups: Default::default(),
             health: Health::new(state),
             lag: Default::default(),
@@ -245,6 +248,7 @@ impl Leader {
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 self.gateways.note(world, gateway, &request);
+                self.unheard.hear(world.state, gateway);
                 let can_wait = matches!(request, FromGateway::Renew { .. });
                 self.barrier.defer(Deferred::Gateway(gateway, request), can_wait);
             }
@@ -501,6 +505,7 @@ impl Leader {
         self.doors.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
+        self.unheard.remark(world.state, &mut commands);
         self.censuses.advance(world);
         self.overrule.decide(world.state, &mut commands);
         self.steps

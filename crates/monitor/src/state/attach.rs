@@ -219,6 +219,11 @@ impl State {
         match command {
             GatewayCommand::End => self.end_gateway(id, life),
             _ if !self.is_current(id, life) => {}
+            GatewayCommand::Unheard => {
+                let detail = "its proofs of writes are unheard since a whole group restarted. If all \
+                              that group's disks ignored a flush, its volumes may lack their last writes";
+                self.record(EventKind::Takeover, self.name_of(Peer::Gateway(id)), detail);
+            }
             GatewayCommand::Retire => self.retire(id, life),
             GatewayCommand::Attach { volume, token, resumes, attachment } => {
                 let is_held = |old| self.catalogue.get(volume)?.lane_of(id, old);

@@ -184,6 +184,8 @@ pub enum GatewayCommand {
     },
     /// Its program has been replaced by one that lacks its lane. Its holdings stay, as after a boot.
     Retire,
+    /// It is about to be ended, and every member of some group has restarted since it last spoke.
+    Unheard,
     /// Its leases have run out, with a wide margin.
     End,
 }

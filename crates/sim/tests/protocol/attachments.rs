@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ballast_map::{GatewayId, Peer};
-use ballast_monitor::admin::{AttachMode, Order, Reply, Request, VolumeOrder};
+use ballast_monitor::admin::{AttachMode, Order, Query, Reply, Request, VolumeOrder};
 use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{
     Conditions, Connection, ConnectionState, Dice, Route, gateway, millis, seconds,
@@ -89,6 +89,36 @@ fn a_target_may_not_write_while_its_source_has_a_write_under_way() {
     s.write(block(0, 1));
     s.read(block(0, 0));
     s.end();
+}
+
+#[test]
+fn a_target_may_not_write_while_its_source_writes_now_and_then() {
+    let (mut s, _) = attached(Script::exclusive());
+    let export = attach(&mut s, "new", AttachMode::Migrating).unwrap();
+    let target = s.open(gateway(1), &export);
+    let copy = s.attempt(target, Intent::Write, block(0, 0));
+    s.run_for(millis(100));
+    s.write(block(0, 0));
+    s.await_answer(copy);
+    assert!(s.history.request(copy).done().is_none());
+    s.read(block(0, 0));
+    s.end();
+}
+
+#[test]
+fn a_takeover_says_if_a_whole_group_has_restarted_since_the_old_gateway_was_heard() {
+    for restarted in [2, 3] {
+        let (mut s, _) = attached(Script::exclusive());
+        s.pause(gateway(0));
+        let members = s.cast;
+        members[..restarted].iter().for_each(|node| s.restart(*node));
+        s.run_for(seconds(3));
+        attach(&mut s, "new", AttachMode::Force).unwrap();
+        let answer = s.ask(Request::Query(Query::Events { after: 0 }));
+        let Ok(Reply::Events(events)) = answer else { panic!("{answer:?}") };
+        let says = events.iter().any(|it| it.detail.contains("proofs of writes are unheard"));
+        assert_eq!(says, restarted == 3);
+    }
 }
 
 #[test]
