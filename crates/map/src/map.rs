@@ -175,6 +175,9 @@ pub struct Settings {
     pub renew_before_ms: u64,
     /// Nobody writes anything that belongs to a later format.
     pub format: Format,
+    /// Rises with each restore of the monitors, past what any disk has heard.
+    #[serde(default)]
+    pub restores: u64,
 }
 
 impl Default for Settings {
@@ -188,6 +191,7 @@ impl Default for Settings {
             revoked: BTreeSet::new(),
             renew_before_ms: 0,
             format: Format::OLDEST,
+            restores: 0,
         }
     }
 }

@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Map;
 
-/// A restored cluster skips this far ahead, past any number that the lost monitors gave out.
-pub const LEAP: u64 = 1 << 32;
+/// A restored cluster skips so many epochs, past any that the lost monitors gave out. At a thousand a
+/// second they would have needed five centuries.
+pub const LEAP: u64 = 1 << 44;
 
 /// Rises with each deletion, and with each restore. Unlike an epoch, it rises with nothing else.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tally {
+    /// As [`Settings::restores`](crate::Settings::restores).
     leaps: u64,
     deleted: u64,
 }
@@ -27,11 +29,16 @@ impl Map {
     /// Takes time for each run of deletions.
     pub fn tally(&self) -> Tally {
         let deleted = self.deleted.runs().map(|run| run.end() - run.start() + 1).sum();
-        Tally { leaps: self.epoch.0 / LEAP, deleted }
+        Tally { leaps: self.settings.restores, deleted }
     }
 }
 
 impl Tally {
+    /// How many restores it has followed.
+    pub fn restores(self) -> u64 {
+        self.leaps
+    }
+
     /// Whether a backup that has come so far and these disks know, between them, of every deletion
     /// on which any of the disks has acted.
     pub fn is_completed_by(self, disks: impl Iterator<Item = Recall>) -> bool {

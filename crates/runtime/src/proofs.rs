@@ -170,4 +170,9 @@ mod tests {
         file.flush(|| Some(kept(&[])));
         assert_eq!(open(1)[0].1, kept(&[]));
     }
+
+    #[test]
+    fn proofs_that_format_7_kept_are_read_as_they_were_written() {
+        ballast_shape::Shape::assert_pinned::<KeptProofs>(include_str!("proofs.shape"));
+    }
 }

@@ -26,6 +26,8 @@ mod journal;
 mod layout;
 mod ops;
 mod pacing;
+#[cfg(test)]
+mod pinned;
 mod place;
 mod read;
 mod reclaim;

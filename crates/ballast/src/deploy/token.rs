@@ -97,3 +97,13 @@ impl FromStr for Token {
         token.ok_or("this is not a whole token from `ballast token`")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_of_format_7_is_read_as_it_was_written() {
+        ballast_shape::Shape::assert_pinned::<Token>(include_str!("token.shape"));
+    }
+}

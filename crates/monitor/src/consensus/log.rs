@@ -365,4 +365,11 @@ mod tests {
         let (short, long) = (cost(100), cost(100_000));
         assert!(long < short * 30, "{long:?}, against {short:?}");
     }
+
+    /// Until the conversion, format 7's program must also read what this one writes.
+    #[test]
+    fn promises_are_as_format_7_has_them() {
+        let pinned = ballast_shape::Shape::parse(include_str!("promises.shape"));
+        assert_eq!(ballast_shape::Shape::of::<Promises>(), pinned);
+    }
 }

@@ -23,6 +23,9 @@ use super::{Command, Doubts, GatewayCommand, Proposal, State, Step, replay};
 use crate::{Config, StoredError};
 
 const MAX_GROUP_BITS: u8 = 20;
+/// As [`LEAP`], for counters that rise only with boots and orders. Format 7's restores leapt as far, and
+/// the nodes' incarnations still count those.
+const SHORT_LEAP: u64 = 1 << 32;
 
 /// What a stopped node's disk holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,10 +225,10 @@ impl State {
         let incarnations = inventories.iter().map(|it| it.boot.mark.incarnation);
         let highest = incarnations.fold(self.last_incarnation, Ord::max);
         // One for this restore, and one for each other since the backup was made.
-        let leaps = highest.0 / LEAP - self.last_incarnation.0 / LEAP + 1;
-        self.last_incarnation.0 = highest.0 + LEAP;
+        let leaps = highest.0 / SHORT_LEAP - self.last_incarnation.0 / SHORT_LEAP + 1;
+        self.last_incarnation.0 = highest.0 + SHORT_LEAP;
         let intervals = inventories.iter().flat_map(|it| &it.copies).map(|(_, last)| last.interval);
-        let earlier = Epoch(self.map.epoch.0 + (leaps - 1) * LEAP);
+        let earlier = Epoch(self.map.epoch.0 + (leaps - 1).min(u8::MAX.into()) * LEAP);
         let epoch = Epoch(intervals.fold(earlier, Ord::max).0 + LEAP);
         inventories.iter().for_each(|it| self.catalogue.note_taken(it.last_volume));
         for _ in 0..leaps.min(u8::MAX.into()) {
@@ -234,7 +237,7 @@ impl State {
         }
         // A guest that has stayed up remembers the revision at which it was served.
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
-            self.catalogue.get_mut(id).into_iter().for_each(|it| it.revision += leaps * LEAP);
+            self.catalogue.get_mut(id).into_iter().for_each(|it| it.revision += leaps * SHORT_LEAP);
         }
         let known = std::mem::take(&mut self.monitors);
         self.start_at(epoch, config);
@@ -249,6 +252,8 @@ impl State {
         self.answers.note_restore(config.unix_ms_at_zero);
         self.step = Step { unix_ms: config.unix_ms_at_zero, epoch, ..Step::default() };
         self.step.homes_outdated = true;
+        let heard = inventories.iter().map(|it| it.recall.until.restores().saturating_add(1));
+        self.change_settings(|it| it.restores = heard.fold(it.restores + leaps, Ord::max));
         (0..leaps.min(u8::MAX.into())).for_each(|_| self.adopt_lost_layers());
         leaps
     }

@@ -1,6 +1,6 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{Epoch, LEAP, Map, Span, Tally, VolumeId, VolumeSet, mix};
+use ballast_map::{Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Gaps, Restart};
@@ -186,7 +186,7 @@ fn it_never_claims_a_deletion_that_it_has_lost() {
         for step in 0..60 {
             let roll = |what: u64, sides: u64| mix(seed << 32 | step << 8 | what) % sides;
             if roll(0, 16) == 0 {
-                (map.epoch.0, is_told) = (map.epoch.0 + LEAP, false);
+                (map.settings.restores, is_told) = (map.settings.restores + 1, false);
             }
             if roll(1, 4) > 0 {
                 let news = delete(&mut map, step, 1 << roll(2, 14));

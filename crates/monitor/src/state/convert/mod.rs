@@ -23,6 +23,8 @@ use crate::admin::{EventKind, Order};
 
 /// The format that a conversion leads to.
 const CONVERTED_TO: Format = Format(8);
+/// How many epochs a restore skipped in format 7, which counted its restores by that.
+const OLD_LEAP: u64 = 1 << 32;
 
 /// Every monitor must make the same of the same state.
 pub fn convert(old: &format7::State) -> State {
@@ -39,7 +41,10 @@ fn prepare(old: &mut format7::State) {
 }
 
 /// Fills in whatever has no namesake in the old state.
-fn carry(_old: &format7::State, _new: &mut State) {}
+fn carry(old: &format7::State, new: &mut State) {
+    // The tallies on the nodes' disks have this count.
+    Arc::make_mut(&mut new.map).settings.restores = old.map.epoch.0 / OLD_LEAP;
+}
 
 /// The value of another type that has the same fields and variants, in whatever order.
 pub(super) fn by_name<T: DeserializeOwned>(value: &impl Serialize) -> Result<T, String> {
