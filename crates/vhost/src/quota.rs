@@ -96,7 +96,7 @@ impl Usage {
 impl Share {
     /// A snapshot counts with its volume.
     pub fn new(name: &str) -> Self {
-        let volume = name.split_once('@').map_or(name, |(volume, _)| volume);
+        let volume = name.split_once(['@', '~']).map_or(name, |(volume, _)| volume);
         Self { volume: volume.to_owned(), usage: Usage::NONE }
     }
 

@@ -44,6 +44,18 @@ pub enum DomainStep {
     Restore,
     /// It has ended there.
     Release,
+    /// It has ended there, and its memory is in a file from which it may go on.
+    Save {
+        /// It had not if its disk was plugged in while it ran, or if it started with no hook.
+        was_attached: bool,
+    },
+}
+
+impl DomainStep {
+    /// Whether the domain has ended on the gateway's machine.
+    pub fn is_end(self) -> bool {
+        matches!(self, Self::Release | Self::Save { .. })
+    }
 }
 
 /// What the target's machine knows of a migration's first write.

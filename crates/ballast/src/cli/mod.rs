@@ -1,6 +1,5 @@
 //! The command tree. Each command lives in a module of its own.
 
-mod arrival;
 mod attach;
 mod bench;
 mod credential;

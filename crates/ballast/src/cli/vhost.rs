@@ -26,8 +26,11 @@ enum Action {
     Remove { volume: String },
     /// List the volumes that have sockets
     List,
-    /// Serve the disks of a libvirt domain, and share them while it migrates; libvirt runs this
+    /// Attach, serve and detach the disks of a libvirt domain; libvirt runs this
     Hook(libvirt::Hook),
+    /// Tell the gateway whether a migrating domain has arrived; the hook runs this
+    #[command(hide = true)]
+    Witness(libvirt::Record),
 }
 
 impl Vhost {
@@ -47,6 +50,7 @@ impl Vhost {
                 options.done(format!("{volume} no longer has a socket"))
             }
             Action::Hook(hook) => hook.run(&directory),
+            Action::Witness(record) => libvirt::witness(&record),
             Action::List => options.show(&order(Order::List)?, |exports| {
                 let row = |it: &Export| [it.volume.clone(), it.socket.display().to_string()];
                 output::table(["VOLUME", "SOCKET"], exports.iter().map(row))

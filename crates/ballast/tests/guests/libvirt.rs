@@ -1,284 +1,199 @@
-//! Two real libvirt daemons, each with the hook and a gateway of its own. The disks' XML is taken
-//! from the page that operators copy it from.
+//! The hook attaches and detaches the disks of domains that start, stop and are saved.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
-use std::process::{Child, Command};
 
-use ballast_verify::cluster::{Cluster, Options, output_of};
+use ballast_verify::cluster::{Cluster, output_of};
 use serde_json::Value;
 
-use crate::machine::{AWAIT_PROGRESS, EMULATOR, GUEST, MEMORY_KIB, Machine, initrd};
-use crate::{LIMIT, MIB, PROGRAM, command, eventually, options, refused, sh};
+use crate::hypervisor::*;
+use crate::machine::AWAIT_REQUEST;
+use crate::raw::Raw;
+use crate::{LIMIT, MIB, command, eventually, refused, sh};
 
-const PAGE: &str = include_str!("../../../../docs/operating/libvirt.md");
-const HOOK: &str = include_str!("../../../../packaging/libvirt/hook");
+const CHANGED: &str = "since this domain was saved";
 
-/// A libvirt daemon, in namespaces in which it has its own `/etc/libvirt` and host name, and
-/// believes that it is not root. Its guests end with it.
-struct Hypervisor {
-    daemon: Child,
-    /// Stands for `/run/ballast` too.
-    dir: PathBuf,
+fn one_hypervisor() -> (Cluster, Hypervisor) {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let host = Hypervisor::start(&cluster, "gateway-0");
+    (cluster, host)
 }
 
-/// A script that runs QEMU as `Machine` does. libvirt can ask neither for one thread, nor for memory
-/// that is not a whole number of MiB.
-fn emulator() -> String {
-    let bytes = MEMORY_KIB << 10;
-    format!(
-        r#"#!/bin/sh
-        for word; do
-            shift
-            case $word in
-                tcg) word={EMULATOR} ;;
-                256 | size=262144k) word={MEMORY_KIB}K ;;
-                *:268435456*) word=${{word%268435456*}}{bytes}${{word#*268435456}} ;;
-            esac
-            set -- "$@" "$word"
-        done
-        QEMU_MODULE_DIR={GUEST}/qemu exec {GUEST}/qemu/qemu-system-x86_64 -L {GUEST}/qemu "$@""#
-    )
-}
-
-impl Hypervisor {
-    fn start(cluster: &Cluster, gateway: &str) -> Self {
-        let dir = cluster.scratch(gateway);
-        let script = |name: &str, text: &str| {
-            fs::create_dir_all(dir.join(name).parent().unwrap()).unwrap();
-            fs::write(dir.join(name), text).unwrap();
-            fs::set_permissions(dir.join(name), fs::Permissions::from_mode(0o755)).unwrap();
-        };
-        let (home, vhost) = (dir.display(), crate::path_of(cluster, gateway, "vhost"));
-        let nbd = crate::path_of(cluster, gateway, "nbd_socket");
-        let hook = HOOK.replace("hook --", &format!("hook --dir {home}/vhost --"));
-        script("etc/hooks/qemu.d/ballast", &hook);
-        script(
-            "libvirt/libvirtd.conf",
-            &format!("host_uuid = \"{:032x}\"\n", rand::random::<u128>()),
-        );
-        script("libvirt/qemu.conf", "stdio_handler = \"file\"\n");
-        script("../qemu", &emulator());
-        let line = format!(
-            "cd {home}; ln -s {vhost} vhost; ln -s {nbd} nbd.sock; PATH=$(dirname {PROGRAM}):$PATH:/usr/sbin
-            export HOME=$PWD XDG_{{CONFIG,CACHE}}_HOME=$PWD XDG_RUNTIME_DIR=$PWD
-            exec setpriv --pdeathsig KILL unshare --map-root-user --mount --uts --pid --kill-child --mount-proc \
-                sh -ec 'hostname {gateway}; mount --bind etc /etc/libvirt
-                    unshare --map-user=nobody --map-group=nogroup libvirtd'"
-        );
-        let hypervisor = Self { daemon: command(cluster, &line).spawn().unwrap(), dir };
-        eventually("libvirt", || output_of(&mut hypervisor.virsh("list")).ok());
-        hypervisor
-    }
-
-    fn uri(&self) -> String {
-        format!("qemu+unix:///session?socket={}/libvirt/libvirt-sock", self.dir.display())
-    }
-
-    fn virsh(&self, line: &str) -> Command {
-        let mut command = Command::new("virsh");
-        command.args(["--connect", &self.uri(), line]);
-        command
-    }
-
-    /// Writes the XML of a domain with this disk, and returns its path.
-    fn domain(&self, cluster: &Cluster, disk: &str) -> String {
-        let (home, initrd) = (self.dir.display(), initrd(cluster));
-        let xml = format!(
-            "<domain type='qemu'>
-              <name>vm1</name>
-              <uuid>00000000-0000-4000-8000-000000000001</uuid>
-              <memory unit='MiB'>256</memory>
-              <vcpu>2</vcpu>
-              {}
-              <os>
-                <type arch='x86_64' machine='pc'>hvm</type>
-                <kernel>{GUEST}/kernel</kernel>
-                <initrd>{}</initrd>
-                <cmdline>console=ttyS0 quiet no_timer_check</cmdline>
-              </os>
-              <features><acpi/></features>
-              <devices>
-                <emulator>{}</emulator>
-                {}
-                <serial type='unix'><source mode='bind' path='{home}/console'/></serial>
-                <controller type='usb' model='none'/>
-                <memballoon model='none'/>
-              </devices>
-            </domain>",
-            example("<memoryBacking>"),
-            initrd.display(),
-            cluster.scratch("qemu").display(),
-            disk.replace("/run/ballast", &home.to_string()),
-        );
-        fs::write(self.dir.join("vm1.xml"), xml).unwrap();
-        format!("{home}/vm1.xml")
-    }
-
-    /// The command that moves the domain from here to `target`.
-    fn migrate(&self, cluster: &Cluster, target: &Self, disk: &str) -> Command {
-        let (xml, socket) = (target.domain(cluster, disk), target.dir.join("migration"));
-        let pause = "migrate-setmaxdowntime vm1 2000";
-        let (uri, socket) = (target.uri(), socket.display());
-        self.virsh(&format!("{pause}; migrate --live vm1 {uri} unix://{socket} --xml {xml}"))
-    }
-
-    fn console(&self) -> Machine {
-        Machine::at_console(&self.dir.join("console"))
-    }
-}
-
-impl Drop for Hypervisor {
-    fn drop(&mut self) {
-        let _ = self.daemon.kill().and_then(|()| self.daemon.wait());
-    }
-}
-
-/// The page's block of XML that has this in it.
-fn example(words: &str) -> &'static str {
-    let mut blocks = PAGE.split("```").filter_map(|block| block.strip_prefix("xml\n"));
-    blocks.find(|block| block.contains(words)).unwrap()
-}
-
-/// Gives the line that runs a step of the hook, and writes to `xml` a domain with the disk `vm1` on the first gateway.
-fn hook_without_libvirt(cluster: &Cluster) -> impl Fn(&str) -> String {
-    let vhost = crate::path_of(cluster, "gateway-0", "vhost");
-    let disk = example("vhostuser").replace("/run/ballast/vhost", &vhost);
-    fs::write(cluster.scratch("xml"), format!("<domain><uuid>1</uuid>{disk}</domain>")).unwrap();
-    move |step| format!("{PROGRAM} vhost hook --dir {vhost} -- vm1 {step}")
-}
-
-fn is_shared(cluster: &Cluster) -> bool {
-    cluster.json::<Value>("volume info vm1").unwrap()["shared"] == true
-}
-
-#[track_caller]
-fn assert_open_only_on(cluster: &Cluster, gateway: &str) {
-    let volume: Value = cluster.json("volume info vm1").unwrap();
-    let open_on = volume["open_on"].as_array().unwrap();
-    assert!(volume["shared"] == false && open_on.len() == 1, "{volume}");
-    assert!(open_on[0].as_str().unwrap().starts_with(gateway), "{volume}");
-}
-
-#[test]
-fn a_writing_guest_migrates_there_and_back_with_only_the_hook_to_help() {
-    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
-    cluster.create_volume("vm1", 256 * MIB).unwrap();
-    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
-    let disk = example("vhostuser");
-    output_of(
-        &mut here.virsh(&format!("create --validate --paused {}", here.domain(&cluster, disk))),
-    )
-    .unwrap();
-    let mut machine = here.console();
-    output_of(&mut here.virsh("resume vm1")).unwrap();
-    machine.await_success();
-    machine.begin_writing();
-    machine.begin_reading();
-
-    // The target gives up as it prepares the domain.
-    let fragile = disk.replace("enabled='yes' timeout='1'", "enabled='no'");
-    refused(&mut here.migrate(&cluster, &there, &fragile), "would hang if the gateway restarted");
-    assert_open_only_on(&cluster, "gateway-0");
-
-    for (source, target, gateway) in [(&here, &there, "gateway-1"), (&there, &here, "gateway-0")] {
-        output_of(&mut source.migrate(&cluster, target, disk)).unwrap();
-        assert_open_only_on(&cluster, gateway);
-        machine = target.console();
-        machine.run(AWAIT_PROGRESS);
-    }
-    cluster.restart("gateway-0").unwrap();
-    machine.run(AWAIT_PROGRESS);
-    machine.stop_and_reboot_and_check();
+fn write(word: &str) -> String {
+    format!("echo {word} | dd of=/dev/vda bs=4k conv=sync oflag=direct")
 }
 
 #[test]
 fn an_nbd_disk_that_libvirt_has_weakened_is_refused_and_the_one_on_the_page_is_not() {
-    let cluster = crate::start();
-    cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let host = Hypervisor::start(&cluster, "gateway-0");
+    let (cluster, host) = one_hypervisor();
     let disk = example("protocol='nbd'");
     let weakened = disk
         .replace(" error_policy='stop'", "")
         .replace("</source>", "<reconnect delay='600'/></source>");
-    let create =
-        |options, disk| host.virsh(&format!("create {options} {}", host.domain(&cluster, disk)));
-    refused(&mut create("", &weakened), "libvirt before 9.2 drops <reconnect>");
+    let create = format!("create {}", host.domain(&cluster, &weakened));
+    refused(&mut host.virsh(&create), "libvirt before 9.2 drops <reconnect>");
 
-    // The end of a domain undoes no sharing but a migration's.
+    // The end of a domain undoes no sharing.
     cluster.run("volume share vm1").unwrap();
-    output_of(&mut create("--validate --paused", disk)).unwrap();
-    output_of(&mut host.virsh("destroy vm1")).unwrap();
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+    host.run("destroy vm1");
     assert_eq!(cluster.json::<Value>("volume info vm1").unwrap()["shared"], true);
 }
 
 #[test]
-fn a_domain_on_nbd_migrates_with_the_hook_too() {
-    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
-    cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
-    let disk = example("protocol='nbd'");
-    let create = format!("create --paused {}", here.domain(&cluster, disk));
-    output_of(&mut here.virsh(&create)).unwrap();
-    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
-    eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
-    assert_open_only_on(&cluster, "gateway-1");
-}
-
-#[test]
-fn a_migration_that_is_offline_or_fails_early_lets_no_second_vm_start() {
-    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
-    cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let [here, there] = ["gateway-0", "gateway-1"].map(|name| Hypervisor::start(&cluster, name));
-    let disk = example("vhostuser");
-    let define = format!("define {}; start --paused vm1", here.domain(&cluster, disk));
-    output_of(&mut here.virsh(&define)).unwrap();
-
-    let (uri, xml) = (there.uri(), there.domain(&cluster, disk));
-    let offline = format!("migrate --offline --persistent vm1 {uri} --xml {xml}");
-    output_of(&mut here.virsh(&offline)).unwrap();
-    assert_open_only_on(&cluster, "gateway-0");
-    // Whether QEMU then fails or waits for its disk, it does not get it.
-    _ = output_of(&mut there.virsh("start --paused vm1"));
-    assert_open_only_on(&cluster, "gateway-0");
-    _ = output_of(&mut there.virsh("destroy vm1"));
-
-    // This is all that the target hears of a migration that fails early.
-    let vhost = there.dir.join("vhost");
-    let hook = format!("{PROGRAM} vhost hook --dir {} -- vm1 migrate <{xml}", vhost.display());
-    sh(&cluster, &hook);
-    assert_open_only_on(&cluster, "gateway-0");
-    output_of(&mut there.virsh("start --paused vm1")).unwrap_err();
-    eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
-    assert_open_only_on(&cluster, "gateway-0");
-}
-
-#[test]
-fn the_end_of_a_migration_outlasts_an_absent_gateway_and_absent_monitors() {
-    let cluster = crate::start();
-    cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let hook = hook_without_libvirt(&cluster);
-    for absent in [vec!["gateway-0".into()], cluster.names("monitor")] {
-        sh(&cluster, &format!("{} <xml >arrived; {} <arrived", hook("migrate"), hook("prepare")));
-        assert!(is_shared(&cluster));
-        absent.iter().for_each(|name| cluster.kill(name).unwrap());
-        output_of(&mut command(&cluster, &format!("{} <arrived", hook("release")))).unwrap_err();
-        absent.iter().for_each(|name| cluster.restart(name).unwrap());
-        cluster.wait_healthy(LIMIT).unwrap();
-        eventually("the sharing to end", || (!is_shared(&cluster)).then_some(()));
+fn a_disk_is_attached_however_its_address_is_spelt() {
+    let (cluster, host) = one_hypervisor();
+    sh(&cluster, "ln -s gateway-0 link");
+    let link = cluster.scratch("link");
+    let linked = |words| example(words).replace("/run/ballast", link.to_str().unwrap());
+    let port = cluster.uri(0, "").split([':', '/']).nth(4).unwrap().to_owned();
+    let socket = "transport='unix' socket='/run/ballast/nbd.sock'";
+    let tcp = example("protocol='nbd'").replace(socket, &format!("name='127.0.0.1' port='{port}'"));
+    for disk in [linked("vhostuser"), linked("protocol='nbd'"), tcp] {
+        output_of(&mut host.create(&cluster, &disk)).unwrap();
+        assert_only_on(&cluster, "gateway-0");
+        host.run("destroy vm1");
+        assert_eq!(attachments(&cluster), [""; 0], "{disk}");
     }
 }
 
 #[test]
-fn a_start_just_after_a_migration_that_failed_early_never_has_the_volume_shared() {
+fn a_volume_that_only_an_images_header_names_is_checked_too() {
+    let (cluster, host) = one_hypervisor();
+    let backing = format!("nbd+unix:///vm1?socket={}/nbd.sock", host.dir.display());
+    sh(&cluster, &format!("qemu-img create -f qcow2 -F raw -b '{backing}' gateway-0/top.qcow2"));
+    let disk = "<disk type='file'><driver name='qemu' type='qcow2' error_policy='stop'/>
+        <source file='/run/ballast/top.qcow2'/><target dev='vda' bus='virtio'/></disk>";
+    refused(
+        &mut host.create(&cluster, &disk.replace("'stop'", "'report'")),
+        "would give I/O errors",
+    );
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+}
+
+#[test]
+fn a_domain_uses_an_operators_attachment_by_the_token_in_its_sockets_path() {
+    let (cluster, host) = one_hypervisor();
+    let attached: Value = cluster.json("volume attach vm1 --holder operator").unwrap();
+    refused(&mut host.create(&cluster, example("vhostuser")), "is attached to operator");
+
+    let disk = example("vhostuser").replace("vm1", attached["export"].as_str().unwrap());
+    let mut machine = host.boot(&cluster, &disk);
+    machine.run(&format!("[ $(cat /sys/block/vda/serial) = vm1 ] && {}", write("new")));
+    cluster.run("volume detach vm1 --holder operator").unwrap();
+    machine.run(&format!("{} & {AWAIT_REQUEST}", write("old")));
+    eventually("a refusal", || cluster.log("gateway-0").contains("end the VM").then_some(()));
+    Raw::open(&cluster.uri(0, "vm1")).unwrap().assert_holds(0, b"new");
+}
+
+#[test]
+fn a_disk_that_was_unplugged_is_detached_when_its_domain_ends() {
+    let (cluster, host) = one_hypervisor();
+    let _machine = host.boot(&cluster, example("protocol='nbd'"));
+    host.run("detach-disk vm1 vda");
+    eventually("the disk to go", || (!host.run("dumpxml vm1").contains("<disk")).then_some(()));
+    host.run("destroy vm1");
+    assert_eq!(attachments(&cluster), [""; 0]);
+}
+
+#[test]
+fn the_end_of_a_domain_outlasts_an_absent_gateway_and_absent_monitors() {
     let cluster = crate::start();
     cluster.create_volume("vm1", 64 * MIB).unwrap();
-    let hook = hook_without_libvirt(&cluster);
-    let (migrate, prepare) = (hook("migrate"), hook("prepare"));
-    sh(&cluster, &format!("{migrate} <xml >earlier; {prepare} <xml"));
-    assert!(!is_shared(&cluster));
-    // Nor if the host's own definition came by an earlier migration.
-    sh(&cluster, &format!("{migrate} <earlier; {prepare} <earlier"));
-    assert!(!is_shared(&cluster));
+    let hook = hook_without_libvirt(&cluster, "gateway-0", example("vhostuser"));
+    for absent in [vec!["gateway-0".into()], cluster.names("monitor")] {
+        sh(&cluster, &format!("{} <xml", hook("prepare")));
+        assert_eq!(attachments(&cluster), ["gateway-0 writer"]);
+        absent.iter().for_each(|name| cluster.kill(name).unwrap());
+        output_of(&mut command(&cluster, &format!("{} <xml", hook("release")))).unwrap_err();
+        absent.iter().for_each(|name| cluster.restart(name).unwrap());
+        cluster.wait_healthy(LIMIT).unwrap();
+        eventually("the attachment to end", || attachments(&cluster).is_empty().then_some(()));
+    }
+}
+
+/// Its first hypervisor is out of touch, and its successor has come and gone by the time that it is back.
+fn a_replaced_domain_never_writes_again(
+    disk: &str,
+    is_refused: impl Fn(&Cluster, &Hypervisor) -> bool,
+) {
+    let (cluster, [here, there]) = two_hypervisors();
+    let mut old = here.boot(&cluster, disk);
+    old.run(&write("one"));
+    refused(&mut there.create(&cluster, disk), "is attached to domain");
+
+    cluster.pause("gateway-0").unwrap();
+    old.run(&format!("{} & {AWAIT_REQUEST}", write("old")));
+    there.boot(&cluster, disk).run(&write("new"));
+    there.run("destroy vm1");
+    cluster.resume("gateway-0").unwrap();
+    eventually("a refusal", || is_refused(&cluster, &here).then_some(()));
+    eventually("the volume", || Raw::open(&cluster.uri(1, "vm1")).ok()).assert_holds(0, b"new");
+
+    // A fresh start on the first hypervisor needs no operator either.
+    here.run("destroy vm1");
+    here.boot(&cluster, disk).run(&format!("[ $(head -c 3 /dev/vda) = new ] && {}", write("two")));
+    assert_only_on(&cluster, "gateway-0");
+}
+
+#[test]
+fn a_domain_on_vhost_user_blk_that_was_started_elsewhere_never_writes_again() {
+    a_replaced_domain_never_writes_again(example("vhostuser"), |cluster, _| {
+        cluster.log("gateway-0").contains("end the VM")
+    });
+}
+
+#[test]
+fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());
+    let restore = |host: &Hypervisor| {
+        host.virsh(&format!("restore {image} --xml {}", host.domain(&cluster, disk)))
+    };
+    here.boot(&cluster, disk).run(&write("one"));
+    cluster.run("snapshot create vm1@early").unwrap();
+    let save = format!("save vm1 {image}");
+    here.run(&save);
+    assert_eq!(attachments(&cluster), [""; 0]);
+    Raw::open(&cluster.uri(0, "vm1")).unwrap().assert_holds(0, b"one");
+    output_of(&mut restore(&there)).unwrap();
+    there.console().run(&write("two"));
+    there.run(&save);
+
+    let changes: [&dyn Fn(); 3] = [
+        &|| assert_eq!(Raw::open(&cluster.uri(1, "vm1")).unwrap().write(0, b"tool"), 0),
+        &|| drop(cluster.run("snapshot rollback vm1@early --yes").unwrap()),
+        &|| {
+            there.boot(&cluster, disk).run(&write("afresh"));
+            there.run("destroy vm1");
+        },
+    ];
+    for change in changes {
+        change();
+        // The release that follows a refusal must not make the next attempt pass.
+        for host in [&here, &here, &there] {
+            refused(&mut restore(host), CHANGED);
+        }
+        output_of(&mut there.create(&cluster, disk)).unwrap();
+        there.run(&save);
+    }
+}
+
+#[test]
+fn a_domain_whose_disk_had_no_attachment_is_saved_and_restored() {
+    let (cluster, host) = one_hypervisor();
+    let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+    host.run("destroy vm1");
+    host.without_hook(|| host.boot(&cluster, disk)).run(&write("one"));
+    host.run(&format!("save vm1 {image}"));
+
+    // Nor is it spoilt by a restore that fails for another reason.
+    let (socket, aside) = (host.dir.join("console"), host.dir.join("aside"));
+    fs::create_dir(&socket).unwrap();
+    output_of(&mut host.virsh(&format!("restore {image}"))).unwrap_err();
+    fs::rename(socket, aside).unwrap();
+    host.run(&format!("restore {image}"));
+    host.console().run(&write("two"));
+    assert_only_on(&cluster, "gateway-0");
 }

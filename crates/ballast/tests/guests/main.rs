@@ -12,12 +12,14 @@ mod common;
 mod containers;
 mod forgotten;
 mod full;
+mod hypervisor;
 mod initiator;
 mod isolation;
 mod keeper;
 mod large;
 mod late;
 mod libvirt;
+mod libvirt_migration;
 mod machine;
 mod migration;
 #[path = "../common/needs.rs"]

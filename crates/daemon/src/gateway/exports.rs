@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use ballast_vhost::Slots;
-use ballast_wire::control::Migration;
+use ballast_wire::control::DomainStep;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -21,10 +21,12 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+use super::domains::{self, Use};
 use super::keeper::Keepers;
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
-use super::{migration, reload, vhost_lobby};
+use super::signpost::Signpost;
+use super::{notes, reload, vhost_lobby};
 use crate::config::GatewayConfig;
 
 const CONTROL: &str = "control";
@@ -42,8 +44,10 @@ pub enum Order {
     Add(String),
     /// Stops serving it.
     Remove(String),
-    /// Shares it for a live migration, or ends that.
-    Migrate(String, Migration),
+    /// Attaches a volume for one of libvirt's domains.
+    Begin(Use, DomainStep),
+    /// Passes on the note that the domain has ended.
+    End(Use),
     /// Changes nothing.
     List,
 }
@@ -60,7 +64,9 @@ pub struct Export {
 /// Gives an order to the gateway that serves `directory`.
 pub fn order(directory: &Path, order: &Order) -> anyhow::Result<Vec<Export>> {
     let mut socket = std::os::unix::net::UnixStream::connect(control_socket(directory))
-        .with_context(|| format!("no gateway serves vhost-user-blk in {}", directory.display()))?;
+        .with_context(|| {
+            format!("no running gateway has {} as its `vhost` directory", directory.display())
+        })?;
     socket.set_read_timeout(Some(ORDER_LIMIT))?;
     writeln!(socket, "{}", serde_json::to_string(order)?)?;
     let mut answer = String::new();
@@ -84,6 +90,10 @@ impl Exports {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot make {}", directory.display()))?;
         let control = listen_unix(&control_socket(directory))?;
+        let nbd_socket = config.nbd_socket.as_ref().map(std::path::absolute).transpose()?;
+        Signpost { nbd_socket, nbd: config.nbd }
+            .put_up(directory)
+            .with_context(|| format!("cannot write in {}", directory.display()))?;
         let slots = if config.vhost_memory_slots { Slots::Offered } else { Slots::Withheld };
         Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new(), slots })
     }
@@ -108,18 +118,17 @@ impl Exports {
     }
 
     async fn serve(&mut self, lanes: &Arc<Lanes>) {
-        let found = fs::read_dir(&self.directory).into_iter().flatten().flatten();
-        let names: Vec<_> =
-            found.filter_map(|entry| entry.file_name().into_string().ok()).collect();
-        for volume in names.iter().filter_map(|name| name.strip_suffix(SUFFIX)) {
-            if let Err(error) = self.listen(volume, lanes) {
+        for volume in notes::list(&self.directory, SUFFIX) {
+            if let Err(error) = self.listen(&volume, lanes) {
                 tracing::warn!(volume, "{error:#}");
             }
         }
         reload::close_unclaimed_listeners();
         loop {
-            let Ok(socket) = timeout(migration::REPEAT_EVERY, accept(&self.control)).await else {
-                migration::repeat_an_end(&self.directory, lanes).await;
+            let Ok(socket) = timeout(domains::REPEAT_EVERY, accept(&self.control)).await else {
+                if let Err(error) = domains::repeat_ends(&self.directory, lanes).await {
+                    tracing::warn!("{error:#}");
+                }
                 continue;
             };
             if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(socket, lanes)).await {
@@ -150,9 +159,8 @@ impl Exports {
                 task.with_context(|| format!("{volume:?} is not exported"))?.abort();
                 Ok(fs::remove_file(self.path(&volume))?)
             }
-            Order::Migrate(volume, step) => {
-                migration::take_step(&self.directory, lanes, &volume, step).await
-            }
+            Order::Begin(wanted, step) => wanted.attach(&self.directory, lanes, step).await,
+            Order::End(ended) => ended.detach(&self.directory, lanes).await,
             Order::Add(_) | Order::List => Ok(()),
         }
     }

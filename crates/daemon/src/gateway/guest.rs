@@ -107,6 +107,11 @@ pub trait Guest: Send {
         false
     }
 
+    /// Whether all its requests come from a guest's own memory, so that none can be QEMU's copy of a disk.
+    fn has_only_guests_requests(&self) -> bool {
+        false
+    }
+
     /// Whether it waits for something that no event announces, and so needs a turn from time to time.
     fn needs_polling(&self) -> bool {
         false

@@ -12,14 +12,14 @@ use ballast_gateway::{ClientId, Cost, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
-use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, Migration};
+use ballast_wire::control::{AttachError, DomainStep, Grant, Listing};
 use ballast_wire::old_disks::KeptProofs;
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::guest::Guest;
-use super::lane::{Lane, Order};
+use super::lane::{Lane, Order, Witnesses};
 use super::probe::Route;
 use super::reload::Standing;
 use super::writer::Writer;
@@ -27,7 +27,6 @@ use crate::config::GatewayConfig;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
-const CLOSE_LIMIT: Duration = Duration::from_secs(5);
 const CLOSE_POLL: Duration = Duration::from_millis(50);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
@@ -125,21 +124,7 @@ impl Lanes {
         answered(described).await
     }
 
-    /// Waits for a moment for the side that has left to close the volume.
-    pub async fn migrate(&self, volume: &str, step: Migration) -> Result<(), AttachError> {
-        let deadline = Instant::now() + CLOSE_LIMIT;
-        loop {
-            let (volume, (reply, taken)) = (volume.to_owned(), oneshot::channel());
-            self.lane_handles[0].tell(move |lane, now| lane.migrate(now, volume, step, reply));
-            match answered(taken).await {
-                Err(AttachError::Migrating) if Instant::now() < deadline => sleep(CLOSE_POLL).await,
-                result => return result.map(drop),
-            }
-        }
-    }
-
     /// Attaches a volume for the domain with the UUID `holder`, or detaches it.
-    #[expect(dead_code, reason = "the hook is yet to use it")]
     pub async fn domain_step(
         &self,
         volume: &str,
@@ -290,10 +275,12 @@ fn spawn(
     }
     let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
     let (lane_handle, orders) = reactor.mailbox();
+    let witnesses =
+        config.vhost.clone().map(|directory| Witnesses { directory, lane: lane_handle.clone() });
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        if let Err(error) =
-            Lane::new(gateway, reactor, writer, pool, route).run(&orders, &keyring, proof_file)
-        {
+        let mut own = Lane::new(gateway, reactor, writer, pool, route);
+        own.witnesses = witnesses;
+        if let Err(error) = own.run(&orders, &keyring, proof_file) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);
         }

@@ -220,6 +220,10 @@ impl Guest for Connection {
         self.device.is_migrating()
     }
 
+    fn has_only_guests_requests(&self) -> bool {
+        true
+    }
+
     fn needs_polling(&self) -> bool {
         self.device.has_withheld_answers()
     }

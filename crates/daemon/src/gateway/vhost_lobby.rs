@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use ballast_vhost::{Device, Slots};
-use ballast_wire::control::AttachError::{Forbidden, InUse, Unknown};
+use ballast_wire::control::AttachError::{Ended, Forbidden, InUse, Unknown};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -91,7 +91,7 @@ async fn open(
     lanes: &Lanes,
     place: OwnedSemaphorePermit,
 ) -> anyhow::Result<Claim> {
-    let (mut place, mut has_warned, mut is_in_doubt) = (Some(place), false, false);
+    let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
     let loss = loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
@@ -121,14 +121,26 @@ async fn open(
         if rest(socket, device).await? {
             return Err(refusal.into());
         }
-        if !std::mem::replace(&mut has_warned, true) {
-            tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}");
+        if std::mem::replace(&mut logged, refusal.to_string()) != logged {
+            log_wait(volume, &refusal);
         }
     };
     // If it were dropped, QEMU would connect afresh and get that volume.
     tracing::error!(volume, "a vhost-user-blk guest's volume {loss}: end the VM");
     while !rest(socket, device).await? {}
     bail!("its volume {loss}")
+}
+
+fn log_wait(volume: &str, refusal: &OpenError) {
+    match refusal {
+        OpenError::Attach(Ended) => {
+            tracing::error!(
+                volume,
+                "a vhost-user-blk guest has lost its volume, so end the VM: {refusal}"
+            )
+        }
+        _ => tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}"),
+    }
 }
 
 /// Whether its writes would land on a successor's.

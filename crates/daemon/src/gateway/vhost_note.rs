@@ -3,18 +3,16 @@
 //! If its keeper has been killed, a QEMU that reconnects starts the rings even of a guest that has
 //! migrated. To migrate, the guest must have had its volume shared or taken over, and either raises
 //! the volume's revision. So a guest is known to be still here if the revision is as it was noted.
-//!
-//! The note is the target of a symbolic link. Guests can write in that directory, and nothing that
-//! they put in a link's place can make us block, or write elsewhere.
 
+use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::symlink;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use ballast_vhost::Device;
 use ballast_wire::control::Grant;
 use socket2::SockRef;
+
+use super::notes;
 
 pub struct Note {
     path: PathBuf,
@@ -41,7 +39,7 @@ impl Note {
         // Opening the volume again may have raised it by one.
         let revisions = [grant.revision, grant.revision.wrapping_sub(1)];
         let is_noted = |text| revisions.iter().any(|&it| text == describe(device, grant, it));
-        grant.exclusive && fs::read_link(&self.path).is_ok_and(is_noted)
+        grant.exclusive && notes::read(&self.path).is_some_and(is_noted)
     }
 
     /// To be called before requests are taken. A guest whose rings are stopped may have left.
@@ -50,14 +48,11 @@ impl Note {
             return Ok(());
         }
         self.noted = Some(grant.revision);
-        let draft = self.path.with_extension("draft");
-        _ = fs::remove_file(&draft);
-        symlink(describe(device, grant, grant.revision), &draft)?;
-        fs::rename(draft, &self.path)
+        notes::write(&self.path, &describe(device, grant, grant.revision))
     }
 }
 
-fn describe(device: &Device, grant: &Grant, revision: u64) -> PathBuf {
+fn describe(device: &Device, grant: &Grant, revision: u64) -> String {
     let (volume, exclusive, memory) = (grant.volume, grant.exclusive, device.memory_identity());
-    format!("volume {volume} revision {revision} exclusive {exclusive} memory {memory:?}").into()
+    format!("volume {volume} revision {revision} exclusive {exclusive} memory {memory:?}")
 }

@@ -140,7 +140,7 @@ impl Turn<'_, '_> {
         let (id, volume) = find(state, lane, &asked.name)?;
         if state.gateways[&lane].last_step == token {
             let behind = self.gateways.tell_of_doors(self.world, id, self.commands);
-            return Ok((behind.is_empty() || step == DomainStep::Release).then(|| listing(volume)));
+            return Ok((behind.is_empty() || step.is_end()).then(|| listing(volume)));
         }
         let hindrances = state.hindrances(volume, lane.number, holder, step)?;
         self.abandon(id, volume, &hindrances.attachments, since)?;

@@ -20,7 +20,7 @@ pub enum Saved {
     /// It has never had an attachment, or an operator has vouched for it since.
     #[default]
     Unknown,
-    /// Nothing has changed it since this domain was released.
+    /// Nothing has changed it since this domain was saved.
     Current(String),
     Outdated,
 }
@@ -58,7 +58,7 @@ impl State {
         holder: &str,
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
-        if step == DomainStep::Release || volume.is_shared() {
+        if step.is_end() || volume.is_shared() {
             return Ok(Hindrances::default());
         }
         volume.admits(None)?;
@@ -110,8 +110,7 @@ impl State {
         self.gateway_mut(lane).last_step = token;
         // bar: the domain's last instance here has ended, so the bar on this gateway is lifted.
         match (step, own) {
-            (DomainStep::Release, Some(own)) => self.release_domain(id, own),
-            (DomainStep::Release, None) => {}
+            _ if step.is_end() => self.release_domain(id, gateway, own, holder, step),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
             (_, own) => {
@@ -122,15 +121,30 @@ impl State {
         }
     }
 
-    fn release_domain(&mut self, id: VolumeId, number: u64) {
-        let ended = self.end_attachment(id, number).expect("it stands");
+    fn release_domain(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        own: Option<u64>,
+        holder: String,
+        step: DomainStep,
+    ) {
+        let ended = own.and_then(|number| self.end_attachment(id, number));
+        let was_owner = ended.as_ref().is_some_and(Attachment::is_owner);
         let volume = self.volume_mut(id);
-        let is_here = |lane: &GatewayId| Some(lane.number) == ended.gateway;
-        let was_alone = ended.is_owner() || volume.holders.keys().all(is_here);
-        if was_alone && volume.attachments.owner().is_none() && !volume.is_shared() {
-            volume.attachments.saved = Saved::Current(ended.holder.clone());
+        let is_alone = volume.holders.keys().all(|lane| lane.number == gateway);
+        let was_the_writer = match step {
+            // One that has lost its attachment has been replaced.
+            DomainStep::Save { was_attached: true } => was_owner || ended.is_some() && is_alone,
+            DomainStep::Save { was_attached: false } => is_alone,
+            _ => false,
+        };
+        if was_the_writer && volume.attachments.owner().is_none() && !volume.is_shared() {
+            volume.attachments.saved = Saved::Current(holder);
+            // A lane that has it open must ask before it writes again.
+            self.revise_doors(id);
         }
-        if ended.is_owner() {
+        if was_owner {
             self.pass_to_target(id);
         }
     }

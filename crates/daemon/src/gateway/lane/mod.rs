@@ -4,6 +4,7 @@
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
 mod arrivals;
+mod takeover;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -14,9 +15,7 @@ use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket}
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{
-    self, AttachError, DomainStep, Grant, Listing, Migration, Tenure, split_token,
-};
+use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, Tenure, split_token};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -27,6 +26,7 @@ use super::probe::{self, Route};
 use super::reload::{Kept, Standing};
 use super::writer::{Writer, Written};
 use arrivals::Newcomer;
+pub use takeover::Witnesses;
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -62,6 +62,7 @@ struct Seat {
 pub struct Lane {
     pub gateway: Gateway,
     pub reactor: Reactor,
+    pub witnesses: Option<Witnesses>,
     writer: Writer,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
@@ -113,6 +114,7 @@ impl Lane {
         Self {
             gateway,
             reactor,
+            witnesses: None,
             writer,
             reservations: FxHashMap::default(),
             seats: FxHashMap::default(),
@@ -216,10 +218,6 @@ impl Lane {
         reply: Reply<Listing>,
     ) {
         self.descriptions.insert(self.gateway.describe(now, volume, host), reply);
-    }
-
-    pub fn migrate(&mut self, now: Time, volume: String, step: Migration, reply: Reply<Listing>) {
-        self.descriptions.insert(self.gateway.migrate(now, volume, step), reply);
     }
 
     pub fn domain_step(
@@ -506,10 +504,7 @@ impl Lane {
             }
             Event::Resized { client, size } => self.resize(client, size),
             Event::HostsChanged { client } => self.show_grant(client),
-            Event::TakingOver { client } => {
-                self.gateway.name_writer(now, client, control::Writer::Unknown);
-                self.stirred = true;
-            }
+            Event::TakingOver { client } => self.find_writer(now, client),
             Event::Dropped { client } => _ = self.forget(client),
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);

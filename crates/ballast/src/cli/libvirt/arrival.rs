@@ -2,19 +2,20 @@
 //!
 //! libvirt does not say. It calls the hook with `migrate`, and for a live migration with `prepare` a
 //! moment later. But a migration that is offline, or that fails early, ends with no further call, and
-//! the next `prepare` is then an ordinary start, for which nothing may be shared.
+//! the next `prepare` is then an ordinary start, which must not stand beside a guest that runs elsewhere.
 //!
 //! At `migrate` a hook may edit the definition that has come. So that one gets a ticket, which no
 //! definition that the host already had can show.
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use roxmltree::{Document, Node};
+
+use super::daemon::definitions;
 
 /// The longest that libvirt is expected to take from one call to the next.
 const PREPARE_WITHIN: Duration = Duration::from_secs(30);
@@ -50,14 +51,20 @@ impl<'a> Arrival<'a> {
         _ = fs::remove_file(&self.believed);
     }
 
-    /// To be asked once, as the domain is prepared.
+    /// To be asked as the domain is prepared. A machine with two gateways may have two hooks, and both ask.
     pub fn is_believed(&self, domain: &Document) -> anyhow::Result<bool> {
-        let has_ticket = fs::read_to_string(&self.announced)
-            .is_ok_and(|ticket| ticket_of(domain).and_then(|it| it.text()) == Some(&ticket));
+        let has_ticket_in = |note| {
+            fs::read_to_string(note)
+                .is_ok_and(|ticket| ticket_of(domain).and_then(|it| it.text()) == Some(&ticket))
+        };
+        if has_ticket_in(&self.believed) {
+            return Ok(true);
+        }
+        let has_ticket = has_ticket_in(&self.announced);
         let modified = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
         let is_live = modified(&self.announced).is_some_and(|announced| {
             // An offline migration saves the definition. A live one does so only at its end.
-            let is_saved = self.definitions().iter().any(|it| modified(it) >= Some(announced));
+            let is_saved = definitions(self.name).iter().any(|it| modified(it) >= Some(announced));
             has_ticket && !is_saved && announced.elapsed().unwrap_or_default() < PREPARE_WITHIN
         });
         if is_live {
@@ -68,10 +75,11 @@ impl<'a> Arrival<'a> {
         Ok(is_live)
     }
 
-    /// Once QEMU runs, its arguments show the truth. On an error libvirt stops it, and releases the domain.
-    pub fn confirm(&self) -> anyhow::Result<()> {
+    /// Says whether the domain is arriving. Once QEMU runs, its arguments show the truth. On an error
+    /// libvirt stops it, and releases the domain.
+    pub fn confirm(&self) -> anyhow::Result<bool> {
         if fs::remove_file(&self.believed).is_err() {
-            return Ok(());
+            return Ok(false);
         }
         let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
         let mut lines =
@@ -83,20 +91,7 @@ impl<'a> Arrival<'a> {
              it is not, start it again",
             self.name
         );
-        Ok(())
-    }
-
-    /// Where the system's libvirt keeps the domain's XML, and where a user's would.
-    fn definitions(&self) -> Vec<PathBuf> {
-        // A hook inherits little of the daemon's environment.
-        let daemon =
-            fs::read_to_string(format!("/proc/{}/environ", parent_id())).unwrap_or_default();
-        let variable =
-            |name| daemon.split('\0').find_map(|it| it.strip_prefix(name)).map(Path::new);
-        let users = variable("XDG_CONFIG_HOME=").map(Path::to_owned);
-        let users = users.or_else(|| Some(variable("HOME=")?.join(".config")));
-        let roots = [PathBuf::from("/etc")].into_iter().chain(users);
-        roots.map(|root| root.join(format!("libvirt/qemu/{}.xml", self.name))).collect()
+        Ok(true)
     }
 }
 

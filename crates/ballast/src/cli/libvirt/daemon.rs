@@ -1,0 +1,106 @@
+//! The files of the libvirt daemon that has called the hook. A hook must not call libvirt back.
+
+use std::fs;
+use std::os::unix::process::parent_id;
+use std::path::{Path, PathBuf};
+
+use ballast_daemon::gateway::handover::Stage;
+use roxmltree::{Document, Node};
+use serde::{Deserialize, Serialize};
+
+use super::disks::child;
+
+/// Where the system's libvirt keeps a domain's XML, and where a user's would.
+pub fn definitions(domain: &str) -> Vec<PathBuf> {
+    let users = variable("XDG_CONFIG_HOME").or_else(|| Some(variable("HOME")?.join(".config")));
+    let roots = [PathBuf::from("/etc")].into_iter().chain(users);
+    roots.map(|root| root.join(format!("libvirt/qemu/{domain}.xml"))).collect()
+}
+
+/// A hook inherits little of the daemon's environment.
+fn variable(name: &str) -> Option<PathBuf> {
+    let all = fs::read_to_string(format!("/proc/{}/environ", parent_id())).ok()?;
+    all.split('\0').find_map(|it| it.strip_prefix(name)?.strip_prefix('=')).map(PathBuf::from)
+}
+
+/// The file in which libvirt records a running domain's state. It does so before each step of a migration.
+#[derive(clap::Args)]
+pub struct Record {
+    pub path: PathBuf,
+    /// QEMU's, which tells this run of the domain from the next
+    pub pid: String,
+}
+
+/// Why a domain has stopped.
+#[derive(Clone, Copy, PartialEq, Deserialize, Serialize)]
+pub enum Ending {
+    /// Its memory is in a file, from which it may go on.
+    Saved,
+    /// Its guest has run, and cannot go on here.
+    Final,
+}
+
+impl Record {
+    pub fn of(domain: &str) -> Option<Self> {
+        let users = variable("XDG_RUNTIME_DIR").or_else(|| variable("XDG_CACHE_HOME"));
+        let users = users.or_else(|| Some(variable("HOME")?.join(".cache")));
+        let users = users.map(|root| root.join("libvirt/qemu/run"));
+        users.into_iter().chain(["/run/libvirt/qemu".into()]).find_map(|directory| {
+            let path = directory.join(format!("{domain}.xml"));
+            Some(Self { pid: read(&path, |it| it.attribute("pid").map(str::to_owned))?, path })
+        })
+    }
+
+    /// To be asked as the domain stops. Nothing if it has failed to start.
+    pub fn ending(&self) -> Option<Ending> {
+        read(&self.path, |status| match child(status, "job").and_then(|it| it.attribute("async")) {
+            Some("start") => None,
+            Some("save" | "snapshot") => Some(Ending::Saved),
+            _ => Some(Ending::Final),
+        })
+    }
+
+    /// Nothing once this run of the domain has ended.
+    pub fn stage(&self) -> Option<Stage> {
+        read(&self.path, |it| (it.attribute("pid") == Some(&self.pid)).then(|| stage(it)))
+    }
+}
+
+fn read<T>(path: &Path, take: impl FnOnce(Node) -> Option<T>) -> Option<T> {
+    take(Document::parse(&fs::read_to_string(path).ok()?).ok()?.root_element())
+}
+
+/// libvirt leaves the phase `prepare` before it lets the guest run, but also before it gives up. Only a
+/// domain that has arrived is running, or is paused for another reason than its migration.
+fn stage(status: Node) -> Stage {
+    let is_held = status.attribute("state") == Some("paused")
+        && matches!(status.attribute("reason"), Some("migration" | "starting up"));
+    let incoming = child(status, "job").filter(|it| it.attribute("async") == Some("migration in"));
+    match (incoming.map(|job| job.attribute("phase")), status.attribute("state")) {
+        (Some(Some("prepare")), _) => Stage::Absent,
+        (_, Some("running" | "paused")) if !is_held => Stage::Arrived,
+        _ => Stage::Deciding,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_migration_that_is_being_given_up_has_not_arrived() {
+        for (state, reason, phase, expected) in [
+            ("paused", "migration", Some("prepare"), Stage::Absent),
+            ("paused", "migration", Some("finish3"), Stage::Deciding),
+            ("shutoff", "failed", None, Stage::Deciding),
+            ("running", "post-copy", Some("finish3"), Stage::Arrived),
+            ("running", "migrated", None, Stage::Arrived),
+            ("paused", "user", None, Stage::Arrived),
+        ] {
+            let job = phase.map(|it| format!("<job async='migration in' phase='{it}'/>"));
+            let job = job.unwrap_or_default();
+            let xml = format!("<domstatus state='{state}' reason='{reason}'>{job}</domstatus>");
+            assert_eq!(stage(Document::parse(&xml).unwrap().root_element()), expected, "{xml}");
+        }
+    }
+}

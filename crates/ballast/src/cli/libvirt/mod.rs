@@ -1,0 +1,185 @@
+//! `ballast vhost hook`: what libvirt's hook does for a domain's disks.
+//!
+//! It speaks only to this machine's gateway, so a hypervisor needs no admin credential.
+
+mod arrival;
+mod daemon;
+mod disks;
+
+use std::collections::BTreeSet;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{fs, io};
+
+use anyhow::Context;
+use ballast_daemon::gateway::domains::Use;
+use ballast_daemon::gateway::exports::{self, Order};
+use ballast_daemon::gateway::{handover, notes};
+use ballast_wire::control::DomainStep;
+use roxmltree::Document;
+use rustix::fs::Mode;
+
+use crate::output::print;
+use arrival::Arrival;
+use daemon::Ending;
+pub use daemon::Record;
+use disks::{Disk, Transport, child};
+
+const OPERATIONS: [&str; 7] =
+    ["migrate", "restore", "prepare", "start", "started", "stopped", "release"];
+
+/// What libvirt passes to a hook. The domain's XML comes on standard input.
+#[derive(clap::Args)]
+pub struct Hook {
+    domain: String,
+    operation: String,
+    /// Ignored
+    rest: Vec<String>,
+}
+
+struct Domain<'a> {
+    name: &'a str,
+    uuid: &'a str,
+    xml: &'a Document<'a>,
+    disks: &'a [Disk<'a>],
+    /// The directory of vhost sockets in which one call of the hook leaves notes for the next.
+    directory: &'a Path,
+}
+
+impl Hook {
+    /// An error keeps the domain from starting, or from migrating here. libvirt takes whatever is
+    /// printed for the domain's new XML.
+    pub fn run(&self, usual: &Path) -> anyhow::Result<()> {
+        let xml = io::read_to_string(io::stdin())?;
+        if !OPERATIONS.contains(&&*self.operation) {
+            return Ok(());
+        }
+        let xml = Document::parse(&xml).context("libvirt's XML makes no sense")?;
+        self.act(&xml, usual).with_context(|| format!("{}'s Ballast disk", self.domain))
+    }
+
+    fn act(&self, xml: &Document, usual: &Path) -> anyhow::Result<()> {
+        let mut found = disks::find(xml, usual);
+        found.retain(|disk| disk.is_ok() || !matches!(&*self.operation, "stopped" | "release"));
+        let disks = &found.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+        let (name, directory) = (&*self.domain, disks.first().map_or(usual, |it| &it.directory));
+        let uuid = child(xml.root_element(), "uuid").and_then(|it| it.text()).unwrap_or(name);
+        let domain = Domain { name, uuid, xml, disks, directory };
+        match &*self.operation {
+            // A migration's source is released if it succeeds, and its target if it fails after `prepare`.
+            "release" => domain.release(),
+            _ if disks.is_empty() => Ok(()),
+            // Only the target is told of a migration.
+            "migrate" => Ok(print(domain.arrival().announce(xml)?).map(drop)?),
+            "restore" => domain.expect_restore(),
+            "prepare" => domain.prepare(),
+            // Only now has libvirt read from each image's header what backs it.
+            "start" => disks.iter().try_for_each(Disk::check),
+            "started" => domain.watch_arrival(),
+            _ => domain.note_ending(),
+        }
+    }
+}
+
+impl Domain<'_> {
+    fn arrival(&self) -> Arrival<'_> {
+        Arrival::of(self.name, self.uuid, self.directory)
+    }
+
+    fn note(&self, kind: &str) -> PathBuf {
+        self.directory.join(format!("{}.{kind}", self.uuid.replace('/', "")))
+    }
+
+    fn use_of(&self, disk: &Disk) -> Use {
+        Use { volume: disk.export.clone(), uuid: self.uuid.into() }
+    }
+
+    /// The operator's own attachments are left to the operator.
+    fn bare_disks(&self) -> impl Iterator<Item = &Disk<'_>> {
+        self.disks.iter().filter(|disk| disk.export == disk.volume())
+    }
+
+    /// A note that a failed restore has left can only make the next start stricter.
+    fn expect_restore(&self) -> anyhow::Result<()> {
+        self.arrival().forget();
+        notes::write(&self.note("restoring"), "yes").context("has its gateway started?")
+    }
+
+    /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
+    fn prepare(&self) -> anyhow::Result<()> {
+        _ = fs::remove_file(self.note("stopped"));
+        let is_restoring = fs::remove_file(self.note("restoring")).is_ok();
+        let step = match self.arrival().is_believed(self.xml)? {
+            true => DomainStep::Arrive,
+            false if is_restoring => DomainStep::Restore,
+            false => DomainStep::Start,
+        };
+        for disk in self.disks {
+            disk.check()?;
+            if disk.transport == Transport::Vhost {
+                exports::order(&disk.directory, &Order::Add(disk.export.clone()))?;
+            }
+        }
+        // What is only read needs no attachment, except to be open on both sides of a migration.
+        let mut attached =
+            self.bare_disks().filter(|it| it.is_writable() || step == DomainStep::Arrive);
+        attached.try_for_each(|disk| self.use_of(disk).begin(&disk.directory, step))
+    }
+
+    /// QEMU runs by now, and a migration's source has yet to send it anything.
+    fn watch_arrival(&self) -> anyhow::Result<()> {
+        let record = self.arrival().confirm()?.then(|| Record::of(self.name)).flatten();
+        let Some(Record { path, pid }) = record else { return Ok(()) };
+        // The gateway is another user. The directory decides who may connect.
+        rustix::process::umask(Mode::empty());
+        for disk in self.disks.iter().filter(|it| it.transport == Transport::Nbd) {
+            let listener = handover::listen(&disk.directory, disk.volume())?;
+            let mut witness = Command::new("/proc/self/exe");
+            witness.arg0("ballast").args(["vhost", "witness"]).arg(&path).arg(&pid);
+            // libvirt reads until the hook's output is closed.
+            witness.stdin(OwnedFd::from(listener)).stdout(Stdio::null()).stderr(Stdio::null());
+            witness.process_group(0).spawn()?;
+        }
+        Ok(())
+    }
+
+    /// libvirt removes its record before it releases the domain.
+    fn note_ending(&self) -> anyhow::Result<()> {
+        let Some(ending) = Record::of(self.name).and_then(|it| it.ending()) else { return Ok(()) };
+        Ok(notes::write(&self.note("stopped"), &serde_json::to_string(&ending)?)?)
+    }
+
+    fn release(&self) -> anyhow::Result<()> {
+        self.arrival().forget();
+        self.disks.iter().for_each(|disk| handover::forget(&disk.directory, disk.volume()));
+        let note = self.note("stopped");
+        let ending: Option<Ending> =
+            notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
+        _ = fs::remove_file(note);
+        let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
+        let held = BTreeSet::from_iter(directories.flat_map(|directory| {
+            Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
+        }));
+        let writable = self.bare_disks().filter(|it| it.is_writable());
+        let named = BTreeSet::from_iter(writable.map(|it| (&*it.directory, self.use_of(it))));
+        let end = |it: &(&Path, Use)| {
+            let was_attached = held.contains(it);
+            // A restore that has failed may be tried again.
+            let may_go_on = ending.map_or(was_attached, |it| it == Ending::Saved);
+            let is_saved = may_go_on && named.contains(it);
+            let step =
+                if is_saved { DomainStep::Save { was_attached } } else { DomainStep::Release };
+            it.1.clone().end(it.0, step)
+        };
+        // One volume's trouble must not leave the others attached.
+        held.union(&named).map(end).collect::<Vec<_>>().into_iter().collect()
+    }
+}
+
+/// Is the [witness](handover) whose socket is standard input.
+pub fn witness(record: &Record) -> anyhow::Result<()> {
+    let listener = io::stdin().as_fd().try_clone_to_owned()?.into();
+    Ok(handover::witness(&listener, || record.stage())?)
+}

@@ -1,0 +1,188 @@
+//! Live migrations under libvirt, with only the hook to help.
+
+use std::fs;
+
+use ballast_verify::cluster::{Cluster, Options, output_of};
+
+use crate::hypervisor::*;
+use crate::machine::{AWAIT_PROGRESS, Machine};
+use crate::raw::{Raw, WRITE_ZEROES};
+use crate::{MIB, PROGRAM, eventually, noise, options, refused, sh};
+
+const EPERM: u32 = 1;
+/// Each pass writes its number to every block of 4 MiB, one at a time, and then reads them back.
+const WRITE_PASSES: &str = "(n=0; until [ -e /enough ]; do n=$((n + 1)); \
+    yes $(printf %07d $n) | head -c 4194304 >/data; dd if=/data of=/dev/vda bs=4k oflag=direct status=none \
+    && dd if=/dev/vda bs=1M count=4 iflag=direct status=none | cmp - /data || touch /failed; \
+    echo >>/passes; done) &";
+const AWAIT_PASSES: &str =
+    ": >/passes; until [ $(wc -l </passes) -ge 2 ]; do sleep 0.1; done; [ ! -e /failed ]";
+
+/// The source's gateway lets go a moment after libvirt has returned.
+#[track_caller]
+fn arrive(cluster: &Cluster, target: &Hypervisor, gateway: &str, progress: &str) -> Machine {
+    let mut machine = target.console();
+    machine.run(progress);
+    assert_only_on(cluster, gateway);
+    machine
+}
+
+#[test]
+fn a_writing_guest_migrates_there_and_back_with_only_the_hook_to_help() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("vhostuser");
+    let mut machine = here.boot(&cluster, disk);
+    machine.begin_writing();
+    machine.begin_reading();
+
+    // The target gives up as it prepares the domain.
+    let fragile = disk.replace("enabled='yes' timeout='1'", "enabled='no'");
+    refused(&mut here.migrate(&cluster, &there, &fragile), "would hang if the gateway restarted");
+    assert_only_on(&cluster, "gateway-0");
+
+    for (source, target, gateway) in [(&here, &there, "gateway-1"), (&there, &here, "gateway-0")] {
+        output_of(&mut source.migrate(&cluster, target, disk)).unwrap();
+        machine = arrive(&cluster, target, gateway, AWAIT_PROGRESS);
+    }
+    cluster.restart("gateway-0").unwrap();
+    machine.run(AWAIT_PROGRESS);
+    machine.stop_and_reboot_and_check();
+}
+
+/// It starts as one did before the hook made attachments. Any I/O error would pause it for good.
+#[test]
+fn a_domain_on_nbd_migrates_with_the_hook_too() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("protocol='nbd'");
+    let mut machine = here.without_hook(|| here.boot(&cluster, disk));
+    machine.run(WRITE_PASSES);
+    machine.run(AWAIT_PASSES);
+    assert_eq!(attachments(&cluster), [""; 0]);
+    let there_and_back = [(&here, &there, "gateway-1"), (&there, &here, "gateway-0")];
+    for (source, target, gateway) in there_and_back.repeat(2) {
+        output_of(&mut source.migrate(&cluster, target, disk)).unwrap();
+        arrive(&cluster, target, gateway, AWAIT_PASSES);
+    }
+}
+
+#[test]
+fn a_migration_that_would_copy_the_volume_onto_itself_fails_and_the_guest_goes_on() {
+    let (cluster, [here, there]) = two_hypervisors();
+    sh(&cluster, "truncate -s 1M gateway-0/local gateway-1/local");
+    let local = "<disk type='file'><driver name='qemu' type='raw'/>
+        <source file='/run/ballast/local'/><target dev='vdb' bus='virtio'/></disk>";
+    let disks = &format!("{}{local}", example("protocol='nbd'"));
+    let mut machine = here.boot(&cluster, disks);
+    machine.run(WRITE_PASSES);
+    machine.run(AWAIT_PASSES);
+    for order in ["domstate vm1", "suspend vm1"] {
+        here.run(order);
+        let mut mirror = here.migrate_with(&cluster, &there, disks, "--copy-storage-all");
+        refused(&mut mirror, "migration of disk vda failed");
+        _ = output_of(&mut here.virsh("resume vm1"));
+        machine.run(AWAIT_PASSES);
+        assert_only_on(&cluster, "gateway-0");
+    }
+    assert!(cluster.run("events").unwrap().contains("--copy-storage-all"));
+
+    let only_local = "--copy-storage-all --migrate-disks vdb";
+    output_of(&mut here.migrate_with(&cluster, &there, disks, only_local)).unwrap();
+    arrive(&cluster, &there, "gateway-1", AWAIT_PASSES);
+}
+
+/// The test plays libvirt, since this one's QEMU neither begins a copy with zeroes nor has post-copy.
+/// In both cases the source stays connected and says nothing, so that only libvirt's record can tell.
+#[test]
+fn a_targets_first_write_is_the_guests_only_if_libvirt_has_let_the_guest_run() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", MIB).unwrap();
+    let disk = example("protocol='nbd'");
+    sh(&cluster, &format!("{} <xml", hook_without_libvirt(&cluster, "gateway-0", disk)("prepare")));
+    let mut source = Raw::open(&cluster.uri(0, "vm1")).unwrap();
+    assert_eq!(source.write(0, &noise(1, 8192)), 0);
+
+    let hook = hook_without_libvirt(&cluster, "gateway-1", disk);
+    let [migrate, prepare, started, release] =
+        ["migrate", "prepare", "started", "release"].map(hook);
+    let directory = cluster.scratch("libvirt/qemu/run");
+    fs::create_dir_all(&directory).unwrap();
+    let record = |state, phase| {
+        let job = format!("<job async='migration in' phase='{phase}'/>");
+        let status = format!("<domstatus pid='1' {state}>{job}</domstatus>");
+        fs::write(directory.join("draft"), status).unwrap();
+        fs::rename(directory.join("draft"), directory.join("vm1.xml")).unwrap();
+    };
+    let begin = || {
+        record("state='paused' reason='migration'", "prepare");
+        let steps =
+            format!("{migrate} <xml >arrived; {prepare} <arrived; {started} <arrived; true");
+        sh(&cluster, &format!("XDG_RUNTIME_DIR=$PWD sh -ec '{steps}'"));
+        Raw::open(&cluster.uri(1, "vm1")).unwrap()
+    };
+    assert_eq!(begin().ask(WRITE_ZEROES, 0, 0, 8192), EPERM);
+    sh(&cluster, &format!("{release} <arrived"));
+    assert_eq!(begin().write(0, b"stale"), EPERM);
+    sh(&cluster, &format!("{release} <arrived"));
+    source.assert_holds(0, &noise(1, 8192));
+    assert_eq!(source.write(4096, b"source"), 0);
+
+    let mut target = begin();
+    record("state='running' reason='post-copy'", "finish3");
+    assert_eq!(target.ask(WRITE_ZEROES, 0, 0, 4096), 0);
+    target.assert_holds(4096, b"source");
+    source.assert_closed();
+    assert_only_on(&cluster, "gateway-1");
+}
+
+#[test]
+fn a_migration_that_is_offline_or_fails_early_lets_no_second_vm_start() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("vhostuser");
+    here.run(&format!("define {}; start --paused vm1", here.domain(&cluster, disk)));
+
+    let (uri, xml) = (there.uri(), there.domain(&cluster, disk));
+    here.run(&format!("migrate --offline --persistent vm1 {uri} --xml {xml}"));
+    assert_only_on(&cluster, "gateway-0");
+    refused(&mut there.virsh("start --paused vm1"), "is attached to domain");
+    assert_only_on(&cluster, "gateway-0");
+
+    // This is all that the target hears of a migration that fails early.
+    let vhost = there.dir.join("vhost");
+    let hook = format!("{PROGRAM} vhost hook --dir {} -- vm1 migrate <{xml}", vhost.display());
+    sh(&cluster, &hook);
+    assert_only_on(&cluster, "gateway-0");
+    refused(&mut there.virsh("start --paused vm1"), "is attached to domain");
+    assert_only_on(&cluster, "gateway-0");
+}
+
+#[test]
+fn a_start_just_after_a_migration_that_failed_early_is_never_taken_for_its_target() {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let hook = hook_without_libvirt(&cluster, "gateway-0", example("vhostuser"));
+    let (migrate, prepare) = (hook("migrate"), hook("prepare"));
+    sh(&cluster, &format!("{migrate} <xml >earlier; {prepare} <xml"));
+    assert_eq!(attachments(&cluster), ["gateway-0 writer"]);
+    // Nor if the host's own definition came by an earlier migration.
+    sh(&cluster, &format!("{migrate} <earlier; {prepare} <earlier"));
+    assert_eq!(attachments(&cluster), ["gateway-0 writer"]);
+    sh(&cluster, &format!("{migrate} <earlier >arrived; {prepare} <arrived"));
+    assert_eq!(attachments(&cluster), ["gateway-0 migrating"]);
+}
+
+#[test]
+fn a_migration_that_is_cancelled_leaves_the_volume_with_its_source() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("protocol='nbd'");
+    let mut machine = here.boot(&cluster, disk);
+    machine.run(WRITE_PASSES);
+    let mut slow = here.migrate_with(&cluster, &there, disk, "--bandwidth 1").spawn().unwrap();
+    let is_copying = || here.run("domjobinfo vm1").contains("Memory processed");
+    eventually("the migration", || is_copying().then_some(()));
+    assert_eq!(attachments(&cluster), ["gateway-0 writer", "gateway-1 migrating"]);
+    machine.run(AWAIT_PASSES);
+    here.run("domjobabort vm1");
+    assert!(!slow.wait().unwrap().success());
+    machine.run(AWAIT_PASSES);
+    assert_only_on(&cluster, "gateway-0");
+}

@@ -1,0 +1,110 @@
+//! The attachments of libvirt's domains, which the hook asks for through their gateway.
+//!
+//! A domain's end must reach the monitors, even if they or this gateway are away just then. So the hook
+//! first leaves a note, `VOLUME~UUID.ended`. The gateway repeats the step for each such note, and removes
+//! the note once it has been heard. That comes before any later step of the domain.
+//!
+//! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
+//! note, `VOLUME~UUID.held`, says what the domain has been given.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use ballast_wire::control::{AttachError, DomainStep, split_token, with_token};
+use serde::{Deserialize, Serialize};
+
+use super::exports::{Order, order};
+use super::lanes::Lanes;
+use super::notes;
+
+pub(super) const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const ENDED: &str = ".ended";
+const HELD: &str = ".held";
+
+/// One domain's use of one volume.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Use {
+    /// The name of the volume or snapshot.
+    pub volume: String,
+    /// The domain's.
+    pub uuid: String,
+}
+
+impl Use {
+    /// Those for which the gateway that serves `directory` has attached a volume to this domain.
+    pub fn held(directory: &Path, uuid: &str) -> Vec<Self> {
+        Self::noted(directory, HELD).filter(|it| it.uuid == uuid).collect()
+    }
+
+    /// Has that gateway attach the volume.
+    pub fn begin(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
+        order(directory, &Order::Begin(self, step)).map(drop)
+    }
+
+    /// Has it undo that: now, or if that fails, as soon as it can.
+    pub fn end(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
+        let (note, Self { volume, uuid }) = (self.note(directory, ENDED)?, &self);
+        // If an earlier end is still on its way, the domain has not had the volume since.
+        if notes::read(&note).is_none() {
+            notes::write(&note, &serde_json::to_string(&step)?).with_context(|| {
+                format!("run `ballast volume detach {volume} --holder {uuid}`: no note can be left")
+            })?;
+        }
+        _ = fs::remove_file(self.note(directory, HELD)?);
+        order(directory, &Order::End(self)).map(drop).context("the gateway will try again")
+    }
+
+    fn noted(directory: &Path, suffix: &str) -> impl Iterator<Item = Self> {
+        notes::list(directory, suffix).into_iter().filter_map(|name| {
+            let (volume, uuid) = split_token(&name);
+            Some(Self { volume: volume.into(), uuid: uuid?.into() })
+        })
+    }
+
+    fn note(&self, directory: &Path, suffix: &str) -> anyhow::Result<PathBuf> {
+        let name = with_token(&self.volume, &self.uuid);
+        ensure!(!name.contains('/'), "{name:?} names no volume and domain");
+        Ok(directory.join(name + suffix))
+    }
+
+    pub(super) async fn attach(
+        &self,
+        directory: &Path,
+        lanes: &Lanes,
+        step: DomainStep,
+    ) -> anyhow::Result<()> {
+        self.detach(directory, lanes).await?;
+        let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
+        // The monitors may have heard, though no answer has come.
+        if matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
+            notes::write(&self.note(directory, HELD)?, "yes")?;
+        }
+        outcome.with_context(|| format!("cannot attach {}", self.volume))
+    }
+
+    /// Does nothing unless there is a note of an end.
+    pub(super) async fn detach(&self, directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
+        let note = self.note(directory, ENDED)?;
+        if let Some(step) = notes::read(&note).and_then(|it| serde_json::from_str(&it).ok()) {
+            let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
+            ensure!(
+                outcome != Err(AttachError::NoQuorum),
+                "cannot detach {}: {}",
+                self.volume,
+                AttachError::NoQuorum
+            );
+        }
+        _ = fs::remove_file(note);
+        Ok(())
+    }
+}
+
+/// Stops at the first failure, so that other orders have their turns.
+pub(super) async fn repeat_ends(directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
+    for ended in Use::noted(directory, ENDED) {
+        ended.detach(directory, lanes).await?;
+    }
+    Ok(())
+}

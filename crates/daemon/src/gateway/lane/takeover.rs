@@ -1,0 +1,45 @@
+//! Tells the monitors whose is the first write on a migration's target, if this machine knows.
+
+use std::path::PathBuf;
+use std::thread;
+
+use ballast_gateway::ClientId;
+use ballast_map::Time;
+use ballast_runtime::Sender;
+use ballast_wire::control::{Writer, split_token};
+
+use super::super::handover;
+use super::{Lane, Order};
+
+/// What a lane needs to ask a [witness](handover).
+#[derive(Clone)]
+pub struct Witnesses {
+    /// The gateway's directory of vhost sockets.
+    pub directory: PathBuf,
+    /// Takes the answer back to the lane.
+    pub lane: Sender<Order>,
+}
+
+impl Lane {
+    pub(super) fn find_writer(&mut self, now: Time, client: ClientId) {
+        let Some(seat) = self.seats.get(&client) else { return };
+        if seat.guest.has_only_guests_requests() {
+            return self.name_writer(now, client, Writer::Guest);
+        }
+        let volume = split_token(&seat.volume).0.to_owned();
+        let asked = self.witnesses.clone().map(|Witnesses { directory, lane }| {
+            thread::Builder::new().spawn(move || {
+                let writer = handover::ask(&directory, &volume);
+                _ = lane.send(Box::new(move |lane, now| lane.name_writer(now, client, writer)));
+            })
+        });
+        if !matches!(asked, Some(Ok(_))) {
+            self.name_writer(now, client, Writer::Unknown);
+        }
+    }
+
+    fn name_writer(&mut self, now: Time, client: ClientId, writer: Writer) {
+        self.gateway.name_writer(now, client, writer);
+        self.stirred = true;
+    }
+}
