@@ -24,6 +24,8 @@ pub const ALL: &[Scenario] = &[
         .long(),
     second("attachments-restored", "a restore of the monitors revives no token", restored).long(),
     second("one-side-writes", "of a migration's two sides, only one can write", one_side).long(),
+    second("attachment-in-tunnel", "a tunnel delivers a dead client's write late", in_tunnel)
+        .long(),
 ];
 
 /// Returns the name of the export. `how` is the holder, and any options.
@@ -171,14 +173,17 @@ fn one_side(trial: &Trial) -> Result {
     admit_attached(trial)?;
     let (source, guest) = start_guest(trial, "disk")?;
 
-    // A target that mirrors the disk onto itself writes while the source's guest still runs.
-    let mirror = trial.cluster.uri(0, &attach(trial, "disk", "mirror --migrating")?);
-    require_all(trial, &mirror, Guest::BYTE, "on a migration's target")?;
-    let answer = open_soon(&mirror)?.exchange(Command::Write, BLOCK as u64, &mut [1; BLOCK]);
-    require(!matches!(answer, Ok(Ok(()))), "WRONG ANSWER: both sides of a migration wrote")?;
-    guest.writes("after its migration's target tried to")?;
-    trial.run("volume detach disk --holder mirror")?;
-    guest.writes("after a migration had failed")?;
+    // A target that mirrors the disk onto itself zeroes or writes while the source's guest still runs.
+    for command in [Command::WriteZeroes, Command::Write] {
+        let mirror = trial.cluster.uri(0, &attach(trial, "disk", "mirror --migrating")?);
+        require_all(trial, &mirror, Guest::BYTE, "on a migration's target")?;
+        let answer = open_soon(&mirror)?.exchange(command, BLOCK as u64, &mut [1; BLOCK]);
+        let complaint = format!("a target's {command:?} succeeded while the source's guest ran");
+        require(!matches!(answer, Ok(Ok(()))), complaint)?;
+        guest.writes("after its migration's target tried to")?;
+        trial.run("volume detach disk --holder mirror")?;
+        guest.writes("after a migration had failed")?;
+    }
 
     // In a plain migration the source stops first, and leaves only once the target runs.
     let target = &trial.cluster.uri(0, &attach(trial, "disk", "target --migrating")?);
@@ -198,4 +203,22 @@ fn one_side(trial: &Trial) -> Result {
     let byte = overwrite_all(trial, target)?;
     require_refusal(trial, &source, "after the hand-over")?;
     require_all(trial, target, byte, "after the hand-over")
+}
+
+/// A tunnel that ends on loopback keeps a dead client's connection open, and seems to be that client.
+fn in_tunnel(trial: &Trial) -> Result {
+    trial.admit_bystander()?;
+    trial.cluster.create_volume("disk", VOLUME_SIZE)?;
+    let uri = &trial.cluster.uri(1, &attach(trial, "disk", "vm")?);
+    for command in [Command::Write, Command::WriteZeroes, Command::Trim] {
+        let mut dead = open_soon(uri)?;
+        exchange(&mut dead, Command::Write, 0, &mut [Guest::BYTE; BLOCK])?;
+        // A tool that only looks does not disturb it.
+        exchange(&mut open_soon(uri)?, Command::Read, 0, &mut [0; BLOCK])?;
+        exchange(&mut dead, Command::Write, 0, &mut [Guest::BYTE; BLOCK])?;
+        let byte = overwrite_all(trial, uri)?;
+        _ = dead.exchange(command, 0, &mut [Guest::BYTE; BLOCK]);
+        require_all(trial, uri, byte, &format!("after an older connection's {command:?}"))?;
+    }
+    Ok(())
 }
