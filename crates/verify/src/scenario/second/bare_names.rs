@@ -153,5 +153,14 @@ fn older(trial: &Trial) -> Result {
         require(!new.offers_multi_conn(), "MULTI_CONN is offered beyond loopback")?;
         trial.count(1, 4);
     }
-    Ok(())
+
+    // The newer one may have left by the time that the late write comes.
+    let uri = &trial.cluster.create_volume("left", VOLUME_SIZE)?;
+    let (mut old, mut new) = (open_from_afar(uri)?, open_from_afar(uri)?);
+    write(&mut new, 0, 2)?;
+    new.disconnect()?;
+    sleep(1.0);
+    _ = write(&mut old, 0, 3);
+    let has_landed = first_byte(&mut open_from_afar(uri)?)? != 2;
+    require(!has_landed, "WRONG ANSWER: a late write landed once its successor had left")
 }
