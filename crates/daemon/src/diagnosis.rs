@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_monitor::admin::{Bottleneck, GroupCounts, NodeCondition, NodeStatus, Status};
+use ballast_monitor::admin::{Bottleneck, GroupCounts, NodeCondition, NodeStatus, ShutOut, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,6 +41,7 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         stalled,
         one_copy,
         gateways,
+        stale_guests,
         down,
         unstarted,
         sidelined,
@@ -188,7 +189,26 @@ fn gateways(status: &Status) -> Option<Finding> {
     Some(finding(
         format!("Gateways that went silent with volumes open: {}.", list(silent)?),
         "If one is dead, its VMs wait. No data is at risk.",
-        "Restart it, or start the VMs elsewhere: another gateway takes a volume over in seconds.",
+        "Restart it, or start the VMs on another hypervisor, which takes a volume over in seconds. \
+         A volume that has an attachment needs `ballast volume attach --force`. The old VMs may \
+         still be running, and are shut out once their successors write: end them before you run \
+         `ballast volume forget-guests`.",
+    ))
+}
+
+fn stale_guests(status: &Status) -> Option<Finding> {
+    let guests = status.stale_guests.iter().map(|it| format!("{} on {}", it.volume, it.gateway));
+    let is_barred = status.stale_guests.iter().any(|it| it.reason == ShutOut::Barred);
+    let lift = " Only then run `ballast volume forget-guests NAME`, if that gateway is to open the \
+                volume by its bare name again.";
+    Some(finding(
+        format!("Clients that are shut out keep asking for: {}.", list(guests)?),
+        "Each is most likely a VM that has been replaced, or whose volume was rolled back. It \
+         cannot write, so no data is at risk.",
+        format!(
+            "Find the old VM of that gateway, and end it.{}",
+            if is_barred { lift } else { "" }
+        ),
     ))
 }
 

@@ -43,6 +43,7 @@ pub fn run(input: &[u8]) {
                 let from =
                     GatewayId { number: choices.below(2).exact::<u32>(), lane: choices.byte() };
                 let boot = FromGateway::Boot {
+                    machine_boot: None,
                     nonce: 1,
                     name: text(choices),
                     replaces: None,

@@ -63,6 +63,7 @@ impl Gateway {
         {
             self.lane.volumes[volume].abandoned += outstanding;
             self.lane.volumes[volume].clients.retain(|other| *other != client);
+            self.lane.volumes[volume].precedence.remove(client);
             self.commands.abandon_jobs(client);
             // Those that wait for the limits need not any more.
             self.commands.wake_volume(&mut self.lane, volume);
@@ -73,17 +74,6 @@ impl Gateway {
             }
         }
         self.lane.events.retain(|event| event.client() != Some(client));
-    }
-
-    /// The gateway is stopping, and is about to close `client`, who may reconnect to its successor.
-    pub fn expect_back(&mut self, client: ClientId) {
-        if let Some(client) = self.lane.volumes.clients.get(&client) {
-            self.lane.volumes.all[client.volume.0].is_awaited = true;
-        } else {
-            for (_, volume) in &mut self.lane.volumes.all {
-                volume.is_awaited |= volume.opening.iter().any(|it| it.client == client);
-            }
-        }
     }
 
     /// Keeps the commands of `client` behind the writes that others have submitted since it opened.
@@ -196,14 +186,8 @@ impl Gateway {
             && self.lane.volumes.all.iter().all(|(_, volume)| is_other(volume))
         {
             let token = self.lane.next_number();
-            let (volume, is_awaited, has_written) = (stray, false, false);
-            self.lane.tell_monitor(FromGateway::Detach {
-                incarnation,
-                token,
-                volume,
-                is_awaited,
-                has_written,
-            });
+            let (volume, has_written) = (stray, false);
+            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume, has_written });
         }
     }
 
@@ -214,6 +198,7 @@ impl Gateway {
         for slot in slots {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
+                self.report_clients(now, incarnation, slot);
                 self.serve_clients(incarnation, slot);
                 if !self.lane.volumes[slot].is_deserted {
                     self.announce(now, incarnation, slot);
@@ -234,7 +219,7 @@ impl Gateway {
                 || !volume.opening.is_empty()
                 || !volume.doors.parked.is_empty()
             {
-                self.lane.volumes.due = now + ASK_AGAIN / 4;
+                self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN / 4);
             }
         }
     }
@@ -281,8 +266,11 @@ impl Gateway {
             return;
         }
         let opening = std::mem::take(&mut volume.opening).into_iter();
-        let (held, ready): (_, Vec<_>) = opening
-            .partition(|it| volume.holds_back(it) || volume.door_for(it.key.as_deref()).is_none());
+        let (held, ready): (_, Vec<_>) = opening.partition(|it| {
+            volume.holds_back(it)
+                || volume.door_for(it.key.as_deref()).is_none()
+                || !volume.presence.covers(it.client)
+        });
         volume.opening = held;
         if ready.is_empty() {
             return;
@@ -305,7 +293,7 @@ impl Gateway {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
             }
-            State::Attached(grant) if volume.is_unused() => {
+            State::Attached(grant) if volume.is_unused() && volume.presence.is_clear() => {
                 self.lane.volumes.debts.keep(
                     now,
                     &volume.name,
@@ -338,7 +326,6 @@ impl Gateway {
                 incarnation,
                 token,
                 volume: id,
-                is_awaited: volume.is_awaited,
                 has_written: volume.has_written,
             },
             State::Detached | State::Attached(_) => return,
@@ -352,8 +339,10 @@ impl Gateway {
         self.in_flight.forget(slot);
         self.commands.forget_jobs(slot);
         self.layering.forget(slot);
-        let Volume { name, opening, clients, .. } = std::mem::take(&mut self.lane.volumes[slot]);
-        self.lane.volumes[slot] = Volume { name, opening, ..Volume::default() };
+        let Volume { name, opening, clients, presence, .. } =
+            std::mem::take(&mut self.lane.volumes[slot]);
+        let presence = presence.of_next_hold();
+        self.lane.volumes[slot] = Volume { name, opening, presence, ..Volume::default() };
         for client in clients {
             self.lane.volumes.clients.remove(&client);
             self.lane.events.push_back(Event::Dropped { client });

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ballast_map::Time;
 use ballast_wire::control::{AttachError, FromGateway, Listing, Migration};
+use ballast_wire::origin::Origins;
 
 use crate::guest::{Event, Ticket};
 use crate::session::ASK_AGAIN;
@@ -41,6 +42,10 @@ pub enum Topic {
     Migrate {
         name: String,
         step: Migration,
+    },
+    ClientsEnded {
+        name: String,
+        ended: Origins,
     },
     /// Holds the pages so far, and where the next begins.
     Diff {
@@ -149,6 +154,9 @@ impl Question {
             Topic::Migrate { name, step } => {
                 FromGateway::Migrate { token, name: name.clone(), step: *step }
             }
+            Topic::ClientsEnded { name, ended } => {
+                FromGateway::ClientsEnded { token, name: name.clone(), ended: ended.clone() }
+            }
             Topic::Diff { name, old, from, .. } => {
                 FromGateway::Diff { token, name: name.clone(), old: old.clone(), from: *from }
             }
@@ -160,7 +168,7 @@ impl Question {
         match self.topic {
             Topic::List { .. } => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
-            Topic::Describe { .. } | Topic::Migrate { .. } => {
+            Topic::ClientsEnded { .. } | Topic::Describe { .. } | Topic::Migrate { .. } => {
                 Event::Described { ticket, result: Err(AttachError::NoQuorum) }
             }
         }

@@ -30,7 +30,7 @@ impl Gateway {
         else {
             return;
         };
-        if volume.clients.is_empty() && volume.opening.is_empty() {
+        if volume.clients.is_empty() && volume.opening.is_empty() && volume.presence.is_clear() {
             (volume.is_deserted, volume.again) = (true, None);
             self.lane.tell_monitor(FromGateway::Deserted { incarnation, token, volume: id });
         } else {

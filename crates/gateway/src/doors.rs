@@ -199,9 +199,10 @@ impl Gateway {
             // It is on its way in or out, and the leader will ask again if need be.
             return;
         };
+        // A source's door may be waiting for a first write, like any other.
         let source = |client: &ClientId| {
             let entry = volumes.clients.get(client)?.entry;
-            volume.door(entry.door).filter(|door| door.may_write).map(|_| entry)
+            volume.door(entry.door).filter(|door| !door.is_target).map(|_| entry)
         };
         let still_runs = volume
             .clients

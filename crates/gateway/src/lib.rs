@@ -30,6 +30,8 @@ mod lane;
 mod layers;
 mod limit;
 mod piece;
+mod precedence;
+mod presence;
 mod read;
 mod savings;
 mod session;
@@ -62,6 +64,7 @@ use lane::Lane;
 use layers::Layering;
 pub use limit::Throttle;
 use piece::Piece;
+pub use precedence::{Rank, Yields};
 pub use savings::Cost;
 use session::Session;
 pub use stats::{Counters, Latencies, VolumeStats};
@@ -73,6 +76,8 @@ pub struct Config {
     pub name: String,
     /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
+    /// Differs after each start of its machine, if that can be known.
+    pub machine_boot: Option<u64>,
     /// Drawn at random at each start.
     pub nonce: u64,
     /// What the last process on this host has kept, from all of its lanes.
@@ -96,8 +101,10 @@ pub struct Gateway {
 impl Gateway {
     /// Makes a lane with no map and no volumes, which begins by booting.
     pub fn new(config: Config) -> Self {
-        let lane =
-            Lane::new(MapFeed::new(config.monitors), Session::new(config.name, config.nonce));
+        let lane = Lane::new(
+            MapFeed::new(config.monitors),
+            Session::new(config.name, config.machine_boot, config.nonce),
+        );
         let (commands, layering, domains, flattenings) = Default::default();
         let in_flight = InFlight::new(config.proofs);
         let catalogue = Catalogue::new(config.nonce);
@@ -180,6 +187,7 @@ impl Gateway {
     /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open. Returns false if
     /// it is refused, in which case it has been charged to the volume's limits without waiting for them.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) -> bool {
+        self.enforce_precedence(now, client, &command);
         self.commands.submit(&mut self.lane, now, client, tag, command)
     }
 
@@ -331,7 +339,10 @@ impl Gateway {
             }
             ToGateway::Ended { .. } => self.end_incarnation(now),
             ToGateway::Attached { token, result, .. } => self.handle_attached(now, token, result),
-            ToGateway::Done { token, .. } => self.handle_detached(now, token),
+            ToGateway::Done { token, .. } => {
+                self.handle_reported(now, token);
+                self.handle_detached(now, token);
+            }
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
             ToGateway::HandOver(question) => self.handle_hand_over(question),

@@ -16,6 +16,7 @@ const RENEWALS_PER_LEASE: u32 = 6;
 
 pub struct Session {
     name: String,
+    machine_boot: Option<u64>,
     nonce: u64,
     incarnation: Option<Incarnation>,
     replaces: Option<Incarnation>,
@@ -26,9 +27,18 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(name: String, nonce: u64) -> Self {
+    pub fn new(name: String, machine_boot: Option<u64>, nonce: u64) -> Self {
         let (incarnation, replaces, checksum_key) = Default::default();
-        Self { name, nonce, incarnation, replaces, checksum_key, lease_ends: Time(0), due: Time(0) }
+        Self {
+            name,
+            machine_boot,
+            nonce,
+            incarnation,
+            replaces,
+            checksum_key,
+            lease_ends: Time(0),
+            due: Time(0),
+        }
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
@@ -78,7 +88,11 @@ impl Session {
 
     /// Forgets the incarnation and asks for another.
     pub fn restart(&mut self) {
-        *self = Self::new(std::mem::take(&mut self.name), self.nonce.wrapping_add(1));
+        *self = Self::new(
+            std::mem::take(&mut self.name),
+            self.machine_boot,
+            self.nonce.wrapping_add(1),
+        );
     }
 
     /// Speaks at the next chance, as there is a new leader to speak to.
@@ -97,6 +111,7 @@ impl Session {
                 name: self.name.clone(),
                 replaces: self.replaces,
                 version: Version::THIS,
+                machine_boot: self.machine_boot,
             },
             Some(incarnation) => FromGateway::Renew { incarnation, sent: now.0 },
         })

@@ -16,6 +16,8 @@ use crate::doors::{Doors, Entry};
 use crate::drain::Drain;
 use crate::guest::{ClientId, Event, Opener};
 use crate::limit::Debts;
+use crate::precedence::Precedence;
+use crate::presence::Presence;
 use crate::savings::Cost;
 use crate::slot::VolumeSlot;
 use crate::stats::VolumeMeter;
@@ -90,8 +92,8 @@ pub struct Volume {
     pub again: Option<Request>,
     pub doors: Doors,
     pub clients: Vec<ClientId>,
-    /// The gateway's stop has cut off a client.
-    pub is_awaited: bool,
+    pub presence: Presence,
+    pub precedence: Precedence,
     /// A client has submitted a write since it was attached.
     pub has_written: bool,
     /// Commands that are not finished, whether or not their client is still there.

@@ -70,6 +70,14 @@ pub enum Rewrite {
     },
     /// Changes to attachments have been forgotten up to this one's epoch.
     AttachmentsForgotten,
+    /// A gateway has been barred from a name, which no longer leads to what its lost clients had.
+    /// A migration can raise one, so they share the attachments' limit, and are forgotten with them.
+    Barred {
+        /// A hash of the name, which may outlive its volume.
+        name: u32,
+        /// A hash of the gateway's name.
+        gateway: u32,
+    },
 }
 
 /// An attachment, with enough for a restore to make it again.
@@ -124,11 +132,13 @@ impl Rewrites {
         }
         let (mut attachments, mut others, mut forgotten) = (0, 0, None);
         let is_surplus = |&&(epoch, rewrite): &&(Epoch, Rewrite)| match rewrite {
-            Rewrite::Attachment { .. } if attachments < MAX_ATTACHMENT_CHANGES => {
+            Rewrite::Attachment { .. } | Rewrite::Barred { .. }
+                if attachments < MAX_ATTACHMENT_CHANGES =>
+            {
                 attachments += 1;
                 false
             }
-            Rewrite::Attachment { .. } | Rewrite::AttachmentsForgotten => {
+            Rewrite::Attachment { .. } | Rewrite::Barred { .. } | Rewrite::AttachmentsForgotten => {
                 forgotten = forgotten.max(Some(epoch));
                 true
             }

@@ -222,9 +222,9 @@ impl Handshake {
         self.description = Some(description);
     }
 
-    /// Has the client told not to spread its writes over several connections.
-    pub fn allow_one_writer(&mut self) {
-        self.has_one_writer = true;
+    /// Whether the client is told not to spread its writes over several connections.
+    pub fn set_one_writer(&mut self, has_one_writer: bool) {
+        self.has_one_writer = has_one_writer;
     }
 
     /// While a snapshot is being opened: the older one that the client wants it compared with.

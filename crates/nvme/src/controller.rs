@@ -198,7 +198,8 @@ impl Controller {
         self.configuration & 1 != 0
     }
 
-    fn is_shut_down(&self) -> bool {
+    /// Whether its host has said that it is done with it.
+    pub fn is_shut_down(&self) -> bool {
         self.configuration & 0b11 << 14 != 0
     }
 

@@ -20,6 +20,7 @@ const OPTION_GO: u32 = 7;
 const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
 const REPLY_ERROR: u32 = 1 << 31;
+const DISCONNECT: u32 = 2;
 const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_HEADER: usize = 16;
@@ -84,6 +85,7 @@ pub struct Connection<T> {
     received: usize,
     /// By cookie, with the length of the data that the reply brings.
     in_flight: Slab<(usize, T)>,
+    is_abandoned: bool,
 }
 
 impl<T> Connection<T> {
@@ -105,7 +107,16 @@ impl<T> Connection<T> {
         let mut socket = File::from(socket);
         let export = negotiate(&mut socket, export)?;
         let (output, input, in_flight) = (Vec::new(), vec![0; 8192], Slab::new());
-        Ok(Self { socket: socket.into(), export, output, sent: 0, input, received: 0, in_flight })
+        Ok(Self {
+            socket: socket.into(),
+            export,
+            output,
+            sent: 0,
+            input,
+            received: 0,
+            in_flight,
+            is_abandoned: false,
+        })
     }
 
     /// The volume's size in bytes.
@@ -209,8 +220,20 @@ impl<T> Connection<T> {
     }
 
     /// Closes the connection, and returns the requests that were never answered.
-    pub fn abandon(self) -> impl Iterator<Item = T> {
-        self.in_flight.into_iter().map(|(_, (_, tag))| tag)
+    pub fn abandon(mut self) -> impl Iterator<Item = T> {
+        self.is_abandoned = true;
+        std::mem::take(&mut self.in_flight).into_iter().map(|(_, (_, tag))| tag)
+    }
+}
+
+/// A gateway counts a client on another machine as lost, unless it says that it disconnects.
+impl<T> Drop for Connection<T> {
+    fn drop(&mut self) {
+        if !self.is_abandoned && self.unsent() == 0 {
+            let request = [&REQUEST_MAGIC.to_be_bytes()[..], &DISCONNECT.to_be_bytes(), &[0; 20]];
+            let _ =
+                send(&self.socket, &request.concat(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        }
     }
 }
 

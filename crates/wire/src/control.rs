@@ -17,6 +17,7 @@ use crate::client::{Pass, PassKey};
 pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::old_disks::{Deposit, Proof};
+use crate::origin::{ClientReport, Origins};
 use crate::share::{DiskUser, Weight};
 use crate::vitals::{ProbeAnswer, Vitals};
 use crate::{Checksum, ChecksumKey};
@@ -422,6 +423,8 @@ pub enum FromGateway {
         replaces: Option<Incarnation>,
         /// Of the gateway's program.
         version: Version,
+        /// Names its machine's present boot, if it knows that.
+        machine_boot: Option<u64>,
     },
     /// Renews every lease that the incarnation holds. `sent` is echoed, so that the gateway counts
     /// the lease from before the monitor did.
@@ -468,10 +471,28 @@ pub enum FromGateway {
         token: u64,
         /// The volume to detach.
         volume: VolumeId,
-        /// Its clients did not leave: the gateway is stopping, and they may reconnect.
-        is_awaited: bool,
         /// Whether any of them wrote to it. See [`Grant::taken_at`].
         has_written: bool,
+    },
+    /// Who uses an attached volume's bare name. Repeated until [`ToGateway::Done`].
+    Clients {
+        /// The lane's life.
+        incarnation: Incarnation,
+        /// From the same sequence as an attach's.
+        token: u64,
+        /// The volume or snapshot.
+        volume: VolumeId,
+        /// Who has come, and who has been lost.
+        report: ClientReport,
+    },
+    /// The gateway has proof that these lost clients have ended. Repeated until answered.
+    ClientsEnded {
+        /// Echoed in [`ToGateway::Described`].
+        token: u64,
+        /// The volume or snapshot that they had.
+        name: String,
+        /// From [`AttachError::Barred`].
+        ended: Origins,
     },
     /// Answers [`ToGateway::AskDeserted`]: the volume has no clients, and is held only for their unfinished
     /// writes. It will get none until an [`FromGateway::Attach`] with a higher token has been granted.
@@ -605,7 +626,7 @@ pub enum ToGateway {
         /// The right to use the volume, or why it cannot be had.
         result: Result<Grant, AttachError>,
     },
-    /// Answers [`FromGateway::Detach`].
+    /// Answers [`FromGateway::Detach`] and [`FromGateway::Clients`].
     Done {
         /// The life that asked.
         incarnation: Incarnation,
@@ -835,6 +856,12 @@ pub enum AttachError {
     /// An operator has granted it only to others.
     #[error("the volume is not granted to this gateway")]
     Forbidden,
+    /// The gateway has lost these clients of the name, and cannot tell a new one from them.
+    #[error(
+        "a client that this gateway has lost may still be running, and the volume has changed \
+         since; end that client, and then run `ballast volume forget-guests`"
+    )]
+    Barred(Origins),
     /// The volume does not name the NVMe host on whose behalf the gateway asked.
     #[error("the volume does not allow this host")]
     HostNotAllowed,

@@ -19,6 +19,7 @@ mod log;
 mod machine;
 mod map_feed;
 pub mod old_disks;
+pub mod origin;
 pub mod relay;
 pub mod replica;
 mod requests;

@@ -91,10 +91,11 @@ pub enum Volume {
     /// Give a closed volume, and its snapshots, another name
     #[command(visible_alias = "mv")]
     Rename { name: String, new: String },
-    /// Say that the guests which a volume had when its gateway went away will not reconnect
+    /// Say that every client which lost its connection to a volume has ended, and lift its bars
     ///
-    /// Until then it is not renamed or rolled back, nor is its name reused. A guest that does reconnect
-    /// afterwards reads and overwrites whatever has that name.
+    /// A gateway that has lost a client refuses the volume's name once the volume has changed elsewhere.
+    /// First make sure that the old VM has ended: if it still runs, it gets back in and overwrites
+    /// newer data.
     ForgetGuests { name: String },
     /// Write a volume as it is now to a checksummed stream, even while it is open
     Export {
@@ -256,7 +257,7 @@ impl Volume {
                 order(&name, VolumeOrder::Rename(new.clone()), &format!("is now {new}"))
             }
             Self::ForgetGuests { name } => {
-                order(&name, VolumeOrder::ForgetGuests, "awaits no guest")
+                order(&name, VolumeOrder::ForgetGuests, "has no lost guests")
             }
             Self::Export { name, file, gateway } => {
                 Export::of_volume(options, &client, name, file, gateway)

@@ -275,9 +275,9 @@ fn an_nvme_host_that_answers_an_event_goes_on_writing_even_behind_a_declared_pro
     }
 }
 
-/// The gateway receives the same bytes here as in the next test, and must do the opposite.
 #[test]
-fn a_client_with_two_connections_overwrites_through_the_first_what_it_wrote_through_the_second() {
+fn a_local_client_with_two_connections_overwrites_through_the_first_what_it_wrote_through_the_second()
+ {
     let cluster = start();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
     let mut first = Raw::open(&uri).unwrap();
@@ -287,19 +287,76 @@ fn a_client_with_two_connections_overwrites_through_the_first_what_it_wrote_thro
     second.assert_holds(0, b"old");
 }
 
-/// The gateway cannot tell this from a live client's second connection, unless it is told of the proxy.
+/// The same bytes from another machine may be a proxy's, whose client has died.
 #[test]
-#[should_panic = "known issue guests-8b"]
 fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors() {
     let cluster = start();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
-    // This is the proxy's end. It has yet to pass on the last write of a client that has died.
-    let mut proxy = Raw::open(&uri).unwrap();
-    let mut new = Raw::open(&uri).unwrap();
-    assert_eq!(new.write(0, b"new"), 0);
-    proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
-    let _reply_or_end = proxy.receive(16);
-    assert_eq!(new.ask(raw::READ, 0, 0, 3), 0);
-    let is_kept = new.receive(3).unwrap() == b"new";
-    assert!(is_kept, "known issue guests-8b: the old write has landed on a later one");
+    for (open, is_reloaded) in
+        [(Raw::open_from_afar as fn(&str) -> _, false), (Raw::open, false), (Raw::open, true)]
+    {
+        // This is the proxy's end. It has yet to pass on the last write of a client that has died.
+        let mut proxy = Raw::open_from_afar(&uri).unwrap();
+        let mut new = open(&uri).unwrap();
+        assert_eq!(new.write(0, b"new"), 0);
+        if is_reloaded {
+            reload(&cluster);
+        }
+        proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+        let is_closed = proxy.receive(16).is_err();
+        new.assert_holds(0, b"new");
+        assert!(is_closed);
+    }
+}
+
+#[test]
+fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    let (mut proxy, mut new) = (Raw::open_from_afar(&uri).unwrap(), Raw::open(&uri).unwrap());
+    assert_eq!(proxy.write(32 * MIB, b"the probe is over"), 0);
+    // The zeroes are written a part at a time, and the last part comes long after the first.
+    proxy.send(&header(raw::WRITE_ZEROES, NO_HOLE, 0, 24 << 20));
+    assert_eq!(proxy.ask(raw::READ, 0, 0, 0), 0);
+    assert_eq!(new.write(23 * MIB, b"new"), 0);
+    assert_eq!(proxy.reply(), 0);
+    new.assert_holds(23 * MIB, b"new");
+}
+
+#[test]
+fn connections_from_afar_that_write_their_own_parts_stay_open_and_are_not_offered_multi_conn() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    sh(&cluster, &format!("nbdinfo {uri} | grep 'can_multi_conn: true'"));
+    drop(Raw::open_from_afar(&uri));
+    configure(&cluster, &format!("nbd = '{}:10809'\nnbd-insecure = true", raw::AFAR));
+    reload(&cluster);
+    let uri = format!("nbd://{}/disk", raw::AFAR);
+    sh(&cluster, &format!("nbdinfo {uri} | grep 'can_multi_conn: false'"));
+    let jobs = "--numjobs=4 --size=16M --offset_increment=16M --iodepth=8 --verify=crc32c";
+    sh(&cluster, &format!("fio --name=a --ioengine=nbd --uri={uri} --rw=randwrite {jobs}"));
+    sh(&cluster, &format!("head -c 32M /dev/urandom >data && nbdcopy data {uri}"));
+    sh(&cluster, &format!("nbdcopy {uri} - | cmp -n 32M - data"));
+}
+
+#[test]
+fn a_first_write_closes_the_older_connections_of_its_token_and_a_look_does_not() {
+    for is_proxied in [false, true] {
+        let cluster = start();
+        cluster.create_volume("disk", 64 * MIB).unwrap();
+        configure(&cluster, &format!("behind-proxy = {is_proxied}"));
+        let attached: serde_json::Value = cluster.json("volume attach disk --holder vm").unwrap();
+        let uri = cluster.uri(0, attached["export"].as_str().unwrap());
+        let mut old = Raw::open(&uri).unwrap();
+        reload(&cluster);
+        sh(&cluster, &format!("nbdinfo {uri} | grep 'can_multi_conn: false'"));
+        let mut new = Raw::open(&uri).unwrap();
+        assert_eq!(old.write(0, b"old"), 0);
+        // It has no right to write, and so succeeds nobody.
+        assert_ne!(Raw::open(&cluster.uri(0, "disk")).unwrap().write(MIB, b"bare"), 0);
+        reload(&cluster);
+        old.assert_holds(0, b"old");
+        assert_eq!(new.write(MIB, b"new"), 0);
+        old.assert_closed();
+    }
 }

@@ -1,9 +1,9 @@
 //! A real cluster, seen as a VM sees it: through clients that we did not write, and hostile ones.
 
 mod attachments;
-mod awaited;
 mod bad_input;
 mod bad_setup;
+mod bars;
 mod blkio;
 mod cinder;
 mod clients;

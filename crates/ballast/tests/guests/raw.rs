@@ -1,10 +1,12 @@
 //! An NBD client that checks nothing before it sends it.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
 
 use ballast_cast::Cast;
 use bytes::{Buf, BufMut};
+use socket2::{Domain, Socket, Type};
 
 use crate::LIMIT;
 
@@ -20,6 +22,9 @@ pub const NO_HOLE: u16 = 1 << 1;
 pub const EPERM: u32 = 1;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
+
+/// An address that is set aside for examples.
+pub const AFAR: &str = "192.0.2.1";
 
 pub struct Raw(pub TcpStream);
 
@@ -44,7 +49,24 @@ impl Raw {
 
     /// Opens the URI's volume in the oldest way, with simple replies.
     pub fn open(uri: &str) -> io::Result<Self> {
-        let mut raw = Self::connect(uri)?;
+        Self::connect(uri)?.negotiate(uri)
+    }
+
+    /// The same from an address that is not loopback's, though it is in the test's own namespace.
+    pub fn open_from_afar(uri: &str) -> io::Result<Self> {
+        ballast_verify::cluster::output_of(
+            Command::new("ip").args(["address", "replace", AFAR, "dev", "lo"]),
+        )
+        .unwrap();
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::new(AFAR.parse().unwrap(), 0).into())?;
+        socket.connect(&uri.split('/').nth(2).unwrap().parse::<SocketAddr>().unwrap().into())?;
+        socket.set_read_timeout(Some(LIMIT))?;
+        Self(socket.into()).negotiate(uri)
+    }
+
+    fn negotiate(self, uri: &str) -> io::Result<Self> {
+        let mut raw = self;
         let name = uri.rsplit('/').next().unwrap();
         raw.receive(18)?;
         let len = name.len().exact::<u32>().to_be_bytes();

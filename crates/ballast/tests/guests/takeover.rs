@@ -1,18 +1,18 @@
 //! A VM is started on another machine while its first is out of touch, and then the first comes back.
 
-use std::fs;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
+use std::{fs, thread};
 
 use ballast_verify::cluster::{Cluster, Options};
 use ballast_vhost::front_end::{FrontEnd, request};
 
+use crate::bars::{BARRED, assert_barred};
 use crate::machine::{AWAIT_REQUEST, Machine};
 use crate::raw::Raw;
 use crate::restart::{READ, await_log};
 use crate::vhost::export;
 use crate::{MIB, eventually, options};
-
-const TAKEN: &str = "was taken over by another gateway";
 
 fn start() -> Cluster {
     Options { gateways: 2, ..options() }.start().unwrap()
@@ -59,7 +59,7 @@ fn owed_a_write(cluster: &Cluster, fault: fn(&Cluster)) -> (FrontEnd, UnixStream
 
 #[track_caller]
 fn assert_kept_out(cluster: &Cluster, guest: &FrontEnd, refusals: usize) {
-    let is_refused = || cluster.log("gateway-0").matches(TAKEN).count() >= refusals;
+    let is_refused = || cluster.log("gateway-0").matches(BARRED).count() >= refusals;
     eventually("an end", || (is_refused() || guest.status(0).is_some()).then_some(()));
     open(cluster).assert_holds(0, b"new");
     assert_eq!(guest.status(0), None);
@@ -71,10 +71,10 @@ fn a_replaced_vhost_guest_does_not_get_in_while_its_successors_gateway_restarts(
     let (guest, _socket) = owed_a_write(&cluster, pause);
     let _successor = take_over(&cluster);
     cluster.resume("gateway-0").unwrap();
-    await_log(&cluster, "the volume is open on gateway-1");
+    await_log(&cluster, "is waiting for its volume");
     cluster.kill("gateway-1").unwrap();
-    let has_opened = || cluster.log("gateway-0").contains(TAKEN) || guest.status(0).is_some();
-    eventually("the volume", || has_opened().then_some(()));
+    // The guest goes on asking, and the volume is free once gateway-1's lease has run out.
+    thread::sleep(Duration::from_secs(7));
     cluster.restart("gateway-1").unwrap();
     assert_kept_out(&cluster, &guest, 1);
 }
@@ -91,6 +91,33 @@ fn nor_after_its_successor_has_gone_however_often_its_own_gateway_restarts() {
 }
 
 #[test]
+fn nor_when_its_successor_has_an_attachment_on_the_same_gateway() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let _old = Raw::open(&uri).unwrap();
+    kill(&cluster);
+    cluster.restart("gateway-0").unwrap();
+    let attached: serde_json::Value = cluster.json("volume attach disk --holder new").unwrap();
+    let export = cluster.uri(0, attached["export"].as_str().unwrap());
+    let mut successor = eventually("the volume", || Raw::open(&export).ok());
+    assert_eq!(successor.write(0, b"new"), 0);
+    assert_barred(&cluster, 0);
+    cluster.run("volume detach disk --holder new").unwrap();
+    assert_barred(&cluster, 0);
+}
+
+#[test]
+fn the_guests_of_a_shared_volume_come_back_though_it_is_written_elsewhere() {
+    let cluster = start();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    let _old = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    kill(&cluster);
+    let _other = take_over(&cluster);
+    cluster.restart("gateway-0").unwrap();
+    eventually("the volume", || Raw::open(&cluster.uri(0, "disk")).ok()).assert_holds(0, b"new");
+}
+
+#[test]
 fn a_reader_on_another_gateway_replaces_nobody() {
     let cluster = start();
     let (guest, _socket) = owed_a_write(&cluster, kill);
@@ -101,7 +128,6 @@ fn a_reader_on_another_gateway_replaces_nobody() {
 
 /// QEMU sends the write again on a new connection, just as a VM that had been started there would.
 #[test]
-#[should_panic = "known issue clients-6b"]
 fn a_replaced_nbd_guest_is_kept_out_too() {
     let cluster = start();
     cluster.create_volume("disk", 64 * MIB).unwrap();
@@ -120,6 +146,6 @@ fn a_replaced_nbd_guest_is_kept_out_too() {
     let wait = "for i in $(seq 45); do [ -e /written ] || sleep 1; done";
     let has_written = machine.succeeds(&format!("{wait}; [ -e /written ]"));
     drop(machine);
-    assert!(!has_written, "known issue clients-6b: its old write landed on its successor's");
+    assert!(!has_written, "its old write landed on its successor's");
     open(&cluster).assert_holds(0, b"new");
 }

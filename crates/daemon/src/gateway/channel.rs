@@ -313,7 +313,8 @@ impl Channel {
         matches!(self.hand_off, HandOff::UnderWay | HandOff::Outdated)
     }
 
-    fn receive(&mut self) -> io::Result<usize> {
+    /// Reads more into the input.
+    pub fn receive(&mut self) -> io::Result<usize> {
         // The protocol has made room for the whole of a payload that is arriving.
         if self.arriving.is_none() && self.input.capacity() - self.input.len() < MIN_READ {
             self.input.reserve(INPUT_BYTES);

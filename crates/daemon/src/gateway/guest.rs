@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle};
+use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle, Yields};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
@@ -65,6 +65,16 @@ pub trait Guest: Send {
 
     /// Whether the other end has said that it will send no more. Asks the kernel.
     fn has_hung_up(&self) -> bool;
+
+    /// Whether its client has ended the connection for good. Otherwise it may come back.
+    fn has_left(&mut self) -> bool {
+        false
+    }
+
+    /// When it is closed in favour of a newer connection.
+    fn yields(&self) -> Yields {
+        Yields::Never
+    }
 
     /// Provokes a reset if its client has died while waiting for a reply. TCP would take a minute to tell.
     fn test_life(&mut self) -> io::Result<()> {

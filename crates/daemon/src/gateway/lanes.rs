@@ -14,12 +14,14 @@ use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing};
 use ballast_wire::old_disks::KeptProofs;
+use ballast_wire::origin::{Origin, Origins};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Witnesses};
+use super::origin;
 use super::probe::Route;
 use super::reload::Standing;
 use super::writer::Writer;
@@ -68,6 +70,8 @@ pub struct Claim {
 struct Place {
     lane_handle: LaneHandle,
     client: Option<ClientId>,
+    /// See [`Claim::set_left`].
+    has_left: bool,
 }
 
 impl Lanes {
@@ -143,22 +147,51 @@ impl Lanes {
     }
 
     /// Opens a volume for a newcomer.
-    pub async fn open(&self, volume: String) -> Result<Claim, OpenError> {
-        self.open_for(volume, Opener::Newcomer).await
+    pub async fn open(&self, volume: String, origin: Origin) -> Result<Claim, OpenError> {
+        self.open_for(volume, Opener::Newcomer, Some(origin)).await
     }
 
     /// Opens the volume of a guest that has come through a reload.
     pub async fn resume(&self, volume: String, standing: Standing) -> Result<Claim, OpenError> {
         let opener = Opener::Resumed(standing.tenure);
-        let mut claim = self.open_for(volume, opener).await?;
+        let mut claim = self.open_for(volume, opener, standing.origin).await?;
         if claim.standing.tenure.volume != standing.tenure.volume {
             return Err(AttachError::Lapsed.into());
         }
-        claim.standing.is_in_doubt = standing.is_in_doubt;
+        claim.standing = Standing { tenure: claim.standing.tenure, ..standing };
         Ok(claim)
     }
 
-    pub async fn open_for(&self, volume: String, opener: Opener) -> Result<Claim, OpenError> {
+    /// There is no `origin` for a further connection of a client that has the volume open.
+    pub async fn open_for(
+        &self,
+        volume: String,
+        opener: Opener,
+        origin: Option<Origin>,
+    ) -> Result<Claim, OpenError> {
+        match self.claim(volume.clone(), opener, origin).await {
+            Err(OpenError::Attach(AttachError::Barred(lost)))
+                if lost.iter().all(origin::has_ended) =>
+            {
+                self.report_ended(volume.clone(), lost).await?;
+                self.claim(volume, opener, origin).await
+            }
+            result => result,
+        }
+    }
+
+    async fn report_ended(&self, volume: String, ended: Origins) -> Result<(), AttachError> {
+        let (reply, heard) = oneshot::channel();
+        self.lane_handles[0].tell(move |lane, now| lane.report_ended(now, volume, ended, reply));
+        answered(heard).await.map(drop)
+    }
+
+    async fn claim(
+        &self,
+        volume: String,
+        opener: Opener,
+        origin: Option<Origin>,
+    ) -> Result<Claim, OpenError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
@@ -166,13 +199,15 @@ impl Lanes {
         let (give, place) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
             let (show, grant) = watch::channel(None);
-            let client = lane.open(now, volume, opener, reply, show);
-            let _ = give.send((Place { lane_handle, client: Some(client) }, grant));
+            let client = lane.open(now, volume, (opener, origin), reply, show);
+            let _ =
+                give.send((Place { lane_handle, client: Some(client), has_left: false }, grant));
         });
         drop(choosing);
         let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
-        Ok(Claim { size, standing: Standing { tenure, is_in_doubt: false }, grant, place })
+        let standing = Standing { tenure, is_in_doubt: false, origin, rank: None };
+        Ok(Claim { size, standing, grant, place })
     }
 
     /// Runs `question` on every lane's thread, and gathers the answers in lane order.
@@ -264,6 +299,7 @@ fn spawn(
     let gateway = Gateway::new(ballast_gateway::Config {
         name: keyring.identity().name.clone(),
         monitors: config.monitors.clone(),
+        machine_boot: *origin::BOOT,
         nonce: rand::random(),
         proofs: proofs.unwrap_or_default(),
     });
@@ -323,6 +359,11 @@ impl Claim {
         lane_handle.ask(move |lane, now| lane.gateway.save_up(now, client, owed)).await.ok()?
     }
 
+    /// Says whether its client has ended its connection for good. If not, it is lost when this is dropped.
+    pub fn set_left(&mut self, has_left: bool) {
+        self.place.has_left = has_left;
+    }
+
     /// Moves the guest to the volume's lane.
     pub fn seat(self, guest: impl Guest + 'static) {
         let Self { mut place, standing, .. } = self;
@@ -337,7 +378,8 @@ impl Claim {
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(client) = self.client {
-            self.lane_handle.tell(move |lane, now| lane.close(now, client));
+            let has_left = self.has_left;
+            self.lane_handle.tell(move |lane, now| lane.part(now, client, has_left));
         }
     }
 }

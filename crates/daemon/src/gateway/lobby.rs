@@ -9,8 +9,10 @@ use std::time::Duration;
 use std::{fs, future, io};
 
 use anyhow::{Context, bail, ensure};
+use ballast_gateway::Yields;
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
 use ballast_wire::control::{AttachError, split_token};
+use ballast_wire::origin::Origin;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -24,13 +26,12 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::lanes::{Claim, Lanes, OpenError};
-use super::nbd::Connection;
+use super::nbd::{Connection, Manner};
 use super::nvme::Target;
-use super::probe::Route;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
-use super::{Start, export_description};
+use super::{Start, export_description, origin};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -227,12 +228,10 @@ async fn admit(
     let detach = |socket: &dyn AsFd| socket.as_fd().try_clone_to_owned().map(OwnedFd::into);
     let tls = if acceptor.is_some() { Tls::Required } else { Tls::Unavailable };
     let (mut handshake, first) = Handshake::start(tls);
-    if lanes.route == Route::Proxied {
-        handshake.allow_one_writer();
-    }
-    match (negotiate(&mut socket, &mut handshake, first, lanes).await?, acceptor) {
-        (Outcome::Opened(claim, session), _) => {
-            claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session));
+    let origin = origin::of(&socket, lanes.route);
+    match (negotiate(&mut socket, &mut handshake, first, origin, lanes).await?, acceptor) {
+        (Outcome::Opened(claim, session, manner), _) => {
+            claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session, manner));
         }
         (Outcome::StartTls, Some(acceptor)) => {
             let mut secure = match timeout(STEP_LIMIT, acceptor.accept(socket).into_fallible())
@@ -245,11 +244,11 @@ async fn admit(
                 }
             };
             let next = handshake.handle_tls_started();
-            let outcome = negotiate(&mut secure, &mut handshake, next, lanes).await?;
-            if let Outcome::Opened(claim, session) = outcome {
+            let outcome = negotiate(&mut secure, &mut handshake, next, origin, lanes).await?;
+            if let Outcome::Opened(claim, session, manner) = outcome {
                 let (socket, tls) = secure.into_inner();
                 let stream = Stream::Tls(Box::new(StreamOwned::new(tls, detach(&socket)?)));
-                claim.seat(Connection::new(stream, session));
+                claim.seat(Connection::new(stream, session, manner));
             }
         }
         _ => {}
@@ -258,7 +257,7 @@ async fn admit(
 }
 
 enum Outcome {
-    Opened(Claim, Session),
+    Opened(Claim, Session, Manner),
     StartTls,
     Closed,
 }
@@ -267,9 +266,10 @@ async fn negotiate(
     socket: &mut impl Socket,
     handshake: &mut Handshake,
     mut step: Step,
+    origin: Origin,
     lanes: &Lanes,
 ) -> anyhow::Result<Outcome> {
-    let (mut claim, mut listing) = (None, None);
+    let (mut claim, mut listing, mut manner) = (None, None, Manner::of("", origin));
     loop {
         timeout(STEP_LIMIT, socket.write_all(&handshake.take_output())).await??;
         timeout(STEP_LIMIT, socket.flush()).await??;
@@ -277,6 +277,8 @@ async fn negotiate(
         if let Step::Describe(name) | Step::Open(name) = &step {
             // Only a snapshot's name has one.
             handshake.set_read_only(name.contains('@'));
+            manner = Manner::of(name, origin);
+            handshake.set_one_writer(manner.yields != Yields::Never);
         }
         step = match step {
             Step::Read(len) => {
@@ -295,7 +297,7 @@ async fn negotiate(
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
-                let opened = lanes.open(name.clone()).await;
+                let opened = lanes.open(name.clone(), origin).await;
                 let size = opened.map(|it| claim.insert(it).size);
                 let mut size = size.map_err(|error| refusal(split_token(&name).0, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
@@ -308,6 +310,7 @@ async fn negotiate(
                             let why = format!(
                                 "cannot compare {name:?} with its snapshot {old:?}: {error}"
                             );
+                            claim.iter_mut().for_each(|it| it.set_left(true));
                             (claim, size) = (None, Err(Refusal::Denied(why)));
                         }
                     }
@@ -315,7 +318,7 @@ async fn negotiate(
                 handshake.handle_volume(size)
             }
             Step::Transmit(session) => match claim {
-                Some(claim) => return Ok(Outcome::Opened(claim, session)),
+                Some(claim) => return Ok(Outcome::Opened(claim, session, manner)),
                 None => bail!("no volume is open"),
             },
             Step::StartTls => return Ok(Outcome::StartTls),

@@ -20,6 +20,7 @@ mod lobby;
 mod nbd;
 pub mod notes;
 mod nvme;
+mod origin;
 mod probe;
 mod reload;
 mod setup;
@@ -50,7 +51,7 @@ use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
 pub use nvme::holder;
-pub(crate) use reload::{Invocation, Kept, inherited_listener, take_over};
+pub(crate) use reload::{Inheritance, Invocation, inherited_listener, take_over};
 pub(crate) use setup::Setup;
 pub(crate) use trial::try_start;
 
@@ -84,7 +85,7 @@ impl Start {
 pub(crate) fn run(
     setup: &Setup,
     invocation: &Invocation,
-    guests: Option<Vec<Kept>>,
+    guests: Option<Inheritance>,
 ) -> anyhow::Result<()> {
     ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -94,7 +95,7 @@ pub(crate) fn run(
 async fn serve(
     setup: &Setup,
     invocation: &Invocation,
-    guests: Option<Vec<Kept>>,
+    guests: Option<Inheritance>,
 ) -> anyhow::Result<()> {
     let Setup { config, keyring, .. } = setup;
     let mut reload = reload::listen()?;

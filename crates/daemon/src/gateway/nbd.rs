@@ -4,9 +4,11 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use ballast_cast::Cast;
-use ballast_gateway::{Answer, Command, CommandError, Segment};
+use ballast_gateway::{Answer, Command, CommandError, Segment, Yields};
 use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
 use ballast_runtime::{Reactor, Ready};
+use ballast_wire::control::split_token;
+use ballast_wire::origin::Origin;
 use bytes::BytesMut;
 use slab::Slab;
 
@@ -24,6 +26,29 @@ pub const TRANSPORT: &str = "nbd";
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Saved {
     session: Session,
+    manner: Manner,
+}
+
+/// How far the far end of a connection can be taken for its client.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub struct Manner {
+    /// The client is on this machine, so a hang-up is its own doing.
+    is_local: bool,
+    pub yields: Yields,
+}
+
+impl Manner {
+    pub fn of(export: &str, origin: Origin) -> Self {
+        let is_local = origin.boot.is_some();
+        let yields = match split_token(export).1 {
+            Some(token) if token.parse::<u64>().is_err() => Yields::ToAnyWriter,
+            // A number is an import's token, and nobody succeeds an import.
+            Some(_) => Yields::Never,
+            None if is_local => Yields::Never,
+            None => Yields::OnOverlap,
+        };
+        Self { is_local, yields }
+    }
 }
 
 struct Pending {
@@ -34,6 +59,9 @@ struct Pending {
 pub struct Connection {
     channel: Channel,
     is_tcp: bool,
+    manner: Manner,
+    /// The client has said that it disconnects.
+    has_said_goodbye: bool,
     session: Session,
     replies: Replies,
     pending: Slab<Pending>,
@@ -41,8 +69,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, session: Session) -> Self {
+    pub fn new(stream: Stream, session: Session, manner: Manner) -> Self {
         Self {
+            manner,
+            has_said_goodbye: false,
             is_tcp: stream.is_tcp(),
             channel: Channel::new(stream, BytesMut::new()),
             session,
@@ -53,11 +83,11 @@ impl Connection {
     }
 
     pub fn restore(guest: SavedGuest, requires_tls: bool) -> anyhow::Result<Self> {
-        let Saved { session } = serde_json::from_value(guest.state)?;
+        let Saved { session, manner } = serde_json::from_value(guest.state)?;
         let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
             anyhow::bail!("files are missing")
         };
-        let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session);
+        let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session, manner);
         anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
         connection.channel.input.extend_from_slice(&contents_of(input)?);
         Ok(connection)
@@ -99,7 +129,9 @@ impl Connection {
                 }
                 return self.replies.done(ticket, result);
             }
-            nbd::Command::Disconnect => return self.channel.finished = true,
+            nbd::Command::Disconnect => {
+                return (self.channel.finished, self.has_said_goodbye) = (true, true);
+            }
         };
         self.pending_bytes += cost;
         let tag = self.pending.insert(Pending { ticket, cost }) as u64;
@@ -172,7 +204,7 @@ impl Guest for Connection {
         let Channel { stream, input, finished, .. } = &self.channel;
         // The keys of a TLS session stay in this program.
         let Some(socket) = stream.share().filter(|_| !finished) else { return Ok(None) };
-        let saved = Saved { session: self.session.clone() };
+        let saved = Saved { session: self.session.clone(), manner: self.manner };
         let files = vec![socket.try_clone()?.into(), file_of(input)?];
         Ok(Some(SavedGuest {
             volume,
@@ -186,6 +218,23 @@ impl Guest for Connection {
         self.channel.has_hung_up()
     }
 
+    fn has_left(&mut self) -> bool {
+        if self.has_said_goodbye || !self.channel.has_hung_up() {
+            return self.has_said_goodbye;
+        }
+        if self.manner.is_local {
+            return !self.channel.stream.has_timed_out();
+        }
+        // A hang-up can be noticed before the request that came just ahead of it.
+        let _ = self.channel.receive();
+        let next = self.session.decode(&mut self.channel.input);
+        matches!(next, Ok(Some(Request { command: nbd::Command::Disconnect, .. })))
+    }
+
+    fn yields(&self) -> Yields {
+        self.manner.yields
+    }
+
     fn test_life(&mut self) -> io::Result<()> {
         if self.pending.is_empty() || !self.is_tcp {
             return Ok(());
@@ -194,6 +243,8 @@ impl Guest for Connection {
     }
 
     fn handle_arrival(&mut self, route: Route) {
+        // A token's connection yields to its successor's first write, behind a proxy too.
+        let route = if self.manner.yields == Yields::ToAnyWriter { Route::Direct } else { route };
         if self.is_tcp || route == Route::Proxied {
             self.channel.handle_arrival(route);
         }

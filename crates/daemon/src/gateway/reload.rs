@@ -9,6 +9,7 @@
 //! for many seconds, or that cannot be saved, is disconnected. It finds the listening socket still open, so its first
 //! attempt to reconnect succeeds.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
@@ -22,7 +23,10 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, bail, ensure};
-use ballast_wire::control::{AttachError, Tenure};
+use ballast_gateway::Rank;
+use ballast_map::Incarnation;
+use ballast_wire::control::{AttachError, Tenure, split_token};
+use ballast_wire::origin::Origin;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
@@ -31,6 +35,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::lane::Lane;
 use super::lanes::Lanes;
 use super::nvme::{self, Target};
 use super::setup::Setup;
@@ -66,6 +71,10 @@ pub struct Standing {
     pub tenure: Tenure,
     /// See [`Guest::is_in_doubt`](super::guest::Guest::is_in_doubt).
     pub is_in_doubt: bool,
+    /// Nothing for a further connection of a client that has another.
+    pub origin: Option<Origin>,
+    /// Nothing until it has come through a reload.
+    pub rank: Option<Rank>,
 }
 
 /// All that passes to the next program of one guest.
@@ -75,8 +84,17 @@ pub struct Kept<F = OwnedFd> {
     pub guest: SavedGuest<F>,
 }
 
+/// The guests that the last program has left.
+#[derive(Default)]
+pub struct Inheritance {
+    guests: Vec<Kept>,
+    /// How many clients each volume had. If fewer come through, the monitors count some as lost.
+    counts: BTreeMap<String, usize>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Manifest {
+    counts: BTreeMap<String, usize>,
     listeners: Vec<RawFd>,
     guests: Vec<Kept<RawFd>>,
     /// The output of the program's trial. It is empty if an earlier release has run that.
@@ -183,7 +201,11 @@ impl Invocation {
     ) -> anyhow::Result<()> {
         let (sender, mut saved) = tokio::sync::mpsc::unbounded_channel();
         nvme.into_iter().for_each(|target| target.save(&sender));
-        lanes.ask_all(move |lane, _| lane.save_guests(sender)).await;
+        let counts = lanes.ask_all(move |lane, _| {
+            lane.save_guests(sender);
+            lane.gateway.count_clients()
+        });
+        let counts = counts.await.into_iter().flatten().collect();
         let mut guests = Vec::new();
         let gather = async {
             while let Some(guest) = saved.recv().await {
@@ -196,6 +218,7 @@ impl Invocation {
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
         let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
         let manifest = Manifest {
+            counts,
             listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,
             guests: guests.collect::<io::Result<_>>()?,
             checked,
@@ -287,16 +310,16 @@ fn inherit(number: RawFd) -> io::Result<OwnedFd> {
 }
 
 /// What the last program has left, if this one was started by a reload. To be called once.
-pub fn take_over(config: &Path) -> anyhow::Result<Option<(Setup, Vec<Kept>)>> {
+pub fn take_over(config: &Path) -> anyhow::Result<Option<(Setup, Inheritance)>> {
     let Some(manifest) = env::var_os(MANIFEST).and_then(number) else { return Ok(None) };
-    let Manifest { listeners, guests, checked } =
+    let Manifest { counts, listeners, guests, checked } =
         serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
     let listeners = listeners.into_iter().map(|number| inherit(number).map(Socket::from));
     *unclaimed() = listeners.collect::<io::Result<_>>()?;
     let guests = guests.into_iter().map(|guest| guest.map_files(inherit));
     let setup =
         if checked.is_empty() { Setup::read(config) } else { Setup::from_trial(config, &checked) };
-    Ok(Some((setup?, guests.collect::<io::Result<_>>()?)))
+    Ok(Some((setup?, Inheritance { guests: guests.collect::<io::Result<_>>()?, counts })))
 }
 
 fn unclaimed() -> std::sync::MutexGuard<'static, Vec<Socket>> {
@@ -323,11 +346,12 @@ pub fn close_unclaimed_listeners() {
 
 /// Returns once each has its place on a lane, so that a later connection counts as its successor.
 pub async fn restore(
-    guests: Vec<Kept>,
+    Inheritance { guests, counts }: Inheritance,
     lanes: &Arc<Lanes>,
     nvme: Option<&Arc<Target>>,
     requires_tls: bool,
 ) {
+    let mut restored = BTreeMap::<(String, Incarnation), usize>::new();
     // An NVMe I/O queue needs its controller.
     let (last, first): (Vec<_>, _) =
         guests.into_iter().partition(|it| it.guest.transport == nvme::IO);
@@ -335,14 +359,24 @@ pub async fn restore(
         let mut tasks = JoinSet::new();
         for kept in guests {
             let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), kept.guest.volume.clone());
+            let hold = (split_token(&volume).0.to_owned(), kept.standing.tenure.incarnation);
             tasks.spawn(async move {
-                if let Err(error) = restore_one(kept, &lanes, nvme.as_deref(), requires_tls).await {
+                let result = restore_one(kept, &lanes, nvme.as_deref(), requires_tls).await;
+                if let Err(error) = &result {
                     tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
                 }
+                result.ok().map(|()| hold)
             });
         }
-        tasks.join_all().await;
+        for hold in tasks.join_all().await.into_iter().flatten() {
+            *restored.entry(hold).or_default() += 1;
+        }
     }
+    restored.retain(|(volume, _), count| counts.get(volume) == Some(count));
+    let note = move |lane: &mut Lane, now| {
+        restored.into_keys().for_each(|(it, from)| lane.gateway.note_all_kept(now, &it, from));
+    };
+    lanes.ask_all(note).await;
 }
 
 async fn restore_one(

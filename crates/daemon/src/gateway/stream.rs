@@ -84,6 +84,12 @@ impl Stream {
         !SockRef::from(self).local_addr().is_ok_and(|address| address.is_unix())
     }
 
+    /// Whether the kernel has given the far end up, and has not yet said so to a read or a write.
+    pub fn has_timed_out(&self) -> bool {
+        let error = SockRef::from(self).take_error();
+        error.is_ok_and(|it| it.is_some_and(|it| it.kind() == io::ErrorKind::TimedOut))
+    }
+
     /// How many of the bytes that the kernel has taken the far end has yet to acknowledge.
     pub fn unacknowledged(&self) -> io::Result<usize> {
         let mut bytes: libc::c_int = 0;

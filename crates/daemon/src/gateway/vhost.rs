@@ -228,6 +228,11 @@ impl Guest for Connection {
         self.device.has_withheld_answers()
     }
 
+    /// If only its keeper has gone, it reconnects.
+    fn has_left(&mut self) -> bool {
+        far_end(self.device.kept_socket().unwrap_or(self.device.as_fd())) != FarEnd::Open
+    }
+
     fn has_hung_up(&self) -> bool {
         let mut sockets = [self.device.as_fd()].into_iter().chain(self.device.kept_socket());
         sockets.any(|socket| far_end(socket) != FarEnd::Open)

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use ballast_vhost::{Device, Slots};
-use ballast_wire::control::AttachError::{Ended, Forbidden, InUse, Unknown};
+use ballast_wire::control::AttachError::{Barred, Ended, Forbidden, InUse, Unknown};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -30,6 +30,8 @@ use tokio::time::timeout;
 use super::exports::Export;
 use super::keeper::{self, Keepers};
 use super::lanes::{Claim, Lanes, OpenError};
+use super::origin;
+use super::probe::Route;
 use super::vhost::{Connection, handle_message};
 use super::vhost_note::Note;
 
@@ -92,12 +94,13 @@ async fn open(
     place: OwnedSemaphorePermit,
 ) -> anyhow::Result<Claim> {
     let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
+    let origin = origin::of(&device.kept_socket().unwrap_or(socket.as_fd()), Route::Direct);
     let loss = loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
         }
         let opened = tokio::select! {
-            opened = lanes.open(volume.to_owned()) => opened,
+            opened = lanes.open(volume.to_owned(), origin) => opened,
             error = converse(socket, device) => return Err(error.into()),
         };
         place.take_if(|_| opened.is_ok());
@@ -117,7 +120,7 @@ async fn open(
             }
             Err(refusal) => refusal,
         };
-        is_in_doubt |= matches!(refusal, OpenError::Attach(InUse(_) | Forbidden));
+        is_in_doubt |= matches!(refusal, OpenError::Attach(InUse(_) | Forbidden | Barred(_)));
         if rest(socket, device).await? {
             return Err(refusal.into());
         }

@@ -146,6 +146,9 @@ impl Commands {
         volume.jobs += 1;
         state.outstanding += job.weight;
         self.outstanding += job.weight;
+        if job.kind.is_write() && volume.precedence.is_guarded(client) {
+            volume.drain.guard(&job);
+        }
         let slot = JobSlot(self.jobs.insert(job));
         if must_ask {
             volume.doors.parked.push(Parked {

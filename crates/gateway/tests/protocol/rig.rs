@@ -68,6 +68,7 @@ impl Rig {
         let address = ([127, 0, 0, 1], 1).into();
         let monitors = BTreeMap::from([(MONITOR, address)]);
         let mut gateway = Gateway::new(Config {
+            machine_boot: None,
             name: "gateway".into(),
             monitors,
             nonce,

@@ -411,8 +411,8 @@ pub enum VolumeOrder {
     DisallowHost(String),
     /// Its snapshots follow. Refused while it or one of them is open.
     Rename(String),
-    /// Says that no guest which had it or a snapshot of it open when its gateway went away will reconnect.
-    /// Until then it is not renamed or rolled back, nor is its name reused. It may have been deleted.
+    /// Says that every client which has lost its connection to it, or to a snapshot of it, has ended.
+    /// That lifts every gateway's bar on those names. It may have been deleted.
     ForgetGuests,
     /// Answered with the name by which the holder opens the volume. The same holder gets the same one.
     Attach {

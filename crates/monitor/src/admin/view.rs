@@ -59,8 +59,47 @@ pub struct Status {
     pub salvageable: Vec<String>,
     /// Some of the blocks of which no good copy is left.
     pub lost_blocks: Vec<LostBlock>,
+    /// Guests that have been shut out of their volumes, and have gone on trying in the last minute.
+    pub stale_guests: Vec<StaleGuest>,
     /// What only the monitor can know to be wrong, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// A client that is refused again and again. It is most likely a VM that has been replaced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StaleGuest {
+    /// The volume that it asks for.
+    pub volume: String,
+    /// The gateway that it connects to.
+    pub gateway: String,
+    /// Why it is refused.
+    pub reason: ShutOut,
+}
+
+/// Why a [`StaleGuest`] is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ShutOut {
+    /// It uses the bare name, on a gateway that lost a client of that name before the volume changed.
+    Barred,
+    /// Its attachment has ended.
+    Ended,
+}
+
+impl std::fmt::Display for StaleGuest {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { volume, gateway, reason } = self;
+        let owner = volume.split_once('@').map_or(&**volume, |(owner, _)| owner);
+        write!(f, "a client of {gateway} keeps asking for it, but ")?;
+        match reason {
+            ShutOut::Barred => write!(
+                f,
+                "it has changed since that gateway lost a client. End the old VM there, and only \
+                 then run `ballast volume forget-guests {owner}`"
+            ),
+            ShutOut::Ended => write!(f, "its attachment has ended. End that VM"),
+        }
+    }
 }
 
 /// How many groups are in each state. One group may count under several.
@@ -581,6 +620,8 @@ pub enum EventKind {
     Takeover,
     /// An operator's order.
     Ordered,
+    /// A guest that has been shut out of its volume goes on trying.
+    StaleGuest,
 }
 
 /// A certificate that the cluster has signed.

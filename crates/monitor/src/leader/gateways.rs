@@ -13,10 +13,12 @@ use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, Vo
 use ballast_wire::control::{
     Arrival, AttachError, FromGateway, Grant, Listing, Migration, Tenure, ToGateway, split_token,
 };
+use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins};
 
 use super::World;
 use super::boots::Boots;
 use super::reminders::{REMIND_EVERY, Reminders};
+use super::stale::StaleGuests;
 use crate::admin::MAX_NAME;
 use crate::state::{Command, GatewayCommand, State, Volume};
 
@@ -28,9 +30,6 @@ pub const CLOSING: Duration = Duration::from_millis(700);
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 /// How many of those are ended at once.
 const MAX_RETIRED: usize = 256;
-/// How long a gateway is back before its guests are no longer awaited. QEMU tries to reconnect at least
-/// every 16 s, and Linux's NVMe host every 10 s.
-const RECONNECTING: Duration = Duration::from_secs(20);
 /// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
 const MAX_DRAIN: Duration = Duration::from_secs(20);
 /// How many volumes one answer lists.
@@ -43,12 +42,13 @@ type Life = (GatewayId, Incarnation);
 #[derive(Default)]
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
-    /// Since when each has renewed its lease without a break, or else when it was welcomed.
-    up_since: BTreeMap<Life, Time>,
-    next_review_of_guests: Time,
+    /// When each was welcomed, for as long as that keeps it from being retired.
+    welcomed: BTreeMap<Life, Time>,
+    pub stale: StaleGuests,
+    /// The proofs that have come since the last decision, by name and gateway.
+    ended_clients: BTreeMap<(String, u32), Origins>,
     ending: BTreeSet<Life>,
-    /// Each with its nonce, its name, the incarnation that it would end, and its version.
-    boots: BTreeMap<GatewayId, (u64, String, Option<Incarnation>, Version)>,
+    boots: BTreeMap<GatewayId, Boot>,
     /// By token.
     waiting: BTreeMap<(Life, u64), (Time, Waiting)>,
     /// How many of those each gateway has, by its number.
@@ -69,10 +69,20 @@ pub struct Gateways {
     announced: BTreeSet<(VolumeId, u64)>,
 }
 
+/// See [`FromGateway::Boot`].
+struct Boot {
+    nonce: u64,
+    name: String,
+    replaces: Option<Incarnation>,
+    version: Version,
+    machine_boot: Option<u64>,
+}
+
 enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
-    Detach { volume: VolumeId, is_awaited: bool, has_written: bool },
+    Detach { volume: VolumeId, has_written: bool },
+    Clients { volume: VolumeId, report: ClientReport },
 }
 
 struct Wanted {
@@ -115,11 +125,7 @@ impl Gateways {
             *request
             && world.state.is_current(gateway, incarnation)
         {
-            let life = (gateway, incarnation);
-            let last = self.renewed.insert(life, world.now);
-            if last.is_none_or(|last| world.now - last >= LEASE) {
-                self.up_since.insert(life, world.now);
-            }
+            self.renewed.insert((gateway, incarnation), world.now);
         }
     }
 
@@ -164,6 +170,9 @@ impl Gateways {
                     let listing = allows(state, volume, &host).then(|| listing(volume));
                     listing.ok_or(AttachError::HostNotAllowed)
                 });
+                if let Err(error) = &result {
+                    self.stale.note(world.now, gateway, name, error);
+                }
                 ToGateway::Described { token, result }
             }
             FromGateway::Migrate { token, name, step } => {
@@ -176,6 +185,18 @@ impl Gateways {
                     Ok(_) => Err(AttachError::Migrating),
                     Err(error) => Err(error),
                 };
+                ToGateway::Described { token, result }
+            }
+            FromGateway::ClientsEnded { name, ended, .. }
+                if state.has_lost_any(&name, gateway.number, &ended) =>
+            {
+                if ended.len() <= 2 * MAX_IDENTIFIED {
+                    self.ended_clients.insert((name, gateway.number), ended);
+                }
+                return true;
+            }
+            FromGateway::ClientsEnded { token, name, .. } => {
+                let result = find(state, gateway, &name).map(|(_, volume)| listing(volume));
                 ToGateway::Described { token, result }
             }
             request => {
@@ -200,11 +221,16 @@ impl Gateways {
                 self.made_way.insert((arrival, (gateway, incarnation)));
                 return;
             }
-            FromGateway::Detach { incarnation, token, volume, is_awaited, has_written } => {
-                (incarnation, token, Waiting::Detach { volume, is_awaited, has_written })
+            FromGateway::Detach { incarnation, token, volume, has_written } => {
+                (incarnation, token, Waiting::Detach { volume, has_written })
             }
-            FromGateway::Boot { nonce, name, replaces, version } if name.len() <= MAX_NAME => {
-                self.boots.insert(gateway, (nonce, name, replaces, version));
+            FromGateway::Clients { incarnation, token, volume, report } if report.is_bounded() => {
+                (incarnation, token, Waiting::Clients { volume, report })
+            }
+            FromGateway::Boot { nonce, name, replaces, version, machine_boot }
+                if name.len() <= MAX_NAME =>
+            {
+                self.boots.insert(gateway, Boot { nonce, name, replaces, version, machine_boot });
                 return;
             }
             FromGateway::Deserted { incarnation, token, volume } => {
@@ -233,12 +259,12 @@ impl Gateways {
     pub fn decide(&mut self, world: &mut World, nodes: &Boots, commands: &mut Vec<Command>) {
         let state = world.state;
         self.ending.clear();
-        self.boots.retain(|&gateway, (nonce, name, replaces, version)| {
+        self.boots.retain(|&gateway, Boot { nonce, name, replaces, version, machine_boot }| {
             let (nonce, version, format) = (*nonce, *version, state.map.settings.format);
             let reply = match state.map.gateways.get(&gateway).copied() {
                 _ if !version.knows(format) => ToGateway::Rejected(UnknownFormat(format)),
                 Some(incarnation) if state.gateways[&gateway].nonce == nonce => {
-                    self.up_since.entry((gateway, incarnation)).or_insert(world.now);
+                    self.welcomed.entry((gateway, incarnation)).or_insert(world.now);
                     let past =
                         state.past_of(gateway, |it| nodes.may_have_just_started(world.now, it));
                     ToGateway::Welcome {
@@ -257,6 +283,7 @@ impl Gateways {
                         nonce,
                         name: name.clone(),
                         version,
+                        machine_boot: *machine_boot,
                     });
                     return true;
                 }
@@ -291,6 +318,9 @@ impl Gateways {
                 self.volume_changed(id);
             }
         }
+        for ((name, gateway), ended) in std::mem::take(&mut self.ended_clients) {
+            commands.push(Command::ClientsEnded { name, gateway, ended });
+        }
         let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&(life, token), (since, request)| {
             let (gateway, incarnation) = life;
@@ -303,13 +333,24 @@ impl Gateways {
                     let result = self.arrive(world, life, token, newcomer, *since, commands);
                     result.map(|result| ToGateway::Attached { incarnation, token, result })
                 }
+                Waiting::Clients { volume, .. }
+                    if state.has_heard(gateway, incarnation, *volume, token) =>
+                {
+                    Some(ToGateway::Done { incarnation, token })
+                }
+                Waiting::Clients { volume, report } => {
+                    let (volume, report) = (*volume, report.clone());
+                    let clients = GatewayCommand::Clients { volume, token, report };
+                    commands.push(Command::Gateway(gateway, incarnation, clients));
+                    None
+                }
                 Waiting::Detach { volume, .. }
                     if state.is_detached(gateway, incarnation, *volume, token) =>
                 {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                &mut Waiting::Detach { volume, is_awaited, has_written } => {
-                    let detach = GatewayCommand::Detach { volume, token, is_awaited, has_written };
+                &mut Waiting::Detach { volume, has_written } => {
+                    let detach = GatewayCommand::Detach { volume, token, has_written };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None
                 }
@@ -345,7 +386,10 @@ impl Gateways {
         }
         let attachment = match state.attachment_for(volume, gateway.number, key) {
             Ok(attachment) => attachment,
-            Err(error) => return answer(Err(error)),
+            Err(error) => {
+                self.stale.note(world.now, gateway, name, &error);
+                return answer(Err(error));
+            }
         };
         if state.gateways[&gateway].has_detached(id, token) {
             return Some(ToGateway::Done { incarnation, token });
@@ -437,8 +481,8 @@ impl Gateways {
     /// Ends the lanes that seem to have gone for good. One that has not only has to boot again.
     pub fn retire_idle(&mut self, world: &World, commands: &mut Vec<Command>) {
         let lives = world.state.map.gateways.iter().map(|(id, life)| (*id, *life));
-        let is_new =
-            |life| self.up_since.get(&life).is_some_and(|at| world.now - *at < RETIRE_AFTER);
+        self.welcomed.retain(|_, at| world.now - *at < RETIRE_AFTER);
+        let is_new = |life| self.welcomed.contains_key(&life);
         let silent =
             lives.filter(|&life| self.silence(world.now, life) >= RETIRE_AFTER && !is_new(life));
         let idle = silent.filter(|(id, life)| {
@@ -448,25 +492,6 @@ impl Gateways {
         for (id, life) in idle.take(MAX_RETIRED).collect::<Vec<_>>() {
             self.ending.insert((id, life));
             commands.push(Command::Gateway(id, life, GatewayCommand::Retire));
-        }
-    }
-
-    /// Stops awaiting the guests that have had time to reconnect.
-    pub fn give_up_guests(&mut self, world: &World, commands: &mut Vec<Command>) {
-        let (now, state) = (world.now, world.state);
-        if now < self.next_review_of_guests {
-            return;
-        }
-        self.next_review_of_guests = now + Duration::from_secs(1);
-        self.up_since.retain(|life, _| state.is_current(life.0, life.1));
-        let before_ms = world.unix_ms.saturating_sub(RECONNECTING.as_secs() * 1000);
-        let awaited = state.awaited.gateways(before_ms);
-        let back = self.up_since.iter().filter(|&(&life, &since)| {
-            awaited.contains(&life.0.number) && self.is_up(now, life) && now - since >= RECONNECTING
-        });
-        let gateways: BTreeSet<_> = back.map(|(life, _)| life.0.number).collect();
-        if !gateways.is_empty() {
-            commands.push(Command::GiveUpGuests { gateways, before_ms });
         }
     }
 

@@ -31,6 +31,7 @@ mod quotas;
 mod rebuild;
 mod reminders;
 mod roll_call;
+mod stale;
 mod stalls;
 mod status;
 mod steps;
@@ -498,7 +499,7 @@ impl Leader {
         self.gateways.decide(world, &self.boots, &mut commands);
         if has_ticked {
             self.gateways.retire_idle(world, &mut commands);
-            self.gateways.give_up_guests(world, &mut commands);
+            self.gateways.stale.decide(world, &mut commands);
         }
         self.deposits.decide(&mut commands);
         self.migrations.decide(world, &mut self.gateways, &mut commands);

@@ -70,6 +70,7 @@ impl Leader {
             last_copies: names(state, self.last_copies(state)),
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
+            stale_guests: self.gateways.stale.list(world),
             lost_blocks: self.lost_blocks(state),
             warnings: (self.waits.warnings(world, &self.stalls, &self.health))
                 .chain(warnings(state))

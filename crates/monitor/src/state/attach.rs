@@ -35,6 +35,9 @@ pub struct Gateway {
     /// The token of the last step that it has taken for a domain.
     #[serde(default)]
     pub last_step: u64,
+    /// Its machine's latest boot, if it has named one.
+    #[serde(default)]
+    machine_boot: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -191,6 +194,7 @@ impl State {
         nonce: u64,
         name: String,
         version: Version,
+        machine_boot: Option<u64>,
     ) {
         if !version.knows(self.map.settings.format) {
             return;
@@ -208,6 +212,19 @@ impl State {
         (gateway.previous, gateway.latest) = (gateway.latest, incarnation);
         (gateway.detached, gateway.forgotten, gateway.last_step) = Default::default();
         self.change(Change::Gateway(id, Some(incarnation)));
+        self.note_machine_boot(id.number, machine_boot);
+    }
+
+    /// The first lane to tell of a new boot speaks for all.
+    fn note_machine_boot(&mut self, gateway: u32, boot: Option<u64>) {
+        let mut has_rebooted = false;
+        for (lane, _) in self.lanes_of(gateway).collect::<Vec<_>>() {
+            let last = std::mem::replace(&mut self.gateway_mut(lane).machine_boot, boot);
+            has_rebooted |= last.zip(boot).is_some_and(|(last, new)| last != new);
+        }
+        if has_rebooted {
+            self.end_domains_of(gateway);
+        }
     }
 
     pub(super) fn command_gateway(
@@ -233,17 +250,19 @@ impl State {
                     self.attach(id, life, volume, token, attachment);
                 }
             }
-            GatewayCommand::Detach { volume, token, is_awaited, has_written } => {
+            GatewayCommand::Detach { volume, token, has_written } => {
                 self.gateway_mut(id).note_detach(volume, token);
                 if let Some(holder) =
                     self.holder_mut(id, life, volume).filter(|it| it.token <= token)
                 {
                     holder.took_at.take_if(|_| !has_written);
-                    if is_awaited {
-                        self.await_guests(id, volume);
-                    }
                     self.release(id, volume);
                     self.review_passes(volume);
+                }
+            }
+            GatewayCommand::Clients { volume, token, report } => {
+                if !self.has_heard(id, life, volume, token) {
+                    self.take_report(id, volume, token, report);
                 }
             }
             GatewayCommand::Deserted { volume, token } => {
@@ -278,7 +297,10 @@ impl State {
             return;
         };
         let is_barred = !volume.is_granted_to(&gateway.name)
-            || !self.rivals_for(volume, id, attachment).is_empty();
+            || !self.rivals_for(volume, id, attachment).is_empty()
+            || attachment.is_none()
+                && volume.import.is_none()
+                && self.check_unbarred(&volume.name, id.number).is_err();
         if is_barred || gateway.has_detached(volume_id, token) {
             return;
         }
@@ -286,8 +308,6 @@ impl State {
         if attachment.is_some_and(|number| !self.bind(volume_id, number, id.number)) {
             return;
         }
-        let volume = self.catalogue.get(volume_id).expect("just seen");
-        self.awaited.note_opened(&volume.name, id, volume.is_shared());
         if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
             holder.token = holder.token.max(token);
             if holder.is_beside && !is_beside {
@@ -334,7 +354,7 @@ impl State {
 
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
-            self.await_guests(id, volume);
+            self.lose_clients(id, volume);
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
             self.forest.note_fence(volume, self.step.epoch);
         }
@@ -361,6 +381,7 @@ impl State {
     }
 
     pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
+        self.lose_clients(id, volume);
         if let Some(written) = self.written_through(volume) {
             let unix_ms = self.step.unix_ms;
             self.gateway_mut(id).given_back.note(written, unix_ms);

@@ -195,7 +195,7 @@ impl State {
     pub(super) fn evict(&mut self, id: VolumeId, number: u64, why: &str) {
         let Some(ended) = self.end_attachment(id, number) else { return };
         if let Some(gateway) = ended.gateway.filter(|_| ended.is_domain) {
-            self.shut_out(id, gateway);
+            self.shut_out(id, gateway, Some(&ended.holder));
         }
         let detail = format!("the attachment of {} has ended: {why}", self.describe_holder(&ended));
         let name = self.volume_mut(id).name.clone();

@@ -9,11 +9,12 @@ use ballast_map::{
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, Migration, Promotion, ScrubStatus};
 use ballast_wire::old_disks::Proof;
+use ballast_wire::origin::{ClientReport, Origins};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 use super::DoorCommand;
-use crate::admin::{Key, Order};
+use crate::admin::{Key, Order, StaleGuest};
 
 /// One entry of the log. It leads to at most one new epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,6 +63,7 @@ pub enum Command {
         nonce: u64,
         name: String,
         version: Version,
+        machine_boot: Option<u64>,
     },
     Gateway(GatewayId, Incarnation, GatewayCommand),
     /// From a gateway that may open the volume.
@@ -71,11 +73,14 @@ pub enum Command {
     Order(Key, Order),
     /// Gateways' proofs, for groups whose members have gone silent.
     Deposit(Vec<Proof>),
-    /// These gateways are back, and the guests that they lost before then have had time to reconnect.
-    GiveUpGuests {
-        gateways: BTreeSet<u32>,
-        before_ms: u64,
+    /// The gateway with this number has proof that these lost clients of a name have ended.
+    ClientsEnded {
+        name: String,
+        gateway: u32,
+        ended: Origins,
     },
+    /// It is only recorded.
+    StaleGuest(StaleGuest),
 }
 
 /// About snapshots and clones.
@@ -153,7 +158,7 @@ pub enum GroupCommand {
     Forgive(NodeId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GatewayCommand {
     Attach {
         volume: VolumeId,
@@ -166,8 +171,12 @@ pub enum GatewayCommand {
     Detach {
         volume: VolumeId,
         token: u64,
-        is_awaited: bool,
         has_written: bool,
+    },
+    Clients {
+        volume: VolumeId,
+        token: u64,
+        report: ClientReport,
     },
     Deserted {
         volume: VolumeId,

@@ -107,8 +107,15 @@ impl State {
         }
         let own = volume.attachments.numbers(|it| is_own(it, gateway, &holder)).pop();
         let is_shared = volume.is_shared();
+        let name = volume.name.clone();
         self.gateway_mut(lane).last_step = token;
-        // bar: the domain's last instance here has ended, so the bar on this gateway is lifted.
+        // A domain is also released when it has failed to start, which says nothing of any other.
+        if step != DomainStep::Release
+            || own.is_some()
+            || self.has_shut_out(&name, gateway, &holder)
+        {
+            self.lift_bar(&name, gateway);
+        }
         match (step, own) {
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step),
             _ if is_shared => {}
@@ -150,7 +157,6 @@ impl State {
     }
 
     /// The gateway's machine has booted, so its domains have ended with no word from the hook.
-    #[expect(dead_code, reason = "boot ids are yet to be reported")]
     pub(super) fn end_domains_of(&mut self, gateway: u32) {
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
             let attachments = &self.volume_mut(id).attachments;

@@ -10,6 +10,7 @@ use ballast_wire::control::{AttachError, DomainStep, Door};
 use serde::{Deserialize, Serialize};
 
 use super::attachments::{Attachment, Role};
+use super::bars::Changer;
 use super::{State, Volume};
 use crate::admin::EventKind;
 
@@ -31,6 +32,16 @@ pub enum DoorCommand {
 impl Volume {
     fn has_owner_on(&self, gateway: u32) -> bool {
         self.attachments.standing.values().any(|it| it.is_owner() && it.gateway == Some(gateway))
+    }
+
+    /// Nothing if it is shared, since its guests then expect it to be written elsewhere.
+    fn changer(&self, lane: GatewayId, door: u64) -> Option<Changer> {
+        let is_bare = self.attachments.standing.get(&door).is_none_or(|it| it.is_domain);
+        (!self.is_shared()).then_some(if is_bare {
+            Changer::Bare(lane.number)
+        } else {
+            Changer::Other
+        })
     }
 
     /// Whether `lane` holds it only to read beside the writer.
@@ -75,8 +86,13 @@ impl State {
             None => all.find(|(_, it)| it.is_domain && it.gateway == Some(gateway)),
         };
         let Some((&number, attachment)) = found else {
-            // bar: a plain client of a barred name is refused here.
-            return volume.admits(token).map(|()| None);
+            volume.admits(token)?;
+            let is_import = token.is_some();
+            return if is_import {
+                Ok(None)
+            } else {
+                self.check_unbarred(&volume.name, gateway).map(|()| None)
+            };
         };
         match attachment.gateway {
             Some(other) if other != gateway => {
@@ -118,7 +134,7 @@ impl State {
             id,
             token: Some(it.token.clone()),
             is_bare: it.is_domain,
-            may_write: it.role == Role::Writer && !is_beside && !self.must_ask(volume, lane),
+            may_write: it.role == Role::Writer && !is_beside && !self.must_ask(volume, lane, id),
             is_target: it.is_target(),
         };
         let own = volume.attachments.standing.iter().filter(|(_, it)| !it.is_suspended);
@@ -126,27 +142,25 @@ impl State {
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
         if !is_beside && self.attachment_for(volume, lane.number, None) == Ok(None) {
             let is_free = volume.is_shared() || volume.attachments.owner().is_none();
-            let may_write = is_free && !self.must_ask(volume, lane);
+            let may_write = is_free && !self.must_ask(volume, lane, volume.attachments.plain);
             doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
         }
         doors
     }
 
-    /// Whether a write from `lane` would have consequences that must first be on record.
-    fn must_ask(&self, volume: &Volume, _lane: GatewayId) -> bool {
-        // bar: or another gateway has lost clients of this name.
+    /// Whether a write at this door would have consequences that must first be on record.
+    fn must_ask(&self, volume: &Volume, lane: GatewayId, door: u64) -> bool {
         volume.attachments.saved.is_current()
+            || volume.changer(lane, door).is_some_and(|it| self.would_bar(&volume.name, it))
     }
 
     /// Puts them on record, after which [`State::must_ask`] is false.
-    fn note_first_write(&mut self, id: VolumeId, _lane: GatewayId) {
-        // bar: the name is barred on the other gateways that have lost clients.
-        self.volume_mut(id).attachments.saved.outdate();
-    }
-
-    /// A client of the bare name on `gateway` has lost the volume, and may still be running.
-    pub(super) fn shut_out(&mut self, _id: VolumeId, _gateway: u32) {
-        // bar: the name is barred on that gateway.
+    fn note_first_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
+        let volume = self.volume_mut(id);
+        volume.attachments.saved.outdate();
+        if let (name, Some(changer)) = (volume.name.clone(), volume.changer(lane, door)) {
+            self.bar_losers(&name, changer);
+        }
     }
 
     /// The attachments that keep a write at `door` out, and that it may not end by itself.
@@ -191,7 +205,7 @@ impl State {
             Some(Role::Writer | Role::Heir) | None => {}
         }
         self.set_role(id, door, Role::Writer);
-        self.note_first_write(id, lane);
+        self.note_first_write(id, lane, door);
         self.volume_mut(id).revision += 1;
     }
 
@@ -213,7 +227,7 @@ impl State {
         volume.attachments.plain = volume.attachments.next_number();
         let lanes = volume.holders.iter().filter(|(_, holder)| !holder.is_beside);
         for gateway in lanes.map(|(lane, _)| lane.number).collect::<Vec<_>>() {
-            self.shut_out(id, gateway);
+            self.shut_out(id, gateway, None);
         }
         self.revise_doors(id);
     }

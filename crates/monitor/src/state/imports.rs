@@ -13,6 +13,7 @@ use ballast_map::{ImportBase, Rewrite, VolumeId};
 use ballast_wire::control::AttachError;
 use serde::{Deserialize, Serialize};
 
+use super::bars::Changer;
 use super::tree::Snapshot;
 use super::{State, Volume};
 use crate::admin::{Error, ImportStep, NewVolume, Order, SnapshotOrder, VolumeOrder};
@@ -130,6 +131,7 @@ impl State {
                          alone, and import again"
                     )));
                 }
+                self.bar_losers(&name, Changer::Other);
                 self.set_import(id, Some(Import { token, base: Some(VolumeId(base)) }));
             }
             ImportStep::Finish(_) => self.set_import(self.catalogue.find(&name)?.0, None),

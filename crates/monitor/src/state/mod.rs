@@ -7,7 +7,7 @@
 mod answers;
 mod attach;
 mod attachments;
-mod awaited;
+mod bars;
 mod catalogue;
 mod command;
 mod convert;
@@ -93,7 +93,8 @@ pub struct State {
     pub detours: BTreeSet<(Peer, NodeId)>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     pub catalogue: Catalogue,
-    pub awaited: awaited::Awaited,
+    #[serde(default)]
+    pub bars: bars::Bars,
     pub forest: tree::Forest,
     pub members: members::Members,
     pub events: VecDeque<Event>,
@@ -280,15 +281,18 @@ impl State {
             }
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
-            Command::BootGateway { gateway, nonce, name, version } => {
-                self.boot_gateway(gateway, nonce, name, version)
+            Command::BootGateway { gateway, nonce, name, version, machine_boot } => {
+                self.boot_gateway(gateway, nonce, name, version, machine_boot)
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
             Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Doors(volume, command) => self.command_doors(volume, command),
             Command::Layers(command) => self.command_layers(command),
-            Command::GiveUpGuests { gateways, before_ms } => {
-                self.awaited.give_up(&gateways, before_ms)
+            Command::ClientsEnded { name, gateway, ended } => {
+                self.note_ended_clients(&name, gateway, &ended)
+            }
+            Command::StaleGuest(guest) => {
+                self.record(EventKind::StaleGuest, guest.volume.clone(), guest.to_string())
             }
             Command::Order(key, order) => self.take_order(key, &order),
             Command::Deposit(proofs) => self.deposit(proofs),

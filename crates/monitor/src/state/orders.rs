@@ -48,7 +48,6 @@ impl State {
     pub(super) fn obey(&mut self, order: Order) -> Answer {
         self.check_unattached(&order)?;
         self.check_obstacles(&order)?;
-        self.check_unawaited(&order)?;
         match order {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
@@ -126,7 +125,7 @@ impl State {
             VolumeOrder::Attach { mode: AttachMode::Plain, .. } => {
                 !volume.is_shared() && volume.attachments.standing.is_empty()
             }
-            // Its end would make the name awaited afterwards.
+            // Its end would lose its clients afterwards.
             VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
             VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
@@ -149,7 +148,7 @@ impl State {
         let (id, _) = self.catalogue.find(name)?;
         let snapshots = self.snapshots_changed_by(id, &order);
         let volume = self.catalogue.get_mut(id).expect("just found");
-        let old_size = volume.size;
+        let (old_size, was_shared) = (volume.size, volume.is_shared());
         match order {
             VolumeOrder::Delete => {
                 self.note_rewrite(Rewrite::Deleted(id));
@@ -159,6 +158,7 @@ impl State {
             }
             VolumeOrder::Rename(new) => {
                 self.catalogue.rename(id, &new)?;
+                self.bar_family(name);
                 self.note_rewrite(Rewrite::Renamed(id));
                 self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
                 return Ok(());
@@ -190,6 +190,9 @@ impl State {
             VolumeOrder::DisallowHost(host) => volume.hosts.retain(|other| *other != host),
         }
         let size = volume.size;
+        if was_shared && !volume.is_shared() {
+            self.bar_all_but_holders(id);
+        }
         self.revise_terms(id);
         if size != old_size {
             self.note_size(id);

@@ -192,6 +192,7 @@ impl State {
             BTreeSet::from_iter(self.catalogue.after(None).filter_map(|it| it.import?.base));
         self.delete_snapshots(|id| (forgets_all && !bases.contains(&id)) || deleted.contains(id));
         let renamed = self.set_renamed_aside(&missed);
+        self.doubt_all_names(&missed);
         let formats = inventories.iter().map(|it| it.format);
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
         self.note_rewrite(Rewrite::Restored(backup));

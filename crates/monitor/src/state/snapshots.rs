@@ -4,6 +4,7 @@ use ballast_map::{Change, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
+use super::bars::Changer;
 use super::tree::{Parent, Pending, Snapshot, Tree, flattening_name};
 use super::{State, Volume};
 use crate::admin::{
@@ -117,7 +118,6 @@ impl State {
         if self.find_snapshot(of, name).is_ok() {
             return Err(Error::Exists(format!("snapshot {of}@{name}")));
         }
-        self.check_new_name(&format!("{of}@{name}"))?;
         if self.snapshots_of(id).count() >= MAX_SNAPSHOTS {
             let why = format!("{of} has {MAX_SNAPSHOTS} snapshots, which is the limit");
             return Err(Error::Refused(why));
@@ -165,6 +165,7 @@ impl State {
                     self.note_size(owner);
                 }
                 self.note_rewrite(Rewrite::RolledBack { volume: owner, layer, beneath });
+                self.bar_losers(volume, Changer::Other);
                 self.set_import(owner, None);
                 self.settle(owner);
             }
@@ -291,7 +292,7 @@ impl State {
             self.release(gateway, id);
         }
         self.catalogue.remove(id);
-        self.note_deleted_name(name);
+        self.bar_losers(&name, Changer::Other);
         self.forest.flattening.remove(&id);
         self.forest.giving_up_lost.remove(&id);
         if !has_chunks {

@@ -23,6 +23,7 @@ fn boot(quorum: &mut Quorum, number: u32, lane: u8) -> Incarnation {
         number,
         lane,
         FromGateway::Boot {
+            machine_boot: None,
             nonce: 1,
             name: "g".into(),
             replaces: None,
@@ -65,13 +66,7 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
                 &mut quorum,
                 1,
                 lane,
-                FromGateway::Detach {
-                    incarnation,
-                    token,
-                    volume,
-                    is_awaited: false,
-                    has_written: true,
-                },
+                FromGateway::Detach { incarnation, token, volume, has_written: true },
             );
         }
     }
@@ -125,7 +120,13 @@ fn long_names_and_lists_are_refused_before_they_reach_the_log() {
         &mut quorum,
         1,
         0,
-        FromGateway::Boot { nonce: 1, name: long, replaces: None, version: Default::default() },
+        FromGateway::Boot {
+            machine_boot: None,
+            nonce: 1,
+            name: long,
+            replaces: None,
+            version: Default::default(),
+        },
     );
     quorum.run(MOMENT);
     assert_eq!(stored_bytes(&mut quorum), before);

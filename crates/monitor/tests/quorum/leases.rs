@@ -37,6 +37,7 @@ impl Gateway {
         let gateway = Self(id, Incarnation(0));
         let nonce = quorum.random();
         let boot = |replaces| FromGateway::Boot {
+            machine_boot: None,
             nonce,
             name: format!("g{}", id.number),
             replaces,
@@ -91,6 +92,22 @@ impl Gateway {
         self.outcome(quorum, token)
     }
 
+    pub fn attach_export(
+        self,
+        quorum: &mut Quorum,
+        token: u64,
+        name: &str,
+    ) -> Option<Result<Grant, AttachError>> {
+        let (incarnation, name) = (self.1, name.into());
+        self.say(quorum, FromGateway::Attach { incarnation, token, name, resumes: None });
+        self.outcome(quorum, token)
+    }
+
+    pub fn detach(self, quorum: &mut Quorum, token: u64, volume: VolumeId) {
+        let (incarnation, has_written) = (self.1, false);
+        self.say(quorum, FromGateway::Detach { incarnation, token, volume, has_written });
+    }
+
     fn tenure(self, quorum: &mut Quorum) -> Option<Tenure> {
         Some(Tenure { volume: self.attach(quorum, 1)?.ok()?.volume, incarnation: self.1 })
     }
@@ -125,7 +142,6 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
             incarnation: first.1,
             token: 2,
             volume: grant.volume,
-            is_awaited: false,
             has_written: true,
         },
     );
@@ -138,7 +154,6 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
             incarnation: second.1,
             token: 3,
             volume: grant.volume,
-            is_awaited: false,
             has_written: true,
         },
     );
@@ -209,6 +224,7 @@ fn a_stray_boot_of_a_dead_gateway_does_not_end_its_successor() {
         live.say(
             &mut quorum,
             FromGateway::Boot {
+                machine_boot: None,
                 nonce: 1,
                 name: "g0".into(),
                 replaces,
@@ -229,7 +245,6 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
         incarnation: gateway.1,
         token,
         volume,
-        is_awaited: false,
         has_written: true,
     };
     for token in 3..1100 {
@@ -267,13 +282,7 @@ fn a_tenure_is_not_resumed_once_another_gateway_has_had_the_volume() {
     let volume = other.outcome(quorum, 1).unwrap().unwrap().volume;
     other.say(
         quorum,
-        FromGateway::Detach {
-            incarnation: other.1,
-            token: 2,
-            volume,
-            is_awaited: false,
-            has_written: true,
-        },
+        FromGateway::Detach { incarnation: other.1, token: 2, volume, has_written: true },
     );
     assert_eq!(next.resume(quorum, 1, tenure), Some(Err(AttachError::Lapsed)));
     assert!(next.attach(quorum, 2).unwrap().is_ok());
@@ -325,13 +334,7 @@ fn an_import_does_not_begin_if_a_guest_has_come_since_its_check() {
 
     guest.say(
         quorum,
-        FromGateway::Detach {
-            incarnation: guest.1,
-            token: 2,
-            volume,
-            is_awaited: false,
-            has_written: true,
-        },
+        FromGateway::Detach { incarnation: guest.1, token: 2, volume, has_written: true },
     );
     assert_refused(quorum.ask(1, import(7, begin)), "was opened or changed");
     assert!(guest.attach(quorum, 3).unwrap().is_ok());
@@ -368,13 +371,7 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
     gateway.say(
         quorum,
-        FromGateway::Detach {
-            incarnation: gateway.1,
-            token: 5,
-            volume,
-            is_awaited: false,
-            has_written: true,
-        },
+        FromGateway::Detach { incarnation: gateway.1, token: 5, volume, has_written: true },
     );
     assert!(quorum.ask(1, import(8, Finish(Some("base".into())))).is_err());
     assert_eq!(attach(quorum, 6, "v"), Err(AttachError::Importing));
@@ -461,11 +458,8 @@ fn migrate_from_absent_source(quorum: &mut Quorum) -> Gateway {
     let (incarnation, revision) = (source.1, revision + 1);
     source.say(quorum, FromGateway::Heeded { incarnation, volume, revision });
     target.attach(quorum, 1).unwrap().unwrap();
-    let (is_awaited, has_written) = (true, true);
-    source.say(
-        quorum,
-        FromGateway::Detach { incarnation, token: 2, volume, is_awaited, has_written },
-    );
+    let has_written = true;
+    source.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, has_written });
     target.renew_for(quorum, seconds(70));
     target
 }
@@ -495,8 +489,8 @@ fn a_grant_says_when_another_gateway_last_took_the_volume_and_wrote() {
         let gateway @ Gateway(_, incarnation) = gateways[index];
         token += 2;
         let grant = gateway.attach(quorum, token).unwrap().unwrap();
-        let (token, volume, is_awaited) = (token + 1, grant.volume, false);
-        let detach = FromGateway::Detach { incarnation, token, volume, is_awaited, has_written };
+        let (token, volume) = (token + 1, grant.volume);
+        let detach = FromGateway::Detach { incarnation, token, volume, has_written };
         gateway.say(quorum, detach);
         grant
     };
@@ -508,144 +502,6 @@ fn a_grant_says_when_another_gateway_last_took_the_volume_and_wrote() {
     for _ in 0..3 {
         assert_eq!(visit(0, true).taken_at, last.revision);
     }
-}
-
-fn about_snapshot(quorum: &mut Quorum, order: SnapshotOrder) -> Answer {
-    quorum.ask(1, Request::Order(Order::Snapshot { volume: "v".into(), name: "s".into(), order }))
-}
-
-fn is_awaited(answer: Answer) -> bool {
-    match answer {
-        Ok(_) => false,
-        Err(Error::Refused(why)) if why.contains("when g1 went away") => true,
-        Err(other) => panic!("{other}"),
-    }
-}
-
-fn refuses_rename(quorum: &mut Quorum) -> bool {
-    is_awaited(order(quorum, VolumeOrder::Rename("w".into())))
-}
-
-/// Gateway 1 opens the export, and is stopped under its guest.
-fn stop_under_guest(quorum: &mut Quorum, name: &str) {
-    let gateway @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
-    let attach = FromGateway::Attach { incarnation, token: 1, name: name.into(), resumes: None };
-    gateway.say(quorum, attach);
-    let volume = gateway.outcome(quorum, 1).unwrap().unwrap().volume;
-    gateway.say(
-        quorum,
-        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true, has_written: true },
-    );
-}
-
-fn open_and_close(quorum: &mut Quorum, number: u32) {
-    let gateway @ Gateway(_, incarnation) = Gateway::boot(quorum, number);
-    let volume = gateway.attach(quorum, 1).unwrap().unwrap().volume;
-    gateway.say(
-        quorum,
-        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: false, has_written: true },
-    );
-}
-
-#[test]
-fn a_dead_gateways_guests_are_awaited_until_it_has_been_back_for_a_while() {
-    let quorum = &mut cluster();
-    Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
-    quorum.run(seconds(60));
-    assert!(refuses_rename(quorum));
-    for _ in 0..2 {
-        Gateway::boot(quorum, 1).renew_for(quorum, seconds(15));
-        quorum.run(seconds(30));
-        assert!(refuses_rename(quorum));
-    }
-    Gateway::boot(quorum, 1).renew_for(quorum, seconds(23));
-    assert!(!refuses_rename(quorum));
-}
-
-#[test]
-fn a_lane_that_is_the_last_to_stop_is_not_taken_for_its_gateways_return() {
-    let quorum = &mut cluster();
-    let slow = Gateway::boot_lane(quorum, GatewayId { number: 1, lane: 1 });
-    let quick @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
-    let volume = quick.attach(quorum, 1).unwrap().unwrap().volume;
-    slow.renew_for(quorum, seconds(30));
-    quick.say(
-        quorum,
-        FromGateway::Detach { incarnation, token: 2, volume, is_awaited: true, has_written: true },
-    );
-    slow.renew_for(quorum, seconds(3));
-    quorum.run(seconds(60));
-    assert!(refuses_rename(quorum));
-}
-
-#[test]
-fn an_awaited_name_is_given_to_nothing_else_until_its_guests_are_forgotten() {
-    let quorum = &mut cluster();
-    stop_under_guest(quorum, "v");
-    order(quorum, VolumeOrder::Delete).unwrap();
-    quorum.ask(1, create("w")).unwrap();
-    let of_w = |order| Order::Snapshot { volume: "w".into(), name: "s".into(), order };
-    quorum.ask(1, Request::Order(of_w(SnapshotOrder::Create))).unwrap();
-    for request in [
-        create("v"),
-        Request::Order(of_w(SnapshotOrder::Clone(vec!["v".into()]))),
-        Request::Order(Order::Volume { name: "w".into(), order: VolumeOrder::Rename("v".into()) }),
-    ] {
-        assert!(is_awaited(quorum.ask(1, request)));
-    }
-    order(quorum, VolumeOrder::ForgetGuests).unwrap();
-    quorum.ask(1, create("v")).unwrap();
-}
-
-#[test]
-fn a_snapshots_reader_is_awaited_too() {
-    let quorum = &mut cluster();
-    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
-    stop_under_guest(quorum, "v@s");
-    assert!(refuses_rename(quorum));
-    about_snapshot(quorum, SnapshotOrder::Rollback).unwrap();
-    about_snapshot(quorum, SnapshotOrder::Delete).unwrap();
-    assert!(is_awaited(about_snapshot(quorum, SnapshotOrder::Create)));
-    order(quorum, VolumeOrder::ForgetGuests).unwrap();
-    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
-}
-
-#[test]
-fn a_guest_is_no_longer_awaited_once_its_volume_has_moved_unless_that_is_shared() {
-    for is_shared in [false, true] {
-        let quorum = &mut cluster();
-        order(quorum, VolumeOrder::Share(is_shared)).unwrap();
-        stop_under_guest(quorum, "v");
-        open_and_close(quorum, 2);
-        if is_shared {
-            assert!(refuses_rename(quorum));
-            open_and_close(quorum, 1);
-        }
-        assert!(!refuses_rename(quorum));
-    }
-}
-
-#[test]
-fn guests_are_forgotten_at_the_first_try_though_their_dead_gateway_still_holds_the_volume() {
-    let quorum = &mut cluster();
-    Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
-    order(quorum, VolumeOrder::ForgetGuests).unwrap();
-    assert!(!refuses_rename(quorum));
-}
-
-#[test]
-fn a_snapshots_readers_are_forgotten_though_its_volume_is_in_use() {
-    let quorum = &mut cluster();
-    about_snapshot(quorum, SnapshotOrder::Create).unwrap();
-    stop_under_guest(quorum, "v@s");
-    about_snapshot(quorum, SnapshotOrder::Delete).unwrap();
-    let user = Gateway::boot(quorum, 2);
-    user.attach(quorum, 1).unwrap().unwrap();
-    let forget = Order::Volume { name: "v".into(), order: VolumeOrder::ForgetGuests };
-    let asked = Key(quorum.random().into());
-    quorum.submit(1, asked, Request::Order(forget));
-    user.renew_for(quorum, seconds(3));
-    assert!(matches!(quorum.answer(asked), Some(Ok(_))));
 }
 
 #[test]
@@ -660,15 +516,6 @@ fn a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it() {
     back.renew_for(quorum, seconds(2));
     let taken_at = back.outcome(quorum, 1).unwrap().unwrap().taken_at;
     assert!(taken_at <= first.revision, "known issue awaited-1: its vhost guest is shut out");
-}
-
-#[test]
-fn a_revoked_gateway_has_no_guests_to_await() {
-    let quorum = &mut cluster();
-    stop_under_guest(quorum, "v");
-    assert!(refuses_rename(quorum));
-    quorum.ask(1, Request::Order(Order::RevokeHolder { name: "g1".into() })).unwrap();
-    assert!(!refuses_rename(quorum));
 }
 
 #[test]

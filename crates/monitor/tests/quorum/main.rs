@@ -1,6 +1,7 @@
 //! Whole monitors, through their public interface. The simulator adds real nodes and gateways.
 
 mod attachments;
+mod bars;
 mod consensus;
 mod harness;
 mod intake;

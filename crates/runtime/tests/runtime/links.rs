@@ -141,6 +141,7 @@ fn a_gateway_cannot_boot_under_another_name() {
     let [mut gateway, mut monitor] =
         [Role::Gateway, Role::Monitor].map(|role| holder(&authority, role, 0));
     let boot = FromGateway::Boot {
+        machine_boot: None,
         nonce: 1,
         name: "gateway-6".into(),
         replaces: None,

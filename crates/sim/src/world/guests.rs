@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_gateway::{ClientId, Event, Gateway};
+use ballast_cast::Cast;
+use ballast_gateway::{ClientId, Event, Gateway, Opener, Ticket};
 use ballast_map::{GatewayId, Time};
 use ballast_wire::control::{AttachError, Writer, split_token};
+use ballast_wire::origin::{Identity, Origin, Origins};
 
 use super::process::Role;
 use super::{Cluster, Notice, seconds};
@@ -35,6 +37,7 @@ pub enum ConnectionState {
 struct Guest {
     gateway: GatewayId,
     client: ClientId,
+    origin: Origin,
     volume: Arc<str>,
     /// In the name that it opened.
     token: Option<String>,
@@ -50,6 +53,14 @@ pub(super) struct Guests {
     live: BTreeMap<(GatewayId, ClientId), Connection>,
     by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
     waiting: BTreeSet<RequestNumber>,
+    /// The proofs that lost guests have ended, each with the connection that waits for it.
+    proofs: BTreeMap<(GatewayId, Ticket), Connection>,
+}
+
+/// Each guest is a process on its gateway's machine.
+fn process(number: usize) -> Origin {
+    let identity = Identity::Process { namespace: 0, pid: number.exact() };
+    Origin { boot: Some(0), identity: Some(identity) }
 }
 
 impl Guest {
@@ -67,7 +78,9 @@ impl Guest {
 impl Cluster {
     /// Begins to open a volume on a gateway that is running.
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
-        let client = self.call(gateway, |machine, now| machine.open(now, volume));
+        let origin = process(self.guests.all.len());
+        let client = self
+            .call(gateway, |machine, now| machine.open_from(now, volume, Opener::Newcomer, origin));
         let (volume, token) = split_token(volume);
         let (volume, token) = (Arc::<str>::from(volume), token.map(str::to_owned));
         let connection = self.history.connect(volume.clone(), gateway);
@@ -81,6 +94,7 @@ impl Cluster {
         self.guests.all.push(Guest {
             gateway,
             client,
+            origin,
             volume,
             token,
             state,
@@ -131,7 +145,7 @@ impl Cluster {
     pub fn hang_up(&mut self, connection: Connection) {
         let Guest { gateway, client, .. } = self.guests.all[connection.0];
         if self.guests.live.get(&(gateway, client)) == Some(&connection) {
-            self.call(gateway, |machine, now| machine.close(now, client));
+            self.call(gateway, |machine, now| machine.leave(now, client));
             self.end_connection(connection, ConnectionState::Closed);
         }
     }
@@ -209,6 +223,13 @@ impl Cluster {
         let of = |client| self.guests.live.get(&(id, client)).copied();
         match event {
             Event::Opened { client, result: Ok(_) } => self.open_connection(of(client)?),
+            Event::Opened { client, result: Err(AttachError::Barred(lost)) } => {
+                self.end_lost_guests(of(client)?, lost);
+            }
+            Event::Described { ticket, .. } => {
+                let connection = self.guests.proofs.remove(&(id, ticket))?;
+                self.open_again(connection);
+            }
             Event::Opened { client, result: Err(error) } => {
                 self.end_connection(of(client)?, ConnectionState::Refused(error));
             }
@@ -231,10 +252,34 @@ impl Cluster {
             Event::Resized { .. }
             | Event::HostsChanged { .. }
             | Event::Listed { .. }
-            | Event::Described { .. }
             | Event::Diffed { .. } => {}
         }
         Some(())
+    }
+
+    /// A new guest has met a bar. The old ones have ended, and its gateway proves that as a daemon does.
+    fn end_lost_guests(&mut self, connection: Connection, lost: Origins) {
+        let Guest { gateway, ref volume, .. } = self.guests.all[connection.0];
+        if lost.iter().any(|origin| origin.boot.is_none()) {
+            let refusal = ConnectionState::Refused(AttachError::Barred(lost));
+            return self.end_connection(connection, refusal);
+        }
+        let name = volume.to_string();
+        let ticket = self.call(gateway, |machine, now| machine.report_ended(now, name, lost));
+        self.guests.proofs.insert((gateway, ticket), connection);
+    }
+
+    fn open_again(&mut self, connection: Connection) {
+        let Guest { gateway, client, origin, ref volume, .. } = self.guests.all[connection.0];
+        let volume = volume.clone();
+        if *self.state_of(connection) == ConnectionState::Opening {
+            self.guests.live.remove(&(gateway, client));
+            let client = self.call(gateway, |machine, now| {
+                machine.open_from(now, &volume, Opener::Newcomer, origin)
+            });
+            self.guests.live.insert((gateway, client), connection);
+            self.guests.all[connection.0].client = client;
+        }
     }
 
     fn open_connection(&mut self, connection: Connection) {

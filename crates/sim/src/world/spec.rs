@@ -127,6 +127,7 @@ impl Spec {
     ) -> ballast_gateway::Config {
         let monitors = monitor_addresses(monitors);
         ballast_gateway::Config {
+            machine_boot: None,
             name: name_of(id),
             monitors,
             nonce: dice.any(),

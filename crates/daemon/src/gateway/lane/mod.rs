@@ -15,7 +15,8 @@ use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket}
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
-use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, Tenure, split_token};
+use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
+use ballast_wire::origin::{Origin, Origins};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -49,7 +50,7 @@ struct Reservation {
 struct Seat {
     guest: Box<dyn Guest>,
     volume: String,
-    tenure: Tenure,
+    standing: Standing,
     holding: Holding,
     /// Whether its last request was refused.
     was_refused: bool,
@@ -230,6 +231,10 @@ impl Lane {
         self.descriptions.insert(self.gateway.domain_step(now, volume, holder, step), reply);
     }
 
+    pub fn report_ended(&mut self, now: Time, name: String, ended: Origins, reply: Reply<Listing>) {
+        self.descriptions.insert(self.gateway.report_ended(now, name, ended), reply);
+    }
+
     pub fn diff(&mut self, now: Time, name: String, old: String, reply: Reply<Vec<Range<u64>>>) {
         self.diffs.insert(self.gateway.diff(now, name, old), reply);
     }
@@ -238,12 +243,15 @@ impl Lane {
         &mut self,
         now: Time,
         volume: String,
-        opener: Opener,
+        (opener, origin): (Opener, Option<Origin>),
         reply: Reply<Opened>,
         grant: watch::Sender<Option<Grant>>,
     ) -> ClientId {
         self.close_hung_up(now, &volume);
-        let client = self.gateway.open_for(now, &volume, opener);
+        let client = match origin {
+            Some(origin) => self.gateway.open_from(now, &volume, opener, origin),
+            None => self.gateway.open_for(now, &volume, opener),
+        };
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
         let reservation =
             Reservation { volume, is_resumed, is_in_doubt: false, reply, grant, touching: None };
@@ -279,19 +287,18 @@ impl Lane {
         // Nobody tells a gateway that is reloading of a shared volume's newcomers.
         if is_in_doubt || standing.is_in_doubt || is_resumed && !grant.exclusive {
             if guest.has_hung_up() {
-                self.stirred = true;
-                return self.gateway.close(now, client);
+                return self.release(now, client, guest.has_left());
             }
             guest.handle_arrival(self.route);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
         let holding = self.accounts.join(split_token(&volume).0, client);
-        let tenure = standing.tenure;
+        self.gateway.rank(client, &volume, guest.yields(), standing.rank);
         let seat = Seat {
             guest,
             volume,
-            tenure,
+            standing,
             holding,
             was_refused: false,
             pulled: Pulled::All,
@@ -306,24 +313,30 @@ impl Lane {
     }
 
     pub fn close(&mut self, now: Time, client: ClientId) {
+        let has_left = self.seats.get_mut(&client).is_some_and(|seat| seat.guest.has_left());
+        self.part(now, client, has_left);
+    }
+
+    /// A client that has not left is lost, and may come back.
+    pub fn part(&mut self, now: Time, client: ClientId, has_left: bool) {
         if let Some(seat) = self.seats.get_mut(&client) {
             seat.guest.handle_closing(self.gateway.throttle(now, client));
         }
         if self.forget(client) {
-            self.gateway.close(now, client);
-            self.stirred = true;
+            self.release(now, client, has_left);
         }
+    }
+
+    fn release(&mut self, now: Time, client: ClientId, has_left: bool) {
+        self.stirred = true;
+        if has_left { self.gateway.leave(now, client) } else { self.gateway.close(now, client) }
     }
 
     /// Takes no more requests, and drops `stopped` when every volume is drained and detached.
     pub fn stop(&mut self, now: Time, stopped: oneshot::Sender<()>) {
         self.gateway.stop_flattening(now);
         self.stage = Stage::Stopping { _stopped: stopped };
-        for client in self.clients(|seat| !seat.guest.has_hung_up()) {
-            self.gateway.expect_back(client);
-        }
         for client in self.reservations.keys().copied().collect::<Vec<_>>() {
-            self.gateway.expect_back(client);
             self.close(now, client);
         }
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
@@ -364,7 +377,8 @@ impl Lane {
         // It may be shared only until the next program is back, and have a newcomer meanwhile.
         let is_shared = self.gateway.grant_of(client).is_some_and(|grant| !grant.exclusive);
         let is_in_doubt = is_shared || seat.guest.is_in_doubt();
-        let standing = Standing { tenure: seat.tenure, is_in_doubt };
+        let standing =
+            Standing { is_in_doubt, rank: self.gateway.rank_of(client), ..seat.standing };
         match seat.guest.save(seat.volume.clone()) {
             Ok(guest) => guest
                 .filter(|_| !seat.guest.has_hung_up())
@@ -590,6 +604,10 @@ impl Lane {
         let left = matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
         if !left && let Some(seat) = self.seats.get(&client) {
             tracing::warn!(volume = seat.volume, "disconnecting a guest: {error}");
+        }
+        // The kernel has hung up, and not the client.
+        if error.kind() == ErrorKind::TimedOut {
+            return self.part(now, client, false);
         }
         self.close(now, client);
     }

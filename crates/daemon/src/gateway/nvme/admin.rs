@@ -34,6 +34,8 @@ pub async fn serve(
     let terms = registration.shared.terms.clone();
     let mut all_counted = pin!(terms.all_counted());
     loop {
+        // A host that merely hangs up does so in order to reconnect, and keeps its writes.
+        claim.set_left(controller.is_shut_down());
         if let Some((ticket, event)) = controller.poll_event() {
             link.answer(ticket, Ok(event));
         }

@@ -25,6 +25,7 @@ use ballast_nvme::{
     Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
 };
 use ballast_wire::control::{AttachError, Grant};
+use ballast_wire::origin::Origin;
 use socket2::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -32,6 +33,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::lanes::{Claim, Lanes, OpenError};
 use super::lobby::spawn_logged;
+use super::origin;
 use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration, Shared};
@@ -157,13 +159,13 @@ impl Target {
         let volume = connect.volume().context("discovery has no volume")?;
         if connect.queue == 0 {
             let (claim, namespace) =
-                self.open_namespace(&connect.host, volume, resumed, lanes).await?;
+                self.open_namespace(&connect.host, socket, volume, resumed, lanes).await?;
             let terms = self.stalls.wait_out(connect, &claim, socket).await?;
             let registration = self.controllers.register(connect.clone(), terms)?;
             return Ok(Place::Admin(claim, namespace, registration));
         }
         self.controllers.check(connect)?;
-        let claim = open(volume, resumed, Opener::Companion, lanes).await?;
+        let claim = open(volume, resumed, None, lanes).await?;
         let Shared { pings, waits, terms } = self.controllers.adopt(connect, socket)?;
         let (waiter, stalls) = (Waiter::new(waits), self.stalls.clone());
         Ok(Place::Io(claim, Ties { pings, waiter, terms, stalls }))
@@ -205,6 +207,7 @@ impl Target {
     async fn open_namespace(
         &self,
         host: &str,
+        socket: &Socket,
         volume: &str,
         resumed: Option<Standing>,
         lanes: &Lanes,
@@ -212,7 +215,8 @@ impl Target {
         let name = volume.to_owned();
         let described = lanes.describe(name.clone(), Some(host.to_owned())).await;
         described.map_err(|error| refusal(error.into()))?;
-        let mut claim = open(volume, resumed, Opener::Newcomer, lanes).await?;
+        let origin = origin::of_host(socket, lanes.route, host);
+        let mut claim = open(volume, resumed, Some(origin), lanes).await?;
         let named = timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host))).await;
         let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
         // Only a snapshot's name has one.
@@ -257,16 +261,17 @@ impl Place {
     }
 }
 
-/// Opens the volume for `opener`, unless the queue has come through a reload.
+/// Opens the volume for a host, or with no `origin` for one of its I/O queues.
 async fn open(
     volume: &str,
     resumed: Option<Standing>,
-    opener: Opener,
+    origin: Option<Origin>,
     lanes: &Lanes,
 ) -> anyhow::Result<Claim> {
-    let opened = match resumed {
-        Some(standing) => lanes.resume(volume.to_owned(), standing).await,
-        None => lanes.open_for(volume.to_owned(), opener).await,
+    let opened = match (resumed, origin) {
+        (Some(standing), _) => lanes.resume(volume.to_owned(), standing).await,
+        (None, Some(origin)) => lanes.open(volume.to_owned(), origin).await,
+        (None, None) => lanes.open_for(volume.to_owned(), Opener::Companion, None).await,
     };
     opened.map_err(refusal)
 }
@@ -278,12 +283,13 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
-        Attached, BadHolder, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing, InUse,
-        Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained, Unknown,
+        Attached, BadHolder, Barred, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing,
+        InUse, Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained,
+        Unknown,
     };
     let status = match error {
         OpenError::Attach(
-            Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_),
+            Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_) | Barred(_),
         ) => Status::InvalidHost,
         OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum | Importing)
         | OpenError::Attach(Attached(_) | Changed | SourceRuns | Suspended | BadHolder)

@@ -8,6 +8,7 @@
 //! - Give a field a new name when its type or its meaning changes, which is both of the above.
 //! - Before a variant goes, take its values out of the old state in [`prepare`].
 
+mod bars;
 #[cfg(test)]
 mod tests;
 
@@ -44,6 +45,7 @@ fn prepare(old: &mut format7::State) {
 fn carry(old: &format7::State, new: &mut State) {
     // The tallies on the nodes' disks have this count.
     Arc::make_mut(&mut new.map).settings.restores = old.map.epoch.0 / OLD_LEAP;
+    bars::carry(old, new);
 }
 
 /// The value of another type that has the same fields and variants, in whatever order.

@@ -1,0 +1,228 @@
+//! A guest that has lost its connection never comes back to a name that leads to other data.
+
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use ballast_verify::cluster::{Cluster, Error, Options};
+
+use crate::initiator::Entry;
+use crate::raw::{self, Raw, header};
+use crate::reload::{configure, reload};
+use crate::restart::{READ, await_log, boot};
+use crate::{MIB, eventually, nvme, options, path_of, refused, sh, start};
+
+pub const BARRED: &str = "a client that this gateway has lost may still be running";
+
+pub fn assert_barred(cluster: &Cluster, gateway: usize) {
+    let open = || Command::new("qemu-img").arg("info").arg(cluster.uri(gateway, "disk")).output();
+    let answer = eventually("the gateway", || {
+        let answer = String::from_utf8(open().unwrap().stderr).unwrap();
+        (!answer.contains("Connection refused")).then_some(answer)
+    });
+    assert!(answer.contains(BARRED), "it was not barred: {answer}");
+}
+
+fn open(cluster: &Cluster) -> Raw {
+    eventually("the volume", || Raw::open(&cluster.uri(0, "disk")).ok())
+}
+
+/// The volume has a snapshot `old`, which is all zeroes.
+fn with_volume() -> Cluster {
+    let cluster = start();
+    cluster.create_volume("disk", MIB).unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    cluster
+}
+
+/// It waits for the volume to close.
+fn roll_back(cluster: &Cluster) {
+    eventually("the rollback", || cluster.run("snapshot rollback disk@old --yes").ok());
+}
+
+fn restart(cluster: &Cluster, end: fn(&Cluster, &str) -> Result<(), Error>) {
+    end(cluster, "gateway-0").unwrap();
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || Raw::open(&cluster.uri(0, "disk@old")).ok());
+}
+
+#[test]
+fn an_nbd_guest_finds_its_own_data_after_its_gateway_was_stopped_or_killed_or_else_nothing() {
+    for end in [Cluster::terminate, Cluster::kill] {
+        let cluster = with_volume();
+        let mut guest = open(&cluster);
+        assert_eq!(guest.write(0, b"mine"), 0);
+        restart(&cluster, end);
+        // This may be another client, so its leaving says nothing of the first.
+        open(&cluster).assert_holds(0, b"mine");
+        roll_back(&cluster);
+        assert_barred(&cluster, 0);
+        restart(&cluster, end);
+        assert_barred(&cluster, 0);
+        cluster.run("volume forget-guests disk").unwrap();
+        open(&cluster).assert_holds(0, &[0; 4]);
+    }
+}
+
+/// QEMU reconnects only when its guest next makes a request.
+#[test]
+fn an_nbd_guest_that_is_idle_for_long_after_a_restart_gets_no_other_data() {
+    let cluster = with_volume();
+    let _guest = open(&cluster);
+    restart(&cluster, Cluster::terminate);
+    thread::sleep(Duration::from_secs(25));
+    roll_back(&cluster);
+    assert_barred(&cluster, 0);
+}
+
+#[test]
+fn tools_that_end_in_any_way_and_guests_that_come_through_a_reload_bar_nothing() {
+    let cluster = with_volume();
+    let uri = cluster.uri(0, "disk");
+    let mut guests = [open(&cluster), open(&cluster)];
+    for _ in 0..2 {
+        reload(&cluster);
+        guests.iter_mut().for_each(|guest| assert_eq!(guest.write(0, b"mine"), 0));
+    }
+    drop(guests);
+    sh(&cluster, &format!("qemu-img info {uri} && nbdcopy {uri} null:"));
+    sh(&cluster, &format!("fio --name=a --ioengine=nbd --uri={uri} --rw=randwrite --size=64k"));
+    sh(&cluster, &format!("! timeout -s KILL 1 qemu-io -f raw -c 'sleep 9000' {uri}"));
+    roll_back(&cluster);
+    open(&cluster).assert_holds(0, &[0; 4]);
+}
+
+#[test]
+fn a_client_on_another_machine_is_lost_unless_it_says_that_it_disconnects() {
+    let cluster = with_volume();
+    let uri = cluster.uri(0, "disk");
+    for _ in 0..20 {
+        Raw::open_from_afar(&uri).unwrap().send(&header(raw::DISCONNECT, 0, 0, 0));
+    }
+    roll_back(&cluster);
+    drop(Raw::open_from_afar(&uri).unwrap());
+    roll_back(&cluster);
+    assert_barred(&cluster, 0);
+}
+
+#[test]
+fn so_is_one_behind_a_declared_proxy_unless_it_is_ballasts_own() {
+    let cluster = with_volume();
+    configure(&cluster, "behind-proxy = true");
+    reload(&cluster);
+    cluster.run(&format!("volume export disk {}", cluster.scratch("copy").display())).unwrap();
+    roll_back(&cluster);
+    drop(Raw::open(&cluster.uri(0, "disk")).unwrap());
+    roll_back(&cluster);
+    assert_barred(&cluster, 0);
+}
+
+/// A process that has the volume open through the Unix socket, and is idle.
+fn idle_process(cluster: &Cluster) -> Child {
+    let uri = format!("nbd+unix:///disk?socket={}", path_of(cluster, "gateway-0", "nbd_socket"));
+    let mut command = Command::new("qemu-io");
+    command.args(["-f", "raw", &uri]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut process = command.spawn().unwrap();
+    // Its prompt comes once it has the volume.
+    std::io::Read::read_exact(process.stdout.as_mut().unwrap(), &mut [0; 8]).unwrap();
+    process
+}
+
+#[test]
+fn a_bar_is_lifted_when_the_process_that_was_lost_on_a_unix_socket_has_ended() {
+    let cluster = with_volume();
+    let mut process = idle_process(&cluster);
+    restart(&cluster, Cluster::kill);
+    roll_back(&cluster);
+    assert_barred(&cluster, 0);
+    process.kill().unwrap();
+    open(&cluster).assert_holds(0, &[0; 4]);
+    process.wait().unwrap();
+}
+
+#[test]
+fn a_new_boot_of_the_machine_lifts_a_bar_unless_a_client_was_on_another_machine() {
+    let cluster = with_volume();
+    let (program, boot) = (cluster.scratch("rebooted"), cluster.scratch("boot_id"));
+    let script = format!(
+        "#!/bin/sh\nexec unshare -m sh -c 'mount --bind {} /proc/sys/kernel/random/boot_id && \
+         exec \"$0\" \"$@\"' {} \"$@\"\n",
+        boot.display(),
+        cluster.program().display()
+    );
+    std::fs::write(&program, script).unwrap();
+    sh(&cluster, &format!("chmod +x {}", program.display()));
+    cluster.set_program("gateway-0", &program).unwrap();
+    for (number, connect) in [Raw::open, Raw::open_from_afar].into_iter().enumerate() {
+        let _guest = connect(&cluster.uri(0, "disk")).unwrap();
+        std::fs::write(&boot, number.to_string()).unwrap();
+        restart(&cluster, Cluster::kill);
+        roll_back(&cluster);
+    }
+    assert_barred(&cluster, 0);
+}
+
+#[test]
+fn an_nvme_host_is_lost_unless_it_shuts_its_controller_down_and_gets_no_new_volume_of_that_name() {
+    let cluster = start();
+    let host = nvme::export(&cluster, MIB);
+    cluster.run("snapshot create disk@old").unwrap();
+    let _lost = host.open().unwrap();
+    restart(&cluster, Cluster::terminate);
+    let (mut admin, _queue) = host.open().unwrap();
+    let shut_down = Entry::fabrics(0, 0).with(44, &[0x14]).with(48, &[1, 0x40]);
+    admin.ask(shut_down, &[]).unwrap();
+    drop(admin);
+    roll_back(&cluster);
+
+    drop(host.open().unwrap());
+    eventually("the deletion", || cluster.run("volume delete disk --yes").ok());
+    let host = nvme::export(&cluster, MIB);
+    assert!(host.open().is_err());
+    await_log(&cluster, BARRED);
+    cluster.run("volume forget-guests disk").unwrap();
+    host.open().unwrap();
+    refused(&mut cluster.command("volume forget-guests other"), "other");
+}
+
+#[test]
+fn a_lost_guest_does_not_get_an_increment_that_was_imported_under_it() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    let (base, change) = (cluster.scratch("base"), cluster.scratch("change"));
+    let (base, change) = (base.display(), change.display());
+    let source = cluster.create_volume("source", MIB).unwrap();
+    cluster.run("snapshot create source@1").unwrap();
+    assert_eq!(Raw::open(&source).unwrap().write(0, b"other"), 0);
+    for line in [
+        "create source@2".into(),
+        format!("export source@1 {base}"),
+        format!("export source@2 {change} --from source@1"),
+        format!("import {base} disk"),
+    ] {
+        cluster.run(&format!("snapshot {line}")).unwrap();
+    }
+    let _guest = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    cluster.terminate("gateway-1").unwrap();
+    cluster.run(&format!("snapshot import {change} disk")).unwrap();
+    cluster.restart("gateway-1").unwrap();
+    assert_barred(&cluster, 1);
+}
+
+#[test]
+fn a_vhost_guest_is_kept_from_a_rollback_and_named_until_its_vm_has_ended() {
+    let (cluster, mut machine) = boot();
+    cluster.run("snapshot create disk@old").unwrap();
+    restart(&cluster, Cluster::kill);
+    machine.run(READ);
+    cluster.terminate("gateway-0").unwrap();
+    roll_back(&cluster);
+    cluster.restart("gateway-0").unwrap();
+    await_log(&cluster, BARRED);
+    for (command, words) in [("status", "disk on gateway-0"), ("events", "forget-guests disk")] {
+        let shown =
+            || String::from_utf8(cluster.command(command).output().unwrap().stdout).unwrap();
+        eventually(words, || shown().contains(words).then_some(()));
+    }
+    drop(machine);
+    open(&cluster).assert_holds(0, &[0; 4]);
+}

@@ -1,0 +1,249 @@
+//! Keeps an older connection's write from landing on a newer one's, where nothing shows whether the
+//! older one's client is alive.
+//!
+//! A proxy answers for its client, dead or alive, and may hold its last write for any time. So such a
+//! connection *yields*: it is closed where its write could undo a successor's. Its writes that are under
+//! way are guarded (`drain`), so a newer connection's cannot overtake them either.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ballast_map::Time;
+use ballast_wire::control::split_token;
+
+use crate::Gateway;
+use crate::guest::{ClientId, Command, Event};
+
+/// How many ranges are remembered for a volume, at about 40 bytes each. Beyond that they are joined.
+const MAX_RANGES: usize = 4096;
+
+/// When a connection is closed in favour of a newer one to the same volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Yields {
+    /// Never. Its transport knows whether its client is alive.
+    #[default]
+    Never,
+    /// When it writes bytes that a newer one has written.
+    OnOverlap,
+    /// When a newer one with the same token first writes, since an attachment has only one client.
+    ToAnyWriter,
+}
+
+/// A connection's place among those of its volume, which it keeps through a reload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Rank {
+    /// Greater for a newer one.
+    number: u64,
+    /// A newer one has written. The next program does not learn where.
+    is_overtaken: bool,
+}
+
+#[derive(Default)]
+pub struct Precedence {
+    ranks: BTreeMap<ClientId, (Rank, Yields)>,
+    /// Of those that have one.
+    tokens: BTreeMap<ClientId, String>,
+    last_number: u64,
+    /// The numbers of the oldest that yield in each way, so that other writes cost two comparisons.
+    oldest_on_overlap: Option<u64>,
+    oldest_to_any_writer: Option<u64>,
+    written: Written,
+}
+
+impl Precedence {
+    /// Whether the client's writes must stay ahead of later ones.
+    pub fn is_guarded(&self, client: ClientId) -> bool {
+        self.oldest_on_overlap.is_some()
+            && self.ranks.get(&client).is_some_and(|(rank, yields)| {
+                *yields == Yields::OnOverlap && rank.number < self.last_number
+            })
+    }
+
+    pub fn remove(&mut self, client: ClientId) {
+        self.tokens.remove(&client);
+        if self.ranks.remove(&client).is_some() {
+            self.review();
+        }
+    }
+
+    fn add(&mut self, client: ClientId, yields: Yields, kept: Option<Rank>) {
+        let rank = kept.unwrap_or(Rank { number: self.last_number + 1, is_overtaken: false });
+        self.last_number = self.last_number.max(rank.number);
+        self.ranks.insert(client, (rank, yields));
+        self.review();
+    }
+
+    fn review(&mut self) {
+        let oldest = |way| {
+            let all = self.ranks.values().filter(|(_, yields)| *yields == way);
+            all.map(|(rank, _)| rank.number).min()
+        };
+        (self.oldest_on_overlap, self.oldest_to_any_writer) =
+            (oldest(Yields::OnOverlap), oldest(Yields::ToAnyWriter));
+        self.written.forget_up_to(self.oldest_on_overlap.unwrap_or(u64::MAX));
+    }
+
+    /// Returns the clients that this write closes, which may be its own.
+    fn judge(&mut self, client: ClientId, range: Range<u64>) -> Vec<ClientId> {
+        if self.oldest_on_overlap.is_none() && self.oldest_to_any_writer.is_none() {
+            return Vec::new();
+        }
+        let Some(&(Rank { number, is_overtaken }, yields)) = self.ranks.get(&client) else {
+            return Vec::new();
+        };
+        if yields == Yields::OnOverlap && (is_overtaken || self.written.newest(&range) > number) {
+            return vec![client];
+        }
+        if self.oldest_on_overlap.is_some_and(|oldest| oldest < number) {
+            self.written.insert(range, number);
+        }
+        if self.oldest_to_any_writer.is_none_or(|oldest| oldest >= number) {
+            return Vec::new();
+        }
+        let older = self.ranks.iter().filter(|(other, (rank, yields))| {
+            rank.number < number
+                && *yields == Yields::ToAnyWriter
+                && self.tokens.get(other) == self.tokens.get(&client)
+        });
+        older.map(|(other, _)| *other).collect()
+    }
+}
+
+/// For each byte, the number of the newest connection that has written it, or a greater number.
+#[derive(Default)]
+struct Written(BTreeMap<u64, Run>);
+
+#[derive(Clone, Copy)]
+struct Run {
+    end: u64,
+    number: u64,
+}
+
+impl Written {
+    /// From the last to the first.
+    fn overlapping(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, Run)> {
+        let before_end = self.0.range(..range.end).rev().map(|(start, run)| (*start, *run));
+        before_end.take_while(|(_, run)| run.end > range.start)
+    }
+
+    fn newest(&self, range: &Range<u64>) -> u64 {
+        self.overlapping(range).map(|(_, run)| run.number).max().unwrap_or(0)
+    }
+
+    fn insert(&mut self, range: Range<u64>, number: u64) {
+        let number = number.max(self.newest(&range));
+        for (start, run) in self.overlapping(&range).collect::<Vec<_>>() {
+            self.0.remove(&start);
+            if start < range.start {
+                self.0.insert(start, Run { end: range.start, ..run });
+            }
+            if run.end > range.end {
+                self.0.insert(range.end, run);
+            }
+        }
+        self.0.insert(range.start, Run { end: range.end, number });
+        if self.0.len() > MAX_RANGES {
+            self.coarsen();
+        }
+    }
+
+    /// Joins half of the neighbours: first those of one writer, and of those the nearest. So writers
+    /// that keep to their own parts of the volume never come to overlap.
+    fn coarsen(&mut self) {
+        let runs: Vec<_> = std::mem::take(&mut self.0).into_iter().collect();
+        let cost = |at: usize| {
+            let ((_, before), (start, run)) = (runs[at - 1], runs[at]);
+            (before.number != run.number, start - before.end, at)
+        };
+        let mut costs: Vec<_> = (1..runs.len()).map(cost).collect();
+        let dearest = *costs.select_nth_unstable(runs.len() / 2).1;
+        let mut joined = vec![runs[0]];
+        for (at, &(start, run)) in runs.iter().enumerate().skip(1) {
+            match joined.last_mut() {
+                Some((_, last)) if cost(at) <= dearest => {
+                    *last = Run { end: run.end, number: last.number.max(run.number) };
+                }
+                _ => joined.push((start, run)),
+            }
+        }
+        self.0 = joined.into_iter().collect();
+    }
+
+    fn forget_up_to(&mut self, number: u64) {
+        self.0.retain(|_, run| run.number > number);
+    }
+}
+
+impl Gateway {
+    /// Makes an open client of this `export` its volume's newest, or gives it the rank that it had before a reload. One
+    /// that must yield gets [`Event::Dropped`].
+    pub fn rank(&mut self, client: ClientId, export: &str, yields: Yields, kept: Option<Rank>) {
+        let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let precedence = &mut self.lane.volumes[slot].precedence;
+        precedence.tokens.extend(split_token(export).1.map(|token| (client, token.to_owned())));
+        precedence.add(client, yields, kept);
+        self.commands.guard_writes(&mut self.lane, slot);
+    }
+
+    /// What [`Gateway::rank`] is to be given after a reload.
+    pub fn rank_of(&self, client: ClientId) -> Option<Rank> {
+        let slot = self.lane.volumes.clients.get(&client)?.volume;
+        let Precedence { ranks, written, .. } = &self.lane.volumes[slot].precedence;
+        let &(Rank { number, is_overtaken }, _) = ranks.get(&client)?;
+        Some(Rank { number, is_overtaken: is_overtaken || written.newest(&(0..u64::MAX)) > number })
+    }
+
+    /// Closes the clients that must yield to this command, or its own client.
+    pub(crate) fn enforce_precedence(&mut self, now: Time, client: ClientId, command: &Command) {
+        if matches!(command, Command::Read { .. } | Command::Status { .. } | Command::Flush) {
+            return;
+        }
+        let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let (volume, range) = (&mut self.lane.volumes[slot], command.range());
+        if range.is_empty() {
+            return;
+        }
+        for closed in volume.precedence.judge(client, range) {
+            let volume = &self.lane.volumes[slot].name;
+            tracing::warn!(volume, "closing a connection whose writes could undo a newer one's");
+            self.close(now, closed);
+            self.lane.events.push_back(Event::Dropped { client: closed });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Scatters the numbers below 2^16.
+    fn scattered(step: u64) -> u64 {
+        step * 40_503 % (1 << 16)
+    }
+
+    #[test]
+    fn no_write_is_forgotten_however_many_there_are() {
+        let (mut written, mut truth) = (Written::default(), vec![0; (1 << 19) + 16]);
+        for step in 0..40_000 {
+            let (start, number) = (scattered(step) * 8, step % 7 + 1);
+            let range = start..start + step % 13 + 1;
+            written.insert(range.clone(), number);
+            for byte in range.map(|it| usize::try_from(it).unwrap()) {
+                truth[byte] = number.max(truth[byte]);
+            }
+            assert!(written.0.len() <= MAX_RANGES);
+        }
+        assert!((0..).zip(truth).all(|(byte, it)| written.newest(&(byte..byte + 1)) >= it));
+    }
+
+    #[test]
+    fn writers_that_keep_to_their_own_parts_are_never_closed() {
+        let mut precedence = Precedence::default();
+        (0..4).for_each(|job| precedence.add(ClientId(job), Yields::OnOverlap, None));
+        for (step, job) in (0..100_000).flat_map(|step| (0..4).map(move |job| (step, job))) {
+            let start = ((job << 16) + scattered(step)) * 4096;
+            assert_eq!(precedence.judge(ClientId(job), start..start + 4096), []);
+        }
+        assert_eq!(precedence.judge(ClientId(0), 1 << 28..(1 << 28) + 1), [ClientId(0)]);
+    }
+}

@@ -1,0 +1,180 @@
+//! Keeps the monitors told of the clients that use a volume's bare name.
+//!
+//! A client that loses its connection comes back by that name, and goes on as if nothing had
+//! happened. So the monitors must know of every client that has gone without leaving, even if this
+//! lane dies with it. No client is served until they have its origin, and they keep that origin until
+//! they hear that its clients have left or are lost. Further clients of a known origin cost nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use ballast_map::{Incarnation, Time};
+use ballast_wire::control::{FromGateway, split_token};
+use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
+
+use crate::Gateway;
+use crate::catalogue::Topic;
+use crate::guest::{ClientId, Opener, Ticket};
+use crate::session::ASK_AGAIN;
+use crate::slot::VolumeSlot;
+use crate::volume::Volume;
+
+#[derive(Default)]
+pub struct Presence {
+    /// The clients that have not left. One that the volume no longer has is lost.
+    origins: BTreeMap<ClientId, Origin>,
+    /// What the monitors have as present, but for the report that is under way.
+    known: Origins,
+    /// Lost since the last report began.
+    lost: Origins,
+    kept_from: Option<Incarnation>,
+    under_way: Option<UnderWay>,
+}
+
+struct UnderWay {
+    token: u64,
+    report: ClientReport,
+    due: Time,
+}
+
+impl Presence {
+    /// Whether the monitors would count this client as lost if the lane died, or need not.
+    pub fn covers(&self, client: ClientId) -> bool {
+        self.origins.get(&client).is_none_or(|origin| {
+            let is_kept = |it: &UnderWay| it.report.present.contains(origin);
+            self.known.contains(origin) && self.under_way.as_ref().is_none_or(is_kept)
+        })
+    }
+
+    /// Whether the monitors know that no client is here.
+    pub fn is_clear(&self) -> bool {
+        self.known.is_empty() && self.under_way.is_none()
+    }
+
+    /// What is left when the hold on the volume is over, and the monitors have drawn their conclusions.
+    pub fn of_next_hold(self) -> Self {
+        Self { origins: self.origins, ..Self::default() }
+    }
+
+    /// One that the monitors have never heard of has never been served.
+    fn lose(&mut self, origin: Origin) {
+        let is_told = |it: &UnderWay| it.report.present.contains(&origin);
+        if self.known.contains(&origin) || self.under_way.as_ref().is_some_and(is_told) {
+            let is_full = self.lost.len() >= MAX_IDENTIFIED;
+            self.lost.insert(if is_full { origin.anonymous() } else { origin });
+        }
+    }
+
+    fn add(&mut self, client: ClientId, origin: Origin) {
+        let all: Origins = self.origins.values().copied().collect();
+        let is_full = all.len() >= MAX_IDENTIFIED && !all.contains(&origin);
+        self.origins.insert(client, if is_full { origin.anonymous() } else { origin });
+    }
+
+    /// If the bare name does not open here, nobody is present, and whoever was is lost.
+    fn next_report(&mut self, has_door: bool) -> Option<ClientReport> {
+        let mut present: Origins = self.origins.values().copied().collect();
+        if !has_door {
+            mem::take(&mut present).into_iter().for_each(|origin| self.lose(origin));
+        }
+        let is_news = present != self.known || !self.lost.is_empty() || self.kept_from.is_some();
+        is_news.then(|| ClientReport {
+            present,
+            lost: mem::take(&mut self.lost),
+            kept_from: self.kept_from.take(),
+        })
+    }
+}
+
+impl Volume {
+    /// Counts as lost those who have gone without leaving.
+    pub(crate) fn note_lost_clients(&mut self) {
+        let Self { presence, clients, opening, .. } = self;
+        let here: BTreeSet<_> = opening.iter().map(|it| it.client).chain(clients.clone()).collect();
+        let gone: Vec<_> = presence.origins.extract_if(.., |it, _| !here.contains(it)).collect();
+        gone.into_iter().for_each(|(_, origin)| presence.lose(origin));
+    }
+}
+
+impl Gateway {
+    /// As [`Gateway::open_for`], for a guest that would come back if it lost its connection. It counts
+    /// as lost when it is closed, unless it [leaves](Gateway::leave). A token's guests need no such care.
+    pub fn open_from(&mut self, now: Time, name: &str, opener: Opener, origin: Origin) -> ClientId {
+        let client = self.open_for(now, name, opener);
+        if let ((name, None), false) = (split_token(name), name.starts_with('@')) {
+            let slot = self.lane.volumes.names[name];
+            self.lane.volumes[slot].presence.add(client, origin);
+        }
+        client
+    }
+
+    /// As [`Gateway::close`], for a client that has ended its connection itself and will not be back.
+    pub fn leave(&mut self, now: Time, client: ClientId) {
+        for (_, volume) in &mut self.lane.volumes.all {
+            volume.presence.origins.remove(&client);
+        }
+        self.close(now, client);
+    }
+
+    /// How many clients each volume has, unless it has lost one and the monitors are yet to hear of that.
+    pub fn count_clients(&mut self) -> BTreeMap<String, usize> {
+        let count = |(_, volume): (_, &mut Volume)| {
+            volume.note_lost_clients();
+            let Presence { lost, under_way, .. } = &volume.presence;
+            let is_told =
+                lost.is_empty() && under_way.as_ref().is_none_or(|it| it.report.lost.is_empty());
+            is_told.then(|| (volume.name.clone(), volume.clients.len()))
+        };
+        self.lane.volumes.all.iter_mut().filter_map(count).collect()
+    }
+
+    /// Every client that [was counted](Gateway::count_clients) before a reload has been opened again.
+    pub fn note_all_kept(&mut self, now: Time, name: &str, from: Incarnation) {
+        if let Some(&slot) = self.lane.volumes.names.get(split_token(name).0) {
+            self.lane.volumes[slot].presence.kept_from = Some(from);
+            self.lane.volumes.due = now;
+        }
+    }
+
+    /// Tells the monitors that these lost clients of a barred name have ended for good.
+    /// [`Event::Described`](crate::Event::Described) answers.
+    pub fn report_ended(&mut self, now: Time, name: String, ended: Origins) -> Ticket {
+        let ticket = Ticket(self.lane.next_number());
+        self.catalogue.ask(now, ticket, Topic::ClientsEnded { name, ended });
+        ticket
+    }
+
+    pub(crate) fn report_clients(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
+        let volume = &mut self.lane.volumes[slot];
+        volume.note_lost_clients();
+        let held = volume.grant().filter(|_| !volume.is_deserted);
+        let Some(id) = held.map(|grant| grant.volume) else { return };
+        let has_door = volume.door_for(None).is_some();
+        if volume.presence.under_way.is_none()
+            && let Some(report) = volume.presence.next_report(has_door)
+        {
+            let token = self.lane.next_number();
+            self.lane.volumes[slot].presence.under_way = Some(UnderWay { token, report, due: now });
+        }
+        let Some(under_way) = &mut self.lane.volumes[slot].presence.under_way else { return };
+        let is_due = under_way.due <= now;
+        if is_due {
+            under_way.due = now + ASK_AGAIN;
+        }
+        let (token, due, report) = (under_way.token, under_way.due, under_way.report.clone());
+        if is_due {
+            self.lane.tell_monitor(FromGateway::Clients { incarnation, token, volume: id, report });
+        }
+        self.lane.volumes.due = self.lane.volumes.due.min(due);
+    }
+
+    /// The monitors have done what had this `token`, which may have been a report.
+    pub(crate) fn handle_reported(&mut self, now: Time, token: u64) {
+        for (_, Volume { presence, .. }) in &mut self.lane.volumes.all {
+            if let Some(done) = presence.under_way.take_if(|it| it.token == token) {
+                presence.known = done.report.present;
+                self.lane.volumes.due = now;
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a gateway knows of where a client comes from, and so of when it has ended for good.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// The most [`Identity`]s that are told apart among one name's clients on one gateway.
+pub const MAX_IDENTIFIED: usize = 32;
+
+/// Clients of one origin cannot be told apart. The default is any client on another machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin {
+    /// The boot of the gateway's machine, if the client runs there. It ends with that boot.
+    pub boot: Option<u64>,
+    /// Who it is, if that is known. Such a client is recognised when it returns.
+    pub identity: Option<Identity>,
+}
+
+/// One client, across its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Identity {
+    /// The process at the other end of a Unix socket.
+    Process {
+        /// The inode of the gateway's PID namespace.
+        namespace: u64,
+        /// Its number there.
+        pid: u32,
+    },
+    /// An NVMe host, by a hash of its name. It has one controller for a volume.
+    NvmeHost(u64),
+}
+
+/// Some clients, as far as they can be told apart.
+pub type Origins = BTreeSet<Origin>;
+
+impl Origin {
+    /// Stands for this client and for any other from the same place.
+    #[must_use]
+    pub fn anonymous(self) -> Self {
+        Self { identity: None, ..self }
+    }
+}
+
+/// What a lane tells the monitors of the clients that use a volume's bare name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClientReport {
+    /// Those that it serves or is about to. They are lost if the lane ends.
+    pub present: Origins,
+    /// Those that have gone since the last report without leaving, and so may come back.
+    pub lost: Origins,
+    /// This life ended in a reload, and every one of its clients has come through.
+    pub kept_from: Option<ballast_map::Incarnation>,
+}
+
+impl ClientReport {
+    /// Whether it is no longer than an honest lane's.
+    pub fn is_bounded(&self) -> bool {
+        // A lane has two anonymous origins: its own machine, and all others.
+        self.present.len().max(self.lost.len()) <= MAX_IDENTIFIED + 2
+    }
+}
