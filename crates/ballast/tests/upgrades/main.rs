@@ -3,9 +3,14 @@
 #[path = "../common/mod.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]
 mod common;
+mod format7;
 #[path = "../common/needs.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]
 mod needs;
+mod power_cuts;
+#[path = "../../../monitor/tests/quorum/harness.rs"]
+#[allow(dead_code, reason = "other tests use the rest")]
+mod quorum;
 mod releases;
 mod rolling;
 
