@@ -34,6 +34,8 @@ use workload::Workload;
 
 /// The share of seeds in which a neighbour floods.
 const FLOODED: f64 = 0.2;
+/// The share of the seeds over the real transport in which processes restart at new addresses.
+const RENUMBERED: f64 = 0.5;
 /// The share of the seeds with ample room, and no nodes lost for good, that end with a last copy.
 const WITH_LAST_COPY: f64 = 0.5;
 
@@ -102,6 +104,10 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
     let mut flood_dice = Dice::new(!seed);
     let has_floods = mix.room == Room::Ample && flood_dice.chance(FLOODED);
+    let mut address_dice = Dice::new(seed.reverse_bits());
+    if mix.spec.datagrams.is_some() && address_dice.chance(RENUMBERED) {
+        cluster.renumber_at_restarts(address_dice);
+    }
     for round in 0..mix.rounds {
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
         storm(&mut cluster, &mut workload, &mut nemesis, flood, mix.round);
@@ -118,8 +124,9 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let faults = nemesis.struck.iter().map(|(fault, count)| (format!("fault {fault:?}"), *count));
     let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
     let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
+    let moves = cluster.has_renumbered().then(|| ("fault NewAddress".to_owned(), 1));
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
-    report(&cluster, faults.chain(deeds).chain(lags).chain(floods))
+    report(&cluster, faults.chain(deeds).chain(lags).chain(floods).chain(moves))
 }
 
 fn report(cluster: &Cluster, reached: impl Iterator<Item = (String, u64)>) -> Report {

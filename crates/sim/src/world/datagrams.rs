@@ -10,14 +10,15 @@ use ballast_transport::{Config, Counters, Endpoint, Sink};
 use ballast_wire::{Machine, Message};
 
 use super::process::Input;
-use super::spec::{address_of, peer_at};
+use super::seats::refuses_once_vacated;
+use super::spec::peer_at;
 use super::{Cluster, Due};
 
 /// A datagram, or word that one found nobody listening.
 #[derive(Clone)]
 pub(super) struct Packet {
-    from: Peer,
-    to: Peer,
+    from: SocketAddr,
+    to: SocketAddr,
     bytes: Vec<u8>,
     is_returned: bool,
 }
@@ -126,12 +127,7 @@ impl Cluster {
                     endpoint.handle_unreachable(local, &bytes, &mut tap);
                 }
                 Input::Packet(Packet { from, mut bytes, .. }) => {
-                    endpoint.handle_datagram(
-                        local,
-                        (address_of(from), &mut bytes),
-                        &mut tap,
-                        sealed,
-                    );
+                    endpoint.handle_datagram(local, (from, &mut bytes), &mut tap, sealed);
                     for input in &tap.inputs[seen..] {
                         if let Input::Message(from, message) = input {
                             self.trace.message(self.now, *from, me, message, true);
@@ -158,14 +154,15 @@ impl Cluster {
         let linked = transport.send(local, None, None);
         let Transport { endpoint, sealed, .. } = transport;
         endpoint.transmit(local, sealed);
-        for (address, bytes) in std::mem::take(&mut sealed.datagrams) {
-            self.send_packet(Packet { from: me, to: peer_at(address), bytes, is_returned: false });
+        for (to, bytes) in std::mem::take(&mut sealed.datagrams) {
+            let from = self.process(me).seat.address;
+            self.send_packet(Packet { from, to, bytes, is_returned: false });
         }
         linked.into_iter().for_each(|(to, message)| self.send(me, to, message));
     }
 
     fn send_packet(&mut self, packet: Packet) {
-        let (ends, len) = ((packet.from, packet.to), packet.bytes.len());
+        let (ends, len) = ((peer_at(packet.from), peer_at(packet.to)), packet.bytes.len());
         let arrivals = self.network.carry_datagram(self.now, ends, len, &mut self.dice);
         let Some((last, others)) = arrivals.split_last() else { return };
         let packet = Box::new(packet);
@@ -175,13 +172,15 @@ impl Cluster {
 
     pub(super) fn land(&mut self, packet: Packet) {
         let Packet { from, to, is_returned, .. } = packet;
-        if self.network.cut_on(from, to, "").is_some() {
+        if self.network.cut_on(peer_at(from), peer_at(to), "").is_some() {
             return;
         }
-        let receiver = self.process(to);
-        if receiver.is_up() {
-            self.give(to, Input::Packet(packet));
-        } else if receiver.powered && !is_returned {
+        let receiver = self.process(peer_at(to));
+        let is_vacated = receiver.seat.address != to;
+        let is_refused = if is_vacated { refuses_once_vacated(to) } else { receiver.powered };
+        if receiver.is_up() && !is_vacated {
+            self.give(peer_at(to), Input::Packet(packet));
+        } else if is_refused && !is_returned {
             self.send_packet(Packet { from: to, to: from, is_returned: true, ..packet });
         }
     }

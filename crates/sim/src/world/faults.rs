@@ -42,6 +42,7 @@ impl Cluster {
         if self.is_up(peer) {
             return;
         }
+        self.renumber_by_chance(peer);
         self.trace.note(self.now, format_args!("start {peer}"));
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
         let monitors = self.spec.monitors.max(self.monitors().count().exact::<u32>());
@@ -57,8 +58,8 @@ impl Cluster {
                     !is_behind || self.ledger.is_excused(id),
                     "a good disk is behind its marker"
                 );
-                let config =
-                    ballast_node::Config { marker, ..spec.node_config(id, monitors, dice) };
+                let config = process.seat.apply_to(spec.node_config(id, monitors, dice));
+                let config = ballast_node::Config { marker, ..config };
                 *machine = Some(Box::new(Node::new(config, store)));
             }
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {

@@ -16,6 +16,7 @@ mod network;
 mod pipe;
 mod process;
 mod processes;
+mod seats;
 mod spec;
 mod trace;
 mod traffic;
@@ -39,6 +40,7 @@ pub use faults::Image;
 pub use guests::{Connection, ConnectionState};
 pub use kind::kind_of;
 pub use network::{Conditions, Cut, Network, Port, Route};
+pub use seats::Seat;
 pub use spec::{Cpu, Spec, gateway, name_of};
 pub(crate) use trace::terse;
 pub use trace::{Line, Trace};
@@ -67,6 +69,8 @@ pub struct Cluster {
     pub(crate) spec: Spec,
     now: Time,
     dice: Dice,
+    /// See [`Cluster::renumber_at_restarts`].
+    renumbering: Option<Dice>,
     agenda: Agenda<Due>,
     processes: Processes,
     guests: Guests,
@@ -118,6 +122,7 @@ impl Cluster {
             ledger: Ledger::default(),
             now: Time(0),
             dice: Dice::new(spec.seed),
+            renumbering: None,
             agenda: Agenda::default(),
             processes: Processes::default(),
             guests: Guests::default(),

@@ -13,7 +13,7 @@ use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
 use super::datagrams::{Packet, Transport};
-use super::{Cluster, Cpu, Disk, DiskFault, Due, Spec};
+use super::{Cluster, Cpu, Disk, DiskFault, Due, Seat, Spec};
 use crate::check;
 
 /// A machine that asks for this many turns in a row without waiting would burn a real core.
@@ -22,6 +22,7 @@ const MAX_IDLE_TURNS: u32 = 20_000;
 pub(super) struct Process {
     pub role: Role,
     pub life: u64,
+    pub seat: Seat,
     pub clock: Clock,
     pub cpu: Cpu,
     pub paused: bool,
@@ -100,6 +101,7 @@ impl Process {
         Self {
             role,
             life: 0,
+            seat: Seat::of(peer),
             clock: Clock::new(Time(0), Time(0)),
             cpu: spec.cpu,
             paused: false,
