@@ -21,7 +21,9 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
 | | [restore](restore.md) | restoring them from a backup | |
 | | [placement](placement.md) | quotas and tickets | |
+| | [machines](machines.md) | knowing a machine by more than its name | |
 | | [liveness](liveness.md) | who is down | |
+| | [twins](twins.md) | telling a twin from a move | |
 | | [overload](overload.md) | busy is not dead | |
 | | [collapse](collapse.md) | why they collapsed, and what bounds them | |
 | **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |

@@ -188,6 +188,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls still slow some rebuilds by more than half; it is open
 - [core-1](core-1-a-stall-of-every-disk.md): a stall of every disk sidelined whoever met it first
 - [core-2](core-2-probation-on-a-starved-fleet.md): a slow disk passed its probation on a starved fleet
+- [identity-1](identity-1-peers-kept-a-dead-address.md): a node stayed unreachable after its address had changed
+- [identity-2](identity-2-a-twin-ended-the-node.md): a second process with a node's credential ended the one that served
+- [identity-3](identity-3-a-renamed-machine-counted-twice.md): a renamed machine held two copies of a group
 - [hosts-1](hosts-1-a-healed-node-among-slower-disks.md): a healed node was kept out when every disk had become slower
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted

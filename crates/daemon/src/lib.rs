@@ -21,7 +21,7 @@ pub mod renewal;
 mod switch_secret;
 pub mod units;
 
-use std::net::TcpListener;
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{self, Path};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -84,6 +84,13 @@ pub fn patiently<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E
             outcome => return outcome,
         }
     }
+}
+
+/// The address from which this machine would reach `peer`. Nothing is sent.
+pub fn source_towards(peer: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(peer)?;
+    Ok(socket.local_addr()?.ip())
 }
 
 /// Also moves to the file's directory, where its relative paths start.

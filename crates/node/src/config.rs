@@ -1,7 +1,7 @@
 //! What a node is told at its start.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ballast_map::MonitorId;
 use ballast_wire::Marker;
@@ -19,6 +19,8 @@ pub struct Config {
     pub drive: ballast_wire::control::Drive,
     /// Where it listens.
     pub address: SocketAddr,
+    /// See [`Boot::outward_address`](ballast_wire::control::Boot::outward_address).
+    pub outward_address: Option<IpAddr>,
     /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.

@@ -296,6 +296,7 @@ impl Session {
             damaged: cx.store.was_damaged(),
             version: Version::THIS,
             drive: drive.into(),
+            outward_address: self.config.outward_address,
         }
     }
 

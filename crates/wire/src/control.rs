@@ -1,7 +1,7 @@
 //! Between the leading monitor and the nodes and gateways.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,10 +59,14 @@ pub enum FromNode {
     Stalls(Vec<Stall>),
     /// It has started, and has yet to write to its disk. Repeated until answered.
     AskToOpen {
-        /// To be echoed by [`ToNode::MayOpen`], or by [`ToNode::Rejected`] if it has been removed.
+        /// To be echoed by [`ToNode::MayOpen`], or by [`ToNode::Rejected`] if it may not.
         nonce: u64,
         /// The epoch of the latest map that its disk knows of.
         seen: Epoch,
+        /// Where it listens.
+        address: SocketAddr,
+        /// That of the marker which it holds.
+        lineage: Option<Lineage>,
     },
 }
 
@@ -101,6 +105,10 @@ pub struct Boot {
     pub version: Version,
     /// Which drive to pull.
     pub drive: Box<Drive>,
+    /// The address from which its machine reaches the monitors unless told otherwise, which is the same
+    /// for nodes that listen on different ones. Nothing if that is a loopback address.
+    #[serde(default)]
+    pub outward_address: Option<IpAddr>,
 }
 
 /// A node's disk, as its machine describes it. What the machine does not say is left empty.
@@ -397,6 +405,15 @@ pub enum Rejection {
     /// Its program is too old for the cluster, or too new.
     #[error(transparent)]
     Format(UnknownFormat),
+    /// The node's present incarnation has answered since this process started.
+    #[error(
+        "this node is already serving at {serving}, and this is a second process with its \
+         credential. To move the node, stop that one first"
+    )]
+    Twin {
+        /// Where the node listens.
+        serving: SocketAddr,
+    },
 }
 
 /// What the monitor makes of a booting node's disk.

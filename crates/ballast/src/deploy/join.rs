@@ -4,7 +4,7 @@
 //! leaves a finished join alone, and completes one that was interrupted. Joins on one machine take turns.
 
 use std::fs::File;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
@@ -21,6 +21,8 @@ use ballast_store::device::Device;
 
 use super::{Token, certify, open_if_removed};
 use crate::output::note;
+
+const NBD_SOCKET: &str = "nbd.sock";
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("node").args(["disks", "all_disks"])))]
@@ -125,7 +127,7 @@ impl JoinArgs {
     }
 
     fn join_one(&self, role: Role, disk: Option<&Path>) -> anyhow::Result<String> {
-        let known = disk.and_then(|disk| self.node_on(disk));
+        let known = disk.map_or_else(|| self.renamed_gateway(), |disk| Ok(self.node_on(disk)))?;
         let name = known.clone().map_or_else(|| self.name_for(disk), Ok)?;
         let config = self.file(&name, "toml");
         let is_removed = self.is_removed(&name)?;
@@ -269,6 +271,23 @@ impl JoinArgs {
         Some(self.configs().find(has_it)?.file_stem()?.display().to_string())
     }
 
+    /// The gateway that has joined here under an earlier name of the machine, and has the socket that a
+    /// new one would be given. Any other `--name` than the machine's asks for a second gateway.
+    fn renamed_gateway(&self) -> anyhow::Result<Option<String>> {
+        let name = self.name_for(None)?;
+        let is_the_machine_s = self.name.is_none() || name == hostname()?;
+        if !is_the_machine_s || self.file(&name, "toml").exists() {
+            return Ok(None);
+        }
+        let socket = Some(self.sockets().join(NBD_SOCKET));
+        let has_it = |name: &String| {
+            let config = config::load::<GatewayConfig>(&self.file(name, "toml"));
+            config.is_ok_and(|it| it.nbd_socket == socket) && self.begun(name).is_some()
+        };
+        let names = self.configs().filter_map(|path| Some(path.file_stem()?.display().to_string()));
+        Ok(names.filter(has_it).min())
+    }
+
     /// The token's, if the other arguments suit it.
     fn role(&self) -> anyhow::Result<Role> {
         if self.token.role != admin::Role::Node {
@@ -323,9 +342,7 @@ impl JoinArgs {
 
     fn route_to_monitors(&self) -> anyhow::Result<IpAddr> {
         let monitor = self.token.monitors.values().next().context("the token names no monitor")?;
-        let socket = UdpSocket::bind(if monitor.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
-        socket.connect(monitor).with_context(|| format!("no route to {monitor}"))?;
-        Ok(socket.local_addr()?.ip())
+        ballast_daemon::source_towards(*monitor).with_context(|| format!("no route to {monitor}"))
     }
 
     fn node_config(&self, name: &str, disk: &Path, ports: Ports) -> io::Result<NodeConfig> {
@@ -347,12 +364,16 @@ impl JoinArgs {
         })
     }
 
+    fn sockets(&self) -> &Path {
+        Path::new(if self.is_for_systemd() { "/run/ballast" } else { "" })
+    }
+
     fn gateway_config(&self, name: &str, ports: Ports) -> GatewayConfig {
-        let sockets = if self.is_for_systemd() { Path::new("/run/ballast") } else { Path::new("") };
+        let sockets = self.sockets();
         GatewayConfig {
             credential: format!("{name}.pem").into(),
             address: Some(ports.cluster().ip()),
-            nbd_socket: Some(sockets.join("nbd.sock")),
+            nbd_socket: Some(sockets.join(NBD_SOCKET)),
             vhost: Some(sockets.join("vhost")),
             metrics: Some(ports.metrics()),
             monitors: self.token.monitors.clone(),

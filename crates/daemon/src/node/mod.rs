@@ -71,19 +71,21 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     // Nearly all the blocks that a node holds are in its journal too.
     ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
+    let address = reactor.address().unwrap_or(config.listen);
     let opened = revival::persist(|| {
         let disk = &mut disk.try_clone()?;
         let claim = Claim::examine(disk, identity.cluster, id, &sizes, &format)?;
         let seen = claim.found.as_ref().map_or(Epoch(0), Recovered::seen);
+        let lineage = marker_file.read().map(|marker| marker.lineage);
         match permission::ask(
             &mut reactor,
             &keyring,
-            seen,
+            permission::Asker { seen, address, lineage },
             &mut monitors,
             &configurations,
             &scrapes,
         )? {
-            Answer::Removed => Ok(None),
+            Answer::Rejected(reason) => Ok(Err(reason)),
             Answer::MayOpen { deleted, founding } => {
                 let own = claim.found.as_ref().and_then(Recovered::founding);
                 if own.is_some() && own != founding {
@@ -91,15 +93,19 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
                 }
                 // No later attempt gets it, since this one may move an old disk on.
                 let marker = marker_file.take();
-                Ok(Some((claim.take_or_shed(disk, &deleted)?, marker)))
+                Ok(Ok((claim.take_or_shed(disk, &deleted)?, marker)))
             }
         }
     });
     let opened =
         opened.with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
-    let Some((store, marker)) = opened else {
-        removal.record();
-        return Ok(());
+    let (store, marker) = match opened {
+        Ok(opened) => opened,
+        Err(Rejection::Removed) => {
+            removal.record();
+            return Ok(());
+        }
+        Err(reason) => bail!("the monitors will not have this node: {reason}"),
     };
     ballast_runtime::tune_heap()?;
 
@@ -114,7 +120,8 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         host: config.host.clone(),
         rack: config.rack.clone(),
         drive: crate::drive::describe(&config.disk),
-        address: reactor.address().unwrap_or(config.listen),
+        address,
+        outward_address: outward_address(&monitors),
         monitors,
         nonce: rand::random(),
         marker,
@@ -150,6 +157,12 @@ pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
     let status = Command::new("chown").args(["--", user]).arg(&config.disk).status();
     ensure!(status.context("cannot run chown")?.success(), "cannot give the disk to {user}");
     Ok(())
+}
+
+/// Nodes on loopback addresses only play at being machines, as under `ballast up`, and are left to it.
+fn outward_address(monitors: &Monitors) -> Option<std::net::IpAddr> {
+    let address = monitors.values().find_map(|monitor| crate::source_towards(*monitor).ok());
+    address.filter(|it| !it.is_loopback())
 }
 
 fn may_format(config: &NodeConfig, disk: &mut Disk) -> MayFormat {

@@ -1,16 +1,17 @@
 //! A node asks the monitors before it first writes to its disk.
 //!
 //! It may have been removed while it was down, and the disk given to something that leaves no
-//! signature and spares a copy of the root. Nothing on the disk can show that. The wait costs no
-//! service, since a node serves only once the leader has welcomed it.
+//! signature and spares a copy of the root. Or another process may be serving as this node, even from
+//! this disk. Nothing on the disk can show either. The wait costs no service, since a node serves only
+//! once the leader has welcomed it.
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Peer, Time, VolumeSet};
+use ballast_map::{Epoch, Lineage, Peer, Time, VolumeSet};
 use ballast_runtime::{Keyring, Mailbox, Reactor, now};
-use ballast_wire::control::{FromNode, ToNode};
+use ballast_wire::control::{FromNode, Rejection, ToNode};
 use ballast_wire::{Checksum, Machine, MapMessage, Message, Outbox};
 
 use super::Scrapes;
@@ -22,27 +23,34 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// What the leading monitor has said.
 pub enum Answer {
     MayOpen { deleted: VolumeSet, founding: Option<Checksum> },
-    Removed,
+    Rejected(Rejection),
+}
+
+/// What a node says of itself as it asks. See [`FromNode::AskToOpen`].
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub seen: Epoch,
+    pub address: SocketAddr,
+    pub lineage: Option<Lineage>,
 }
 
 /// Waits for as long as it takes, and keeps `monitors` as the configuration has them.
 pub fn ask(
     reactor: &mut Reactor,
     keyring: &Keyring,
-    seen: Epoch,
+    asker: Asker,
     monitors: &mut Monitors,
     configurations: &Mailbox<Monitors>,
     scrapes: &Scrapes,
 ) -> io::Result<Answer> {
-    let mut question = Question::new(seen, monitors.clone());
+    let mut question = Question::new(asker, monitors.clone());
     let mut next_complaint = now() + COMPLAIN_EVERY;
     loop {
         question.advance(now());
         reactor.transmit(&mut question);
         let now = reactor.wait(&mut question, Time::NEVER)?;
-        if let Some(answer) =
-            keyring.is_dismissed().then_some(Answer::Removed).or(question.answer.take())
-        {
+        let dismissal = keyring.is_dismissed().then_some(Answer::Rejected(Rejection::Removed));
+        if let Some(answer) = dismissal.or(question.answer.take()) {
             return Ok(answer);
         }
         while let Some(latest) = configurations.take() {
@@ -61,7 +69,7 @@ pub fn ask(
 /// It goes to every monitor, and only the leader answers. No map is fetched, as the node will do that.
 struct Question {
     nonce: u64,
-    seen: Epoch,
+    asker: Asker,
     monitors: Monitors,
     next_try: Time,
     out: Outbox,
@@ -69,10 +77,10 @@ struct Question {
 }
 
 impl Question {
-    fn new(seen: Epoch, monitors: Monitors) -> Self {
+    fn new(asker: Asker, monitors: Monitors) -> Self {
         Self {
             nonce: rand::random(),
-            seen,
+            asker,
             monitors,
             next_try: Time(0),
             out: Outbox::new(),
@@ -90,8 +98,8 @@ impl Machine for Question {
             {
                 self.answer = Some(Answer::MayOpen { deleted, founding });
             }
-            Message::ToNode(ToNode::Rejected { nonce, .. }) if nonce == self.nonce => {
-                self.answer = Some(Answer::Removed);
+            Message::ToNode(ToNode::Rejected { nonce, reason }) if nonce == self.nonce => {
+                self.answer = Some(Answer::Rejected(reason));
             }
             Message::Map(MapMessage::Redirect { leader: Some((leader, address)) }) => {
                 self.monitors.insert(leader, address);
@@ -105,8 +113,9 @@ impl Machine for Question {
     fn advance(&mut self, now: Time) {
         if now >= self.next_try {
             self.next_try = now + ASK_AGAIN;
+            let (nonce, Asker { seen, address, lineage }) = (self.nonce, self.asker);
             let question =
-                || Message::FromNode(FromNode::AskToOpen { nonce: self.nonce, seen: self.seen });
+                || Message::FromNode(FromNode::AskToOpen { nonce, seen, address, lineage });
             self.out.extend(self.monitors.keys().map(|id| (Peer::Monitor(*id), question())));
         }
     }

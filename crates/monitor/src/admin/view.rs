@@ -545,7 +545,7 @@ pub struct Location {
 pub struct StopAdvice {
     /// Whether every group would go on taking writes.
     pub ok: bool,
-    /// Groups that would be left with fewer than two copies.
+    /// Groups that would be left with fewer than two copies in different failure domains.
     pub groups_at_risk: u32,
     /// The nodes that the names stand for.
     pub nodes: Vec<String>,
@@ -622,6 +622,8 @@ pub enum EventKind {
     Ordered,
     /// A guest that has been shut out of its volume goes on trying.
     StaleGuest,
+    /// A node's host or rack was decided by its address.
+    Relabelled,
 }
 
 /// A certificate that the cluster has signed.
@@ -689,8 +691,10 @@ impl StopAdvice {
                 "there would be no quorum without {}",
                 self.monitors_needed.join(", ")
             )),
-            1 => Some("1 group would be left with fewer than two copies".into()),
-            groups => Some(format!("{groups} groups would be left with fewer than two copies")),
+            1 => Some("1 group would be left with fewer than two copies that are apart".into()),
+            groups => Some(format!(
+                "{groups} groups would be left with fewer than two copies that are apart"
+            )),
         }
     }
 }

@@ -14,6 +14,7 @@ use ballast_wire::control::{Boot, ToNode};
 use super::World;
 use super::liveness::Liveness;
 use super::progress::Progress;
+use super::twins::{Applicant, Twins};
 use crate::state::Command;
 
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
@@ -33,6 +34,7 @@ pub struct Boots {
     writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
     /// When a node last booted.
     pub latest: Time,
+    pub twins: Twins,
 }
 
 impl Boots {
@@ -47,6 +49,10 @@ impl Boots {
         }
         if let Some(reason) = world.state.objection_to(node, &boot) {
             return world.tell_node(node, ToNode::Rejected { nonce, reason });
+        }
+        let applicant = Applicant { nonce, address: boot.address, lineage: Some(boot.lineage) };
+        if !self.twins.admit(world, liveness, node, applicant) {
+            return;
         }
         let inquiry = *self.challenges.entry(node).or_insert_with(|| liveness.next_inquiry());
         if boot.inquiry == inquiry {

@@ -130,6 +130,11 @@ impl Liveness {
         now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default()
     }
 
+    /// Whether the node's incarnation has said that it is about to stop.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|watch| watch.is_leaving)
+    }
+
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
         self.hear_boot_again(now, node);
         self.last_arrival = now;

@@ -36,6 +36,7 @@ mod stalls;
 mod status;
 mod steps;
 mod strain;
+mod twins;
 mod unheard;
 mod unjoined;
 mod upgrade;
@@ -260,8 +261,12 @@ impl Leader {
     fn hear_node(&mut self, world: &mut World, node: NodeId, message: FromNode) {
         let incarnation = world.state.incarnation_of(node);
         match message {
-            FromNode::AskToOpen { nonce, .. } => {
-                self.barrier.defer(Deferred::Opening(node, nonce), true)
+            FromNode::AskToOpen { nonce, address, lineage, .. } => {
+                // A twin may have the very disk of the node that serves, by another path.
+                let applicant = twins::Applicant { nonce, address, lineage };
+                if self.boots.twins.admit(world, &mut self.liveness, node, applicant) {
+                    self.barrier.defer(Deferred::Opening(node, nonce), true);
+                }
             }
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
@@ -280,6 +285,7 @@ impl Leader {
                     }
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
+                self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
                 self.layers.hear_epoch(node, heartbeat.epoch);
                 self.quotas.hear(world, node, &mut heartbeat);
                 self.progress.hear(node, heartbeat);

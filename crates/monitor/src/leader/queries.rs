@@ -96,7 +96,9 @@ impl Leader {
             let rest = || group.acting.iter().filter(stays).copied().filter(is_steady);
             let reaches = |from: NodeId, to| !state.cuts.contains(&(from.into(), to));
             let can_talk = |one, other| reaches(one, other) && reaches(other, one);
-            let has_pair = rest().any(|one| rest().any(|it| it != one && can_talk(one, it)));
+            let domain = |node| state.domain_of(&state.nodes[&node]);
+            let is_pair = |one, other| domain(one) != domain(other) && can_talk(one, other);
+            let has_pair = rest().any(|one| rest().any(|other| is_pair(one, other)));
             let is_safe = has_pair && self.groups.is_active(*id, group);
             // A learner that is wanted may take a laggard's place at any moment.
             let is_wanted = |node: &NodeId| group.learner(*node).is_some_and(|it| it.wanted);
@@ -123,7 +125,7 @@ impl Leader {
 /// The monitors on these nodes' machines, if the quorum would go with them.
 fn monitors_needed(world: &World, nodes: &BTreeSet<NodeId>) -> Vec<String> {
     let state = world.state;
-    let machines: BTreeSet<_> = nodes.iter().map(|id| state.map.nodes[id].address.ip()).collect();
+    let machines: BTreeSet<_> = nodes.iter().flat_map(|id| state.addresses_of(*id)).collect();
     let voters = state.monitors.iter().filter(|(id, _)| {
         let condition = world.consensus.state_of(world.real_now, **id);
         matches!(condition, MonitorState::Leader | MonitorState::Follower)

@@ -74,6 +74,8 @@ impl Leader {
             lost_blocks: self.lost_blocks(state),
             warnings: (self.waits.warnings(world, &self.stalls, &self.health))
                 .chain(warnings(state))
+                .chain(state.domain_warnings())
+                .chain(self.boots.twins.warnings(world))
                 .chain(reserve_warnings(state))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))

@@ -33,6 +33,9 @@ impl State {
                 self.step.nodes.extend(nodes_of(from, to));
             }
         }
+        if self.step.homes_outdated || !self.step.booted.is_empty() {
+            self.unite_machines();
+        }
         let homes = self.step.homes_outdated.then(|| self.place_homes());
         let mut commands = BTreeMap::<GroupId, Vec<GroupCommand>>::new();
         for (id, interval, command) in std::mem::take(&mut self.step.groups) {
@@ -341,7 +344,7 @@ impl State {
         let blackout = self.is_blackout();
         let used: i64 = self.nodes.values().map(|it| i64::from(it.progress.used_segments)).sum();
         let copy_size = (used / (self.map.groups.len() * COPIES).max(1).exact::<i64>()).max(1);
-        for (id, node, domain) in self.domains() {
+        for ((id, node, domain), (.., label)) in self.domains().zip(self.labels()) {
             let fitness = fitness(node, isolated.contains(&id));
             let shunned_by = shunned.get(&id).map_or(0, BTreeSet::len);
             let has_room = u64::from(node.progress.used_segments) * 100
@@ -356,6 +359,7 @@ impl State {
                 waits_to_lead,
                 lagged_long,
                 domain,
+                label,
                 shunned_by,
                 has_room,
                 spare_copies: free / copy_size,

@@ -12,6 +12,8 @@ use crate::admin::EventKind;
 /// No move is planned that would leave a disk fuller than this, in percent.
 pub const FULLEST: u64 = 90;
 
+type Namer = for<'a> fn(&State, &'a Node) -> &'a str;
+
 impl State {
     /// The name of the node's failure domain.
     pub fn domain_of<'a>(&self, node: &'a Node) -> &'a str {
@@ -23,15 +25,34 @@ impl State {
 
     /// Each node, with a number for its failure domain.
     pub(super) fn domains(&self) -> impl Iterator<Item = (NodeId, &Node, u32)> {
+        self.numbered_by(Self::domain_of)
+    }
+
+    /// Likewise, for the domain that its own file names.
+    pub(super) fn labels(&self) -> impl Iterator<Item = (NodeId, &Node, u32)> {
+        self.numbered_by(Self::label_of)
+    }
+
+    fn numbered_by(&self, name: Namer) -> impl Iterator<Item = (NodeId, &Node, u32)> {
         let mut numbers = BTreeMap::new();
         self.nodes.iter().map(move |(&id, node)| {
             let next = numbers.len().exact::<u32>();
-            (id, node, *numbers.entry(self.domain_of(node)).or_insert(next))
+            (id, node, *numbers.entry(name(self, node)).or_insert(next))
         })
     }
 
+    /// Homes that were placed by their nodes' labels go on so until there is room to part them. Trying
+    /// sooner would fill disks, and refusing to place them at all would stop every rebuild.
     fn sites(&self) -> Vec<Site> {
-        let takers = self.domains().filter(|(_, node, _)| node.takes_data());
+        let sites = self.sites_by(Self::domain_of);
+        if self.has_homes_to_part() && self.check_fit(&sites).is_err() {
+            return self.sites_by(Self::label_of);
+        }
+        sites
+    }
+
+    fn sites_by(&self, name: Namer) -> Vec<Site> {
+        let takers = self.numbered_by(name).filter(|(_, node, _)| node.takes_data());
         let weight =
             |it: &Node| u64::from(it.capacity_segments.max(1)) * u64::from(it.weight_percent);
         takers.map(|(node, it, domain)| Site { node, domain, weight: weight(it) }).collect()
@@ -46,8 +67,12 @@ impl State {
     pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), String> {
         let mut sites = self.sites();
         sites.retain(|site| stays(site.node));
+        self.check_fit(&sites)
+    }
+
+    fn check_fit(&self, sites: &[Site]) -> Result<(), String> {
         let groups = self.map.groups.len().max(1);
-        let shares = placement::shares(groups, &sites).map_err(|error| error.to_string())?;
+        let shares = placement::shares(groups, sites).map_err(|error| error.to_string())?;
         let holders = self.nodes.values().filter(|node| !node.out || node.state().is_alive());
         let used: u64 = holders.map(|node| u64::from(node.progress.used_segments)).sum();
         for (site, share) in sites.iter().zip(shares) {
@@ -73,6 +98,7 @@ impl State {
     }
 
     pub(super) fn found(&mut self) {
+        self.unite_machines();
         let mut homes = vec![Members::new(); self.groups_wanted()];
         if !self.map.groups.is_empty() || placement::place(&mut homes, &self.sites(), &[]).is_err()
         {

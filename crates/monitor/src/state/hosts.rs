@@ -29,6 +29,7 @@ impl State {
         let (wanted, name) = qualified.map_or((None, place), |(kind, name)| (Some(kind), name));
         let kinds = LABELS.iter().filter(|(kind, _)| wanted.is_none_or(|it| it == *kind));
         let mut meanings = kinds.filter_map(|(kind, label)| {
+            let name = if *kind == "host" { self.host_called(name) } else { name };
             let nodes = self.nodes.iter().filter(|(_, node)| label(node) == name);
             let nodes: Vec<_> = nodes.map(|(id, _)| *id).collect();
             (!nodes.is_empty()).then_some((kind, nodes))
@@ -41,6 +42,11 @@ impl State {
                 "{name} is both a {kind} and a {other}: write {kind}={name} or {other}={name}"
             ))),
         }
+    }
+
+    /// A machine answers to each name that a node's file has for it.
+    fn host_called<'a>(&'a self, name: &'a str) -> &'a str {
+        self.nodes.values().find(|node| node.whereabouts.host == name).map_or(name, |it| &it.host)
     }
 
     pub(super) fn order_hosts(&mut self, names: &[String], order: HostOrder) -> Result<(), Error> {

@@ -20,6 +20,7 @@ mod hosts;
 mod imports;
 mod index;
 mod lagging;
+mod machines;
 mod members;
 mod migration;
 #[cfg(test)]

@@ -13,6 +13,7 @@ use ballast_wire::control::{Boot, DiskAge, Drive, Rejection, ScrubStatus};
 use ballast_wire::old_disks::{Continuity, LastSeen, judge};
 use serde::{Deserialize, Serialize};
 
+use super::machines::Whereabouts;
 use super::{NodeCommand, Progress, State};
 use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME, abridge};
 use crate::health::judgement;
@@ -20,6 +21,7 @@ use crate::health::judgement;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,
+    /// This and the rack are its [machine](super::machines)'s, whatever its own file says.
     pub host: String,
     pub rack: String,
     pub drive: Drive,
@@ -39,7 +41,7 @@ pub struct Node {
     /// Unless it has been written after this life, as a disk that was being caught up has.
     put_back_until: Incarnation,
     /// The lineage of the latest boot, and the epoch in which a boot last had a stale or unproved disk.
-    pub(super) lineage: Option<Lineage>,
+    pub lineage: Option<Lineage>,
     pub unbroken_since: Epoch,
     /// From a restore until its next boot.
     pub unaccounted: Option<Unaccounted>,
@@ -70,6 +72,8 @@ pub struct Node {
     pub out: bool,
     /// The groups that it was home to before it drained or went out, and may still have copies of.
     pub(super) vacated: Vec<GroupId>,
+    #[serde(default)]
+    pub whereabouts: Whereabouts,
 }
 
 /// What lies between a node's inventory and the restore that believed it. A disk that has been there
@@ -133,6 +137,7 @@ impl Node {
             in_maintenance: false,
             out: false,
             vacated: Vec::new(),
+            whereabouts: Whereabouts::default(),
         }
     }
 
@@ -244,7 +249,9 @@ impl State {
             (self.incarnation_of(id).unwrap_or_default(), self.next_incarnation());
         assert!(incarnation > last, "a node's incarnations only rise");
         let round = self.map.settings.scrub_round;
-        let node = self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
+        self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
+        self.note_whereabouts(id, &boot);
+        let node = self.nodes.get_mut(&id).expect("it has a record");
         let is_still_stale = node.stale_as != DiskAge::Current
             && self.doubts.iter().any(|it| {
                 it.stale.contains(&id) || it.dropped_stale == Some(id) || it.remnants.contains(&id)
@@ -258,10 +265,8 @@ impl State {
             node.sideline = node.sideline.take().filter(|sideline| sideline.by_operator);
         }
         let is_resized = node.capacity_segments != boot.capacity_segments;
-        self.step.homes_outdated |= (&node.host, &node.rack, node.capacity_segments)
-            != (&boot.host, &boot.rack, boot.capacity_segments);
-        (node.host, node.rack, node.capacity_segments) =
-            (boot.host, boot.rack, boot.capacity_segments);
+        self.step.homes_outdated |= is_resized;
+        node.capacity_segments = boot.capacity_segments;
         (node.disk, node.nonce, node.faulty) = (boot.disk, boot.nonce, false);
         node.unaccounted = None;
         let Drive { path, model, serial } = *boot.drive;
@@ -397,11 +402,12 @@ impl State {
         let node = self.node_mut(id);
         let (state, name) = (node.state(), node.name.clone());
         let is_back = state == NodeState::Up && std::mem::take(&mut node.out);
+        let regains_address = state.is_alive() && std::mem::take(&mut node.whereabouts.has_yielded);
         if state != info.state {
             node.since_ms = unix_ms;
             self.change(Change::Node(id, Some(NodeInfo { state, ..info })));
         }
-        self.step.homes_outdated |= is_back;
+        self.step.homes_outdated |= is_back || regains_address;
         self.step.nodes.insert(id);
         self.record(kind, name, detail);
     }

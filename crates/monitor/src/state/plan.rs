@@ -8,7 +8,9 @@
 //!
 //! No two members share a failure domain, since a learner takes the place of the member in its own.
 //! So whichever two remain, one fault cannot take both. Only new labels can crowd a set, and its
-//! last member of another domain then stays until a learner has taken some member's place.
+//! last member of another domain then stays until a learner has taken some member's place. So can the
+//! finding that two labels are one [machine](super::machines), which nobody has ordered, and which
+//! therefore never keeps a group waiting.
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
@@ -54,6 +56,8 @@ pub struct Standing {
     pub waits_to_lead: bool,
     pub lagged_long: bool,
     pub domain: u32,
+    /// The domain that its own file names, which its machine may have overruled.
+    pub label: u32,
     /// How many gateways cannot reach it.
     pub shunned_by: usize,
     pub has_room: bool,
@@ -271,10 +275,13 @@ impl Draft<'_> {
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
     }
 
-    /// Whether it alone keeps the group from lying within one failure domain.
+    /// Whether it alone keeps the group from lying within one failure domain, by the operator's own labels.
     fn is_last_apart(&self, member: NodeId) -> bool {
         let rest: Members = self.members().filter(|&node| node != member).collect();
-        matches!(rest[..], [one, other] if self.fleet.share_domain(one, other))
+        let label = |node| self.fleet.standing(node).label;
+        let is_crowded =
+            |one, other| self.fleet.share_domain(one, other) && label(one) == label(other);
+        matches!(rest[..], [one, other] if is_crowded(one, other))
             && !self.fleet.share_domain(member, rest[0])
     }
 

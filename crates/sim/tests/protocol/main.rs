@@ -14,6 +14,7 @@ mod former;
 mod full;
 mod gateways;
 mod hindered;
+mod identity;
 mod last_holders;
 mod layers;
 mod liars;

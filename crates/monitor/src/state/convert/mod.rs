@@ -46,6 +46,7 @@ fn carry(old: &format7::State, new: &mut State) {
     // The tallies on the nodes' disks have this count.
     Arc::make_mut(&mut new.map).settings.restores = old.map.epoch.0 / OLD_LEAP;
     bars::carry(old, new);
+    new.adopt_old_labels();
 }
 
 /// The value of another type that has the same fields and variants, in whatever order.
