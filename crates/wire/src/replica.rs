@@ -226,6 +226,8 @@ pub struct Ack {
     pub pressure: Pressure,
     /// From a copy that is being fed: all that its node has copied in this incarnation.
     pub bytes_copied: u64,
+    /// Its catch-up waits for answers from other members than the primary, and for nothing else.
+    pub awaits_backups: bool,
 }
 
 /// A question from a repair to another copy.

@@ -331,6 +331,7 @@ impl Follower {
                 max_ids: cx.store.max_request_ids(cx.space.groups).clamped(),
                 pressure: cx.scheduler.pressure(cx.now),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
+                awaits_backups: !complete && replica.work.awaits_only_backups(replica.primary()),
             };
             replica.tell_primary(cx, Follow::Ack(ack));
             (self.told, self.owes_ack) = (news, false);

@@ -283,7 +283,7 @@ fn awaits_writer(
 pub(crate) fn abandon_read(cx: &mut Context, reader: Reader) {
     match reader {
         Reader::Gateway { receipt, .. } => cx.refuse_as_stale(receipt),
-        Reader::Peer(_) => cx.repairs.source_reads.finished(),
+        Reader::Peer(read) => cx.repairs.source_reads.finished(&read),
         Reader::Layer { token, .. } => {
             if let Some(reader) = cx.layered_reads.abandon(token) {
                 abandon_read(cx, reader);

@@ -65,17 +65,24 @@ impl Repairs {
 #[derive(Default)]
 pub(crate) struct SourceReads {
     pub queued: BTreeMap<(Urgency, u64), SourceRead>,
-    pub reading: usize,
+    pub reading: Vec<SourceRead>,
 }
 
 impl SourceReads {
-    pub fn finished(&mut self) {
-        self.reading -= 1;
+    pub fn finished(&mut self, read: &SourceRead) {
+        let at = self.reading.iter().position(|other| other.asker == read.asker);
+        self.reading.swap_remove(at.expect("each read finishes once"));
+    }
+
+    /// Whether `node` waits for an answer of ours that its catch-up of `group` needs, or stands behind.
+    pub fn keep_waiting(&self, node: NodeId, group: GroupId) -> bool {
+        let mut all = self.reading.iter().chain(self.queued.values());
+        all.any(|it| it.asker.node == node && (it.group == group || it.urgency == Urgency::OneCopy))
     }
 }
 
 /// Who waits for an answer.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Asker {
     pub node: NodeId,
     pub token: u64,
@@ -83,10 +90,12 @@ pub(crate) struct Asker {
 }
 
 /// A read for another node's repair.
+#[derive(Clone, Copy)]
 pub(crate) struct SourceRead {
     pub group: GroupId,
     pub interval: Epoch,
     pub asker: Asker,
+    pub urgency: Urgency,
     pub key: ChunkKey,
     pub span: Span,
     pub want: Want,

@@ -323,12 +323,11 @@ impl Scheduler {
 impl Scheduler {
     /// When a piece of this urgency may start, as far as is known now.
     pub fn next_piece(&mut self, now: Time, urgency: Urgency) -> Time {
-        if urgency == Urgency::Now {
+        if urgency <= Urgency::OneCopy {
+            // Tenants are waiting for this very work, so to spare them it would gain them nothing.
             now
-        } else if urgency > Urgency::OneCopy && now < self.emergency_until {
+        } else if now < self.emergency_until {
             self.emergency_until
-        } else if urgency == Urgency::OneCopy && self.is_rescuing(now) {
-            now
         } else if self.is_flooded(now) {
             // Floods make tenants' latency useless as a guide, so repair takes a share beside them.
             let is_owed = self.shares.repair_is_owed(now, part_of_floods(urgency));
@@ -531,8 +530,7 @@ impl Scheduler {
 /// What repair may use among floods, against all of them together.
 fn part_of_floods(urgency: Urgency) -> f64 {
     match urgency {
-        Urgency::Now | Urgency::OneCopy => 4.0,
-        Urgency::SickMember => 1.0,
+        Urgency::Now | Urgency::OneCopy | Urgency::SickMember => 1.0,
         Urgency::TwoCopies => 0.5,
         Urgency::Rebalance => 0.25,
         Urgency::Scrub => 0.0625,

@@ -101,14 +101,15 @@ impl Pacer {
     }
 
     /// A piece has started, which takes `time` at a pace of one. After a rest, small ones go together
-    /// as far as they make up one whose pause is `whole`.
+    /// as far as they make up one whose pause is `whole`. One that did not wait for its turn leaves
+    /// its own pause and no more, so pauses never add up.
     pub fn charge(&mut self, now: Time, time: Duration, whole: Duration) {
         if !self.is_under_way(now) {
             *self = Self { first_piece: now, last_request: self.last_request, ..Self::default() };
         }
         let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
-        self.next_piece =
-            self.next_piece.max(now - whole.saturating_sub(pause).max(CATCH_UP)) + pause;
+        let earliest = now - whole.saturating_sub(pause).max(CATCH_UP);
+        self.next_piece = self.next_piece.clamp(earliest, now) + pause;
         self.used = self.used(now) + time.div_duration_f64(RECENT);
         self.last_piece = Some(now);
     }

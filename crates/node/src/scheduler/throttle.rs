@@ -49,7 +49,9 @@ impl Throttle {
         for node in members {
             if let Some(straggler) = self.0.get_mut(node) {
                 let gap = gap(straggler.arrears.generations() - tolerated, cost);
-                straggler.next_write = straggler.next_write.max(now - CATCH_UP) + gap;
+                // Quiet tenants' writes are charged without having waited, so their gaps add up.
+                let next_write = straggler.next_write.max(now - CATCH_UP) + gap;
+                straggler.next_write = next_write.min(now + MAX_GAP);
             }
         }
     }
@@ -78,5 +80,14 @@ mod tests {
             next_write(0.5) <= now && now < next_write(1.0) && next_write(1.0) < next_write(1.5)
         );
         assert!(next_write(3.0) <= now + MAX_GAP);
+    }
+
+    #[test]
+    fn writes_that_did_not_wait_put_off_the_next_by_one_gap_at_most() {
+        let (behind, now) = (NodeId(1), Time(0) + Duration::from_secs(1));
+        let mut throttle = Throttle::default();
+        throttle.hear(behind, Arrears::new(3.0));
+        (0..1000).for_each(|_| throttle.charge(now, &[behind], 3, 0.5));
+        assert!(throttle.next_write(&[behind]) <= now + MAX_GAP);
     }
 }

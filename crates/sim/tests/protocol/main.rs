@@ -15,6 +15,7 @@ mod full;
 mod gateways;
 mod hindered;
 mod identity;
+mod last_copy;
 mod last_holders;
 mod layers;
 mod liars;

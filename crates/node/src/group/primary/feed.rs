@@ -37,8 +37,10 @@ pub(super) struct Feed {
     pub state: State,
     /// All that its node has copied in this incarnation.
     pub bytes_copied: u64,
-    /// When its node last came nearer to joining, in this feed or one before it.
+    /// When its node last came nearer to joining, in this feed or one before it. The time that it has
+    /// since spent waiting for a source is added, as no other learner would have done better.
     pub progressed: Time,
+    acknowledged: Time,
     in_flight: VecDeque<Sent>,
     bytes_in_flight: usize,
     window: usize,
@@ -93,6 +95,7 @@ impl Feed {
             state: State::Offered,
             bytes_copied: previous.as_ref().map_or(0, |feed| feed.bytes_copied),
             progressed: previous.as_ref().map_or(cx.now, |feed| feed.progressed),
+            acknowledged: cx.now,
             in_flight: VecDeque::new(),
             bytes_in_flight: 0,
             window: if is_bystander && previous.is_some() { 1 } else { MAX_WINDOW },
@@ -216,8 +219,13 @@ impl Feed {
             true => is_later || self.state != State::Complete,
             false => ack.bytes_copied > self.bytes_copied,
         };
+        let since_last = cx.now - std::mem::replace(&mut self.acknowledged, cx.now);
+        // Only we know that a question has reached us and is unanswered. Of the others we take its word.
+        let awaits_us = || cx.repairs.source_reads.keep_waiting(self.node(), replica.id);
         if has_progressed {
             self.progressed = cx.now;
+        } else if !ack.complete && (ack.awaits_backups || awaits_us()) {
+            self.progressed = self.progressed + since_last;
         }
         (self.prompted, self.bytes_copied) = (cx.now, self.bytes_copied.max(ack.bytes_copied));
         self.state = match self.state {

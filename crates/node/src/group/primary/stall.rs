@@ -40,7 +40,7 @@ impl Primary {
     }
 
     /// The live nodes that the next commit waits for, and the learners that are wanted in their place
-    /// and come no nearer. A copy that takes long is not among them.
+    /// and come no nearer. A copy that takes long, or waits for its source, is not among them.
     fn awaited(&self, cx: &Context, replica: &Replica) -> Vec<NodeId> {
         let next = self.in_flight.front().map_or(0, |entry| entry.position.sequence);
         if replica.durable < next {

@@ -303,6 +303,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
             let spent = Duration::from_micros(spent_us.into());
             chunk.is_unread |= is_unread;
             chunk.handle_answer(cx, token, spent, (commit, version, blocks));
+            work.slow_source.take_if(|slow| *slow == from);
         }
     }
     work.horizon = work.horizon.max(commit);

@@ -57,11 +57,11 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         if is_for_vote && ask.urgency == Urgency::Now {
             replica.examine(cx, key);
         }
-        let (group, interval) = (replica.id, replica.interval);
-        let place = (ask.urgency, cx.token());
+        let (group, interval, urgency) = (replica.id, replica.interval, ask.urgency);
+        let place = (urgency, cx.token());
         let version = Position::UNSYNCED;
         let source_read =
-            SourceRead { group, interval, asker, key, span, want, is_for_vote, version };
+            SourceRead { group, interval, asker, urgency, key, span, want, is_for_vote, version };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -97,7 +97,7 @@ fn nothing(question: Question) -> Option<Finding> {
 /// Starts the next read if it is time to. If not, says when it may be.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     let source_reads = &mut cx.repairs.source_reads;
-    let has_room = source_reads.reading < MAX_READING * cx.scheduler.breadth(cx.now);
+    let has_room = source_reads.reading.len() < MAX_READING * cx.scheduler.breadth(cx.now);
     let next =
         source_reads.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
     let next = next.ok_or(Time::NEVER)?;
@@ -111,7 +111,7 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
         .is_some_and(|group| group.replica.interval == source_read.interval);
     if current {
         let SourceRead { group, key, span, want, .. } = source_read;
-        source_reads.reading += 1;
+        source_reads.reading.push(source_read);
         cx.scheduler.charge_piece(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
         cx.read(
             group,
@@ -126,7 +126,7 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
 
 impl SourceRead {
     pub fn finish(self, cx: &mut Context, replica: &mut Replica, mut blocks: Blocks) {
-        cx.repairs.source_reads.finished();
+        cx.repairs.source_reads.finished(&self);
         cx.repairs.wake();
         if replica.interval != self.interval || replica.is_member(cx) && !replica.is_complete(cx) {
             return;

@@ -9,7 +9,7 @@ use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::block_set::BlockSet;
-use super::chunk::{ChunkRepair, Purpose};
+use super::chunk::{ChunkRepair, Purpose, Step};
 use super::damage::Damage;
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::{Page, Survey};
@@ -33,7 +33,7 @@ pub(crate) struct Work {
     pub(super) strays: Vec<NodeId>,
     /// The furthest commit point of any source. We are not done until ours is there too.
     pub(super) horizon: Position,
-    /// A source that let a question go unanswered, and is asked last.
+    /// A source that let a question go unanswered, and is asked last until it answers one.
     pub(super) slow_source: Option<NodeId>,
     next_scrub: Time,
     /// A scrub is owed until it has ended. It may give way to a catch-up, which verifies no bytes, or
@@ -193,6 +193,13 @@ impl Work {
     /// Whether a catch-up needs a block that only a member that is down might have.
     pub fn is_stuck(&self) -> bool {
         self.chunks.iter().any(ChunkRepair::is_stuck)
+    }
+
+    /// Whether all that is under way, and something is, are questions to others than the `primary`.
+    pub fn awaits_only_backups(&self, primary: NodeId) -> bool {
+        let mut awaited = self.chunks.iter().flat_map(ChunkRepair::awaited).peekable();
+        awaited.peek().is_some()
+            && awaited.all(|(step, _)| matches!(step, Step::Ask(node, _) if node != primary))
     }
 
     pub fn is_idle(&self) -> bool {
