@@ -34,6 +34,8 @@ const DEFERRED_RESERVE: f64 = 2.0;
 /// A slice that took longer than this accounts for met a stall, and not a queue.
 const MAX_REST: Duration = Duration::from_millis(20);
 const MAX_WINDOW: f64 = 4096.0;
+/// The device has a queue for this long after more than so many operations for tenants were in flight.
+const QUEUE: (usize, Duration) = (8, Duration::from_secs(1));
 const FIRST_DEFERRED: f64 = 8.0;
 const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
 
@@ -57,6 +59,9 @@ pub(super) struct Device {
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
+    /// How many of those in flight are the journal's or tenants' reads.
+    awaited_in_flight: usize,
+    queue_until: Time,
 }
 
 /// The store bounds what can wait here.
@@ -98,6 +103,8 @@ impl Default for Device {
             baselines,
             latest_latency,
             last_progress,
+            awaited_in_flight: 0,
+            queue_until: Time(0),
         }
     }
 }
@@ -140,6 +147,10 @@ impl Device {
         if self.in_flight.is_empty() {
             self.last_progress = now;
         }
+        self.awaited_in_flight += usize::from(is_awaited(io.class));
+        if self.awaited_in_flight > QUEUE.0 {
+            self.queue_until = now + QUEUE.1;
+        }
         let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
         self.in_flight
             .insert(io.id, Flight { class, kind, cost, slot, started: now, rest, gathered });
@@ -156,6 +167,7 @@ impl Device {
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
         self.learn(now, &flight, terms);
+        self.awaited_in_flight -= usize::from(is_awaited(flight.class));
         let Flight { class, rest, mut gathered, .. } = flight;
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
@@ -190,6 +202,11 @@ impl Device {
     /// Whether the journal or tenants' reads are waiting for the device.
     pub fn is_backlogged(&self) -> bool {
         !self.awaited.waiting.is_empty()
+    }
+
+    /// Whether tenants' work has lately stood in line at the device. A learner has no other sign of overload.
+    pub fn has_queue(&self, now: Time) -> bool {
+        now < self.queue_until
     }
 
     /// How much deferred work the device is given at once.

@@ -54,7 +54,7 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
-/// Such repair is a *rescue*. It lasts this long after its last piece, since each is long
+/// Under overload such repair is a *rescue*. It lasts this long after its last piece, since each is long
 /// under way. Its pieces are of this size, and so many times as many as usual.
 const RESCUE_LASTS: Duration = Duration::from_secs(1);
 const RESCUE_BLOCKS: u16 = 64;
@@ -91,7 +91,8 @@ const LIMIT_WHEN_HOPELESS: f64 = 1.1;
 const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
 const PIECE_WINDOWS: f64 = 8.0;
-/// Repair for a group that is slow without it starts, and at the worst goes on, this many times as fast.
+/// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
+/// many times as fast.
 const URGENT_HASTE: f64 = 16.0;
 /// Among floods, deferred work may keep this part of their queue, and so much more for each generation
 /// that checkpoints are behind.
@@ -120,7 +121,7 @@ pub(crate) struct Scheduler {
     tenants_expected_until: Time,
     emergency_until: Time,
     rescue_until: Time,
-    /// Until when repair is for a group that is slow without it.
+    /// Until when repair is for a group that is slow or stalled without it.
     urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
     unsettled_until: Time,
@@ -365,7 +366,7 @@ impl Scheduler {
         if urgency == Urgency::OneCopy {
             self.expect_emergency(now);
         }
-        if urgency == Urgency::SickMember {
+        if matches!(urgency, Urgency::OneCopy | Urgency::SickMember) {
             self.urgent_until = now + EMERGENCY_LASTS;
         }
         let cost = share::cost(blocks.into());
@@ -409,9 +410,10 @@ impl Scheduler {
         }
     }
 
-    /// Whether a group that takes no writes waits for this node's repair, which then yields to nobody.
+    /// Whether a group waits for this node's repair while tenants are late whatever it does. To yield to
+    /// them would gain them nothing, and would stop the group for as long as the overload lasts.
     fn is_rescuing(&self, now: Time) -> bool {
-        now < self.rescue_until
+        now < self.rescue_until && (self.congestion.has_queue(now) || self.device.has_queue(now))
     }
 
     /// How many times as many pieces as usual may be under way. Under overload each waits in a long
