@@ -67,7 +67,8 @@ fn lost_blocks(status: &Status) -> Option<Finding> {
     Some(urgent(
         format!("No good copy is left of these blocks: {}.", list(places)?),
         "Reading them gives an I/O error. Every other block is served.",
-        "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error.",
+        "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error. If there is \
+         no backup, `ballast volume accept-old VOLUME OFFSET` looks for a copy that may be old.",
     ))
 }
 

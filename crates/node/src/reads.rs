@@ -32,6 +32,8 @@ pub(crate) enum Reader {
     Reclaim { token: u64 },
     /// The primary, to say where a chunk has changed.
     Census { token: u64, index: u32 },
+    /// The primary, on an operator's order to accept old copies.
+    Accept { token: u64 },
     /// One of our own repairs.
     Repair { token: u64 },
     /// Another node's repair.
@@ -44,9 +46,11 @@ impl Reader {
         match self {
             Self::Gateway { .. } | Self::Merge { .. } | Self::StackMerge { .. } => false,
             Self::Layer { is_background, .. } => *is_background,
-            Self::Reclaim { .. } | Self::Census { .. } | Self::Repair { .. } | Self::Peer(_) => {
-                true
-            }
+            Self::Reclaim { .. }
+            | Self::Accept { .. }
+            | Self::Census { .. }
+            | Self::Repair { .. }
+            | Self::Peer(_) => true,
         }
     }
 }

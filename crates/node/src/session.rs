@@ -159,6 +159,11 @@ impl Session {
                     groups.stir(id).into_iter().for_each(|group| group.handle_census(cx, &census));
                 }
             }
+            ToNode::Accept(order) if self.is_serving() => {
+                let group = groups.stir(cx.map().group_of(order.key));
+                group.into_iter().for_each(|group| group.accept(cx, order));
+            }
+            ToNode::Accept(_) => {}
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }

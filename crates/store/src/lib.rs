@@ -46,7 +46,7 @@ use std::collections::VecDeque;
 use ballast_map::{ChunkKey, ClusterId, DiskId, NodeId, Span};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::Gaps;
-use ballast_wire::{CopyState, Entry, Position, Requests};
+use ballast_wire::{Blocks, CopyState, Entry, Position, Requests};
 use serde::{Deserialize, Serialize};
 
 pub use recover::{OpenError, Recovered};
@@ -143,6 +143,10 @@ pub struct NoSpace;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OtherKey;
 
+/// Some of the blocks' bytes are only in the journal. A checkpoint has been asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NotInPlace;
+
 /// A place in the sequence of all changes to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
@@ -165,6 +169,8 @@ pub struct Log {
     pub has_damage: bool,
     /// Those of them that verify, but of which another member has other bytes.
     pub disputes: Vec<(ChunkKey, Span)>,
+    /// The checksums that others of them had until they were marked, oldest first. See [`Store::keep`].
+    pub kept: Vec<(ChunkKey, Blocks)>,
     /// Where it may have gone on without some writes.
     pub gaps: Gaps,
     /// The latest write that a gateway has proved it to lack, until that has been acted on.
@@ -182,6 +188,7 @@ impl Log {
             is_suspect: false,
             has_damage: false,
             disputes: Vec::new(),
+            kept: Vec::new(),
             gaps: Gaps::default(),
             lacks: None,
         }
@@ -206,6 +213,9 @@ pub enum Want {
     Sums,
     /// Checksums alone, but after verifying them and the bytes on the disk itself, past any cache.
     Verified,
+    /// As [`Want::Data`], but a block that is marked as damaged shows what it held before, if that has
+    /// been [kept](Store::keep) and verifies. Nothing shows such bytes to be current.
+    Kept,
 }
 
 /// Counted in roots and frames of the image.

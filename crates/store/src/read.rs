@@ -179,8 +179,15 @@ impl Reads {
         }
     }
 
-    fn conclude(&mut self, number: u64, read: Read, core: &mut Core) {
-        let Request { id, class, .. } = read.request;
+    fn conclude(&mut self, number: u64, mut read: Read, core: &mut Core) {
+        let Request { id, class, key, span, want } = read.request;
+        if want == Want::Kept {
+            for (block, at) in read.blocks.iter_mut().zip(span.blocks()) {
+                if block.as_ref().is_none_or(|block| block.sum == Checksum::DAMAGED) {
+                    *block = core.state.kept_sum(key, at).map(Block::stored);
+                }
+            }
+        }
         let blocks = read.finish(&core.state.checksum_key);
         if blocks.is_damaged() {
             core.ops.read(Purpose::ReadLabel(number), class, 0, core.layout.shape.sector_size);
@@ -268,7 +275,10 @@ impl Read {
     fn plan(&mut self, blocks: Range<usize>, offset: u64) {
         for (at, offset) in blocks.zip((offset..).step_by(BLOCK_SIZE)) {
             let block = self.blocks[at].as_ref();
-            if block.is_some_and(|block| !block.sum.has_bytes() || block.bytes.is_some()) {
+            let is_marked = |block: &Block| block.sum == Checksum::DAMAGED;
+            if block.is_some_and(|block| !block.sum.has_bytes() || block.bytes.is_some())
+                && !(self.request.want == Want::Kept && block.is_some_and(is_marked))
+            {
                 continue;
             }
             match self.pieces.last_mut() {
@@ -283,7 +293,7 @@ impl Read {
     fn finish(self, secret: &ChecksumKey) -> Blocks {
         let sums = (0..self.blocks.len()).map(|at| self.verified_sum(secret, at)).collect();
         let mut blocks = Blocks { first: self.request.span.first, sums, data: Bytes::new() };
-        if self.request.want == Want::Data {
+        if matches!(self.request.want, Want::Data | Want::Kept) {
             blocks.data = self.gather(&blocks.sums);
         }
         blocks

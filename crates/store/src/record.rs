@@ -104,6 +104,12 @@ pub enum Record {
         group: GroupId,
         lacks: Option<(Position, Pass)>,
     },
+    /// These too, until the group has no damage.
+    Keep {
+        group: GroupId,
+        key: ChunkKey,
+        sums: Blocks,
+    },
 }
 
 impl Item for Record {

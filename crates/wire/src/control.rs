@@ -13,6 +13,7 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::accept::{Accept, Accepted};
 use crate::client::{Pass, PassKey};
 pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
 use crate::layers::{Census, CensusAnswer, View};
@@ -68,6 +69,8 @@ pub enum FromNode {
         /// That of the marker which it holds.
         lineage: Option<Lineage>,
     },
+    /// Answers [`ToNode::Accept`].
+    Accepted(Accepted),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -379,6 +382,8 @@ pub enum ToNode {
         /// See [`ChecksumKey::fingerprint`]. Under another founding those numbers mean other volumes.
         founding: Option<Checksum>,
     },
+    /// On an operator's word, some lost blocks are to read as their old copies.
+    Accept(Accept),
 }
 
 /// Why the cluster will not have a node's process.

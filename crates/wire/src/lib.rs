@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod accept;
 mod block;
 pub mod buffer;
 pub mod client;

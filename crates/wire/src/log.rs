@@ -27,6 +27,11 @@ impl Position {
     /// The version of a chunk whose blocks may be of any age. It equals no other copy's.
     pub const UNSYNCED: Self = Self { interval: Epoch(0), sequence: u64::MAX };
 
+    /// Whether a chunk with this version exists, and is as some entry left it.
+    pub fn is_of_an_entry(self) -> bool {
+        self != Self::ZERO && self != Self::UNSYNCED
+    }
+
     /// No real log gets this far, so a position from a peer that passes can be counted on from.
     pub fn is_plausible(self) -> bool {
         self.sequence < 1 << 62

@@ -282,6 +282,14 @@ pub enum Question {
         /// The blocks.
         span: Span,
     },
+    /// The same, with what the source has kept of those that it has marked as damaged. Only an
+    /// operator's [`Accept`](crate::accept::Accept) leads to this.
+    Kept {
+        /// The chunk.
+        key: ChunkKey,
+        /// The blocks.
+        span: Span,
+    },
 }
 
 /// A source's answer to an [`Ask`].
@@ -309,7 +317,7 @@ pub enum Finding {
         /// Whether another page follows.
         more: bool,
     },
-    /// Answers [`Question::Sums`] or [`Question::Data`].
+    /// Answers any other question.
     Blocks {
         /// The chunk's version when they were read.
         version: Position,

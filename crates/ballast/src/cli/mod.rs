@@ -1,5 +1,6 @@
 //! The command tree. Each command lives in a module of its own.
 
+mod accept;
 mod attach;
 mod bench;
 mod credential;

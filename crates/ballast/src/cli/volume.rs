@@ -52,6 +52,11 @@ pub enum Volume {
         #[arg(long)]
         wait: bool,
     },
+    /// Have a lost block read as a copy that a node has kept, whose bytes may be old
+    ///
+    /// It is for a block whose checksum every member has lost, so that nothing can show any copy to be
+    /// current. Blocks that can be read are left as they are.
+    AcceptOld(super::accept::AcceptOld),
     /// Show the space that a volume and each of its snapshots take
     #[command(visible_alias = "du")]
     Usage { name: String },
@@ -227,6 +232,7 @@ impl Volume {
                 wait::until_flat(&client, &name)?;
                 options.done(format!("{name} has no parent."))
             }
+            Self::AcceptOld(accept) => accept.run(options, &client),
             Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),

@@ -202,6 +202,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),
         Reply::Diff(diff) => Json(diff).into_response(),
+        Reply::OldBlocks(outcome) => Json(outcome).into_response(),
         Reply::Usage(usage) => Json(usage).into_response(),
         Reply::Locate(location) => Json(location).into_response(),
         Reply::OkToStop(advice) => Json(advice).into_response(),

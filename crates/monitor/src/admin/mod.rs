@@ -428,6 +428,9 @@ pub enum VolumeOrder {
     /// Says that this holder, or every one, still has the attachment that a restore has suspended. For
     /// a volume that has none, it says that the memory of a saved domain still fits it.
     Confirm(Option<String>),
+    /// Has each lost block there read as an old copy, if no member has its checksum and some node has
+    /// kept one. The bytes may lack later writes. Answered by how many were accepted, and are still lost.
+    AcceptOld(ByteRange),
 }
 
 /// What a new attachment does about the others.
@@ -441,6 +444,24 @@ pub enum AttachMode {
     Force,
     /// It stands beside the source's, and can write only once that has ended.
     Migrating,
+}
+
+/// Whole blocks of a volume, within one aligned stretch of 256 KiB.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ByteRange {
+    /// In bytes.
+    pub offset: u64,
+    /// In bytes.
+    pub length: u64,
+}
+
+/// What came of an order to accept old copies. A block counts once for each layer that had lost it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OldBlocks {
+    /// How many lost blocks now read as their old copy.
+    pub accepted: u32,
+    /// How many have no copy that could be accepted.
+    pub still_lost: u32,
 }
 
 /// What to do with one snapshot.
@@ -585,6 +606,8 @@ pub enum Reply {
         /// `VOLUME~TOKEN`.
         export: String,
     },
+    /// Answers [`VolumeOrder::AcceptOld`].
+    OldBlocks(OldBlocks),
 }
 
 /// Why a request failed.

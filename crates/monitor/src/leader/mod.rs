@@ -4,6 +4,7 @@
 //! flight at a time, and each concern is asked for its commands only when the last has been applied.
 //! So each simply compares what it has heard with the state, and batching comes for free.
 
+mod accept;
 mod activity;
 mod barrier;
 mod boots;
@@ -133,6 +134,7 @@ pub struct Leader {
     lag: lag::Lag,
     layers: layers::Layers,
     censuses: census::Censuses,
+    acceptances: accept::Acceptances,
     lag_roll_call: roll_call::LagRollCall,
     liveness: liveness::Liveness,
     long_lags: long_lags::LongLags,
@@ -173,6 +175,7 @@ impl Leader {
             lag: Default::default(),
             layers: Default::default(),
             censuses: census::Censuses::new(term),
+            acceptances: accept::Acceptances::new(term),
             lag_roll_call: Default::default(),
             liveness: liveness::Liveness::new(term),
             long_lags: Default::default(),
@@ -301,6 +304,9 @@ impl Leader {
             FromNode::Stalls(stalls) => self.stalls.hear_primary(world, node, &stalls),
             FromNode::Reclaimed { round, groups } => {
                 self.layers.hear_reclaimed(world.state, node, round, groups);
+            }
+            FromNode::Accepted(answer) => {
+                self.has_news |= self.acceptances.hear(world, node, answer)
             }
             FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {
@@ -514,6 +520,7 @@ impl Leader {
         self.serve_operator(world, &mut commands);
         self.unheard.remark(world.state, &mut commands);
         self.censuses.advance(world);
+        self.acceptances.advance(world);
         self.overrule.decide(world.state, &mut commands);
         self.steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));

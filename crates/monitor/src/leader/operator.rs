@@ -183,6 +183,11 @@ impl Leader {
             _ => None,
         };
         if let Fate::Answered(answer) = state.answers.fate_of(world.unix_ms, key, given) {
+            if let Order::Volume { name, order: VolumeOrder::AcceptOld(range) } = order
+                && answer.is_ok()
+            {
+                return self.acceptances.pursue(world, key, name, *range);
+            }
             // The operator will stop that monitor next, so the quorum must first do without it.
             if matches!(order, Order::RemoveMonitor { .. }) && answer.is_ok() {
                 if world.consensus.has_retired_member() {

@@ -4,6 +4,7 @@
 //! new [plan] for each group that it touches. So a plan is always made from the committed state,
 //! and one trip through Raft takes a node's death to a published map.
 
+mod accept;
 mod answers;
 mod attach;
 mod attachments;

@@ -169,6 +169,7 @@ impl State {
             VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) | VolumeOrder::Confirm(_) => {
                 unreachable!("it changes no terms, so it takes another path")
             }
+            VolumeOrder::AcceptOld(range) => return self.record_acceptance(name, range),
             VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::FlattenWithoutLostBlocks => {
                 self.begin_flattening(id)?;

@@ -16,6 +16,7 @@ mod table;
 
 use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, VolumeId};
+use ballast_wire::accept::Accept;
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
 use ballast_wire::layers::{Census, CensusTopic};
@@ -141,6 +142,11 @@ impl Group {
                 replica.work.damage.hurry(cx.now, key)
             }
             (Body::Ask(ask), _) => repair::handle_ask(cx, replica, from, ask),
+            (Body::Answer(answer), Role::Primary(primary))
+                if primary.acceptances.awaits(answer.token) =>
+            {
+                primary.acceptances.handle_answer(cx, answer)
+            }
             (Body::Answer(answer), _) => repair::handle_answer(cx, replica, from, answer),
             (Body::Lead(_) | Body::Follow(_) | Body::Regained { .. }, _) => {}
         }
@@ -172,6 +178,9 @@ impl Group {
             }
             (Reader::Census { token, index }, Role::Primary(primary)) => {
                 primary.counts.handle_read(token, index, &blocks)
+            }
+            (Reader::Accept { token }, Role::Primary(primary)) => {
+                primary.acceptances.handle_read(cx, replica, token, blocks)
             }
             (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
             (Reader::Peer(source_read), _) => source_read.finish(cx, replica, blocks),
@@ -229,6 +238,12 @@ impl Group {
     pub fn free_if_empty(&mut self, cx: &mut Context, key: ChunkKey) {
         if let Role::Primary(primary) = &mut self.role {
             primary.free_if_empty(cx, &mut self.replica, key);
+        }
+    }
+
+    pub fn accept(&mut self, cx: &mut Context, order: Accept) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.accept(cx, &mut self.replica, order);
         }
     }
 
@@ -293,6 +308,7 @@ pub(crate) fn abandon_read(cx: &mut Context, reader: Reader) {
         | Reader::StackMerge { .. }
         | Reader::Reclaim { .. }
         | Reader::Census { .. }
+        | Reader::Accept { .. }
         | Reader::Repair { .. } => {}
     }
 }

@@ -15,6 +15,7 @@ use ballast_store::device::Device;
 use ballast_store::testing::{Areas, areas};
 use ballast_wire::{Blocks, Checksum};
 
+use crate::old_copies::outcome;
 use crate::script::{Script, VOLUME, block};
 
 /// Eight blocks of one chunk, far apart.
@@ -643,18 +644,20 @@ fn a_bad_sector_of_checksums_on_each_member_costs_no_block_while_the_third_misse
 
 /// The holder's bytes are right, but a trim of this block leaves the members with the same records.
 #[test]
-#[should_panic = "known issue node2-5"]
-fn a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
+fn once_accepted_a_holder_that_missed_a_trim_mends_a_block_whose_checksum_no_member_has() {
     let mut s = without_checksum_after_trimming(Some(2));
-    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+    assert_eq!(s.seen().lost_blocks.len(), 1);
+    assert_eq!(s.accept(0..1), outcome(1, 0));
+    s.assert_mended();
 }
 
 /// Here it is a lost write of this block that leaves them with the same.
 #[test]
-#[should_panic = "known issue node2-5"]
-fn so_does_one_that_missed_no_trim() {
+fn once_accepted_a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has() {
     let mut s = without_checksum_after_trimming(None);
-    assert!(s.seen().lost_blocks.is_empty(), "known issue node2-5: the block is given up");
+    assert_eq!(s.seen().lost_blocks.len(), 1);
+    assert_eq!(s.accept(0..1), outcome(1, 0));
+    s.assert_mended();
 }
 
 #[test]

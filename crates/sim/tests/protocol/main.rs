@@ -22,6 +22,7 @@ mod liars;
 mod markers;
 mod membership;
 mod monitors;
+mod old_copies;
 mod peering;
 mod reads;
 mod relays;

@@ -97,6 +97,8 @@ impl LogWriter {
                 if !log.disputes.is_empty() {
                     self.next.push(Record::SetDisputes { group, disputes: log.disputes.clone() });
                 }
+                let notes = log.kept.iter().rev().cloned();
+                self.next.extend(notes.map(|(key, sums)| Record::Keep { group, key, sums }));
                 if !log.gaps.is_empty() {
                     self.next.push(Record::SetGaps { group, gaps: log.gaps.clone() });
                 }

@@ -100,6 +100,7 @@ impl State {
                     && self.extents.is_unused(*extent)
             }
             Record::SetDisputes { disputes, .. } => disputes.iter().all(|it| it.1.is_valid()),
+            Record::Keep { sums, .. } => sums.span().is_valid(),
             Record::Patch { key, blocks, grants }
             | Record::Direct { key, blocks, grants }
             | Record::Expect { key, blocks, grants } => {
@@ -157,7 +158,13 @@ impl State {
                 }
             }
             Record::SetHasDamage { group, has_damage } => {
-                self.log_mut(group).into_iter().for_each(|log| log.has_damage = has_damage);
+                if let Some(log) = self.log_mut(group) {
+                    log.has_damage = has_damage;
+                    log.kept.retain(|_| has_damage);
+                }
+            }
+            Record::Keep { group, key, sums } => {
+                self.log_mut(group).into_iter().for_each(|log| log.kept.push((key, sums.clone())));
             }
             Record::SetDisputes { group, disputes } => {
                 if let Some(log) = self.log_mut(group) {
@@ -322,6 +329,7 @@ impl State {
             let children = (0..1 << (group_bits - old_bits)).map(|at| parent.0 | at << old_bits);
             for child in children.map(GroupId) {
                 let mut log = Log::clone(&log);
+                log.kept.retain(|(key, _)| key.group(group_bits) == child);
                 for entry in &mut log.tail {
                     if entry.key.group(group_bits) != child {
                         entry.op = Op::Noop;

@@ -2,6 +2,7 @@
 
 mod change;
 mod drive;
+mod kept;
 pub mod layers;
 
 use std::collections::VecDeque;

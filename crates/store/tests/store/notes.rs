@@ -1,10 +1,10 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
-use ballast_store::{Config, Want};
+use ballast_map::{ChunkKey, Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
+use ballast_store::{Config, NotInPlace, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Gaps, Restart};
-use ballast_wire::{Blocks, CopyState, Position};
+use ballast_wire::{Blocks, Checksum, CopyState, Position};
 
 use crate::rig::{DISK_SIZE, GROUP, KEY, Rig, blocks};
 
@@ -44,6 +44,40 @@ fn a_checksum_without_its_bytes_stays_and_passes_only_the_right_ones() {
             assert_eq!(rig.read(KEY, span, Want::Data).is_damaged(), span != right);
         }
     });
+}
+
+#[test]
+fn a_block_that_is_kept_and_marked_shows_its_old_bytes_only_to_a_read_for_those() {
+    let span = Span::block(3);
+    let change = |rig: &mut Rig| {
+        rig.write(KEY, span, 1);
+        rig.store.set_has_damage(GROUP, true);
+        let sums = rig.read(KEY, span, Want::Sums);
+        assert_eq!(rig.store.keep(KEY, sums.clone()), Err(NotInPlace));
+        rig.settle();
+        rig.store.keep(KEY, sums).unwrap();
+        rig.store.patch(KEY, Blocks::filled(span, Checksum::DAMAGED)).unwrap();
+    };
+    across_crashes(change, |rig| {
+        for want in [Want::Data, Want::Sums, Want::Verified] {
+            assert!(rig.read(KEY, span, want).is_damaged());
+        }
+        assert_eq!(rig.read(KEY, span, Want::Kept), blocks(KEY, span, 1));
+    });
+}
+
+#[test]
+fn what_is_kept_has_a_bound_and_goes_with_the_damage() {
+    let mut rig = Rig::format(DISK_SIZE, Config::tiny()).with_group();
+    rig.store.set_has_damage(GROUP, true);
+    for index in 0..100_000 {
+        let holes = Blocks::filled(Span { first: 0, count: 64 }, Checksum::HOLE);
+        rig.store.keep(ChunkKey { index, ..KEY }, holes).unwrap();
+    }
+    rig.checkpoint();
+    assert!((16..1000).contains(&rig.store.log(GROUP).unwrap().kept.len()));
+    rig.store.set_has_damage(GROUP, false);
+    assert_eq!(rig.store.log(GROUP).unwrap().kept, []);
 }
 
 #[test]

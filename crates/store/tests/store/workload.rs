@@ -204,6 +204,7 @@ impl Workload {
             is_suspect: false,
             has_damage: false,
             disputes: Vec::new(),
+            kept: Vec::new(),
             gaps: Default::default(),
             lacks: None,
         };

@@ -10,7 +10,10 @@
 //! For volumes with snapshots, `layers` chooses where a write goes, `stack_merge` completes its
 //! partial blocks, `reclaim` merges the layers of
 //! deleted ones, and `census` tells the monitor what they hold.
+//!
+//! On an operator's order, `accept` writes an old copy over a lost block.
 
+mod accept;
 mod admit;
 mod census;
 mod feed;
@@ -32,6 +35,7 @@ use ballast_map::{Members, NodeId};
 use ballast_wire::control::GroupStatus;
 use ballast_wire::replica::{FeedId, Follow};
 
+use self::accept::Acceptances;
 use self::admit::Admission;
 use self::census::Counts;
 use self::peer::Peering;
@@ -51,6 +55,7 @@ pub(super) struct Primary {
     admission: Admission,
     pub reclaimer: Reclaimer,
     pub counts: Counts,
+    pub acceptances: Acceptances,
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
     status: Option<GroupStatus>,
@@ -69,6 +74,7 @@ impl Primary {
             admission: Admission::default(),
             reclaimer: Reclaimer::default(),
             counts: Counts::default(),
+            acceptances: Acceptances::default(),
             in_flight: VecDeque::new(),
             status: None,
             told_down: 0,

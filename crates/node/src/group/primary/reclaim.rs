@@ -294,7 +294,7 @@ impl Primary {
         }
     }
 
-    fn propose_in_background(
+    pub(super) fn propose_in_background(
         &mut self,
         cx: &mut Context,
         replica: &mut Replica,

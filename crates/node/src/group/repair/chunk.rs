@@ -17,12 +17,14 @@
 //! A catch-up that can get a block from nobody takes the block's checksum without its bytes. That
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 //! A mend does the same for a block whose checksum only another member still has.
+//! Where no member has even that, the block is marked as damaged. What it held is *kept*, for an
+//! operator to accept.
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
-use ballast_store::{Segment, Want};
+use ballast_store::{NotInPlace, Segment, Want};
 use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 use smallvec::SmallVec;
@@ -539,7 +541,18 @@ impl ChunkRepair {
     fn mark(&mut self, cx: &mut Context, blocks: BlockSet) {
         let Some(expected) = self.expected.clone().filter(|_| !blocks.is_empty()) else { return };
         cx.store.set_has_damage(cx.map().group_of(self.key), true);
-        self.install(cx, blocks, |run| expected.slice(run));
+        if self.keep(cx, blocks.and(self.needed).and(BlockSet::damaged_in(&expected))).is_ok() {
+            self.install(cx, blocks, |run| expected.slice(run));
+        }
+    }
+
+    /// Notes the checksums that we have for these blocks. A copy that was never whole has holes for others too.
+    fn keep(&self, cx: &mut Context, blocks: BlockSet) -> Result<(), NotInPlace> {
+        let Some(ours) = &self.ours else { return Ok(()) };
+        let is_copy =
+            |sum: Checksum| sum.has_bytes() || sum.is_blank() && self.version.is_of_an_entry();
+        let copies = BlockSet::where_sum(ours, is_copy).and(blocks);
+        copies.runs(MAX_BLOCKS).try_for_each(|run| cx.store.keep(self.key, ours.slice(run)))
     }
 
     fn is_outvoted(&self, cx: &Context) -> bool {

@@ -200,6 +200,11 @@ impl Damage {
             && damaged.runs(1).all(|block| self.is_lost_in_every_layer(key, block.first))
     }
 
+    /// Whether the block is damaged, and has not been given up.
+    pub fn is_sought(&self, key: ChunkKey, block: u16) -> bool {
+        self.blocks_of(key).contains(block) && !self.is_lost(key, block)
+    }
+
     pub fn is_lost(&self, key: ChunkKey, block: u16) -> bool {
         self.chunks.get(&key).is_some_and(|chunk| chunk.lost.contains(block))
     }

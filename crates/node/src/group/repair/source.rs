@@ -23,7 +23,9 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     }
     if !replica.is_member(cx) {
         // An outsider shows its version, by which the member that asks judges the answer.
-        let Question::Data { key, .. } = ask.question else { return };
+        let (Question::Data { key, .. } | Question::Kept { key, .. }) = ask.question else {
+            return;
+        };
         if !replica.acting.contains(&from) {
             return;
         }
@@ -44,10 +46,13 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
             );
         }
         Question::Sums { key, .. } => (key, Span::WHOLE, Want::Sums),
-        Question::Data { key, span } if span.is_valid() && span.count <= MAX_BLOCKS => {
-            (key, span, Want::Data)
+        Question::Data { span, .. } | Question::Kept { span, .. }
+            if !span.is_valid() || span.count > MAX_BLOCKS =>
+        {
+            return;
         }
-        Question::Data { .. } => return,
+        Question::Data { key, span } => (key, span, Want::Data),
+        Question::Kept { key, span } => (key, span, Want::Kept),
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
         let is_disputed = matches!(ask.question, Question::Sums { is_disputed: true, .. });
@@ -87,7 +92,7 @@ pub(crate) fn answer_without_copy(cx: &mut Context, from: NodeId, envelope: Enve
 fn nothing(question: Question) -> Option<Finding> {
     let span = match question {
         Question::Sums { .. } => Span::WHOLE,
-        Question::Data { span, .. } if span.is_valid() => span,
+        Question::Data { span, .. } | Question::Kept { span, .. } if span.is_valid() => span,
         _ => return None,
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
@@ -112,7 +117,7 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     if current {
         let SourceRead { group, key, span, want, .. } = source_read;
         source_reads.reading.push(source_read);
-        cx.scheduler.charge_piece(cx.now, if want == Want::Data { span.count } else { 1 }, urgency);
+        cx.scheduler.charge_piece(cx.now, if want == Want::Sums { 1 } else { span.count }, urgency);
         cx.read(
             group,
             Reader::Peer(SourceRead { version: cx.store.version(key), ..source_read }),
