@@ -37,10 +37,12 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [repair](repair.md) | a repair that starts quickly, and a false verdict | |
 | | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |
 | | [below-the-floor](below-the-floor.md) | repair's floor | [scheduler](scheduler.md) |
+| | [last-copy](last-copy.md) | what may hold back a second copy, and who is blamed | |
 | | [noisy-neighbours](noisy-neighbours.md) | floods beside a quiet tenant | [scheduler](scheduler.md) |
 | **the store** | [store-write-path](store-write-path.md) | twice in place, or once elsewhere | |
 | | [store-checkpoints](store-checkpoints.md) | checksums and checkpoints | in part, [store-segments](store-segments.md) |
 | | [store-segments](store-segments.md) | segments, and an image that is never replaced | |
+| | [old-copies](old-copies.md) | accepting an old copy of a lost block | |
 | | [real-disk](real-disk.md) | small requests on a real disk | |
 | **network and speed** | [transport](transport.md) | sealed datagrams | |
 | | [io-runtime](io-runtime.md) | epoll and io_uring | |

@@ -140,7 +140,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [store-5](store-5-trims-filled-the-index.md): trims filled the index, while the disks showed as empty
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
-- [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; no fix is possible where every record of them is lost
+- [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [marks-1](marks-1-a-hung-holder-was-not-named.md): `status` did not name a hung disk that held the last good copy, and advised replacing it
 - [repair3-1](repair3-1-a-mended-block-was-called-lost.md): a block that had been mended was still called lost
@@ -179,6 +179,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
+- [last copy](last-copy-a-repair-that-stopped.md): its repair stopped for minutes, and its progress was thrown away
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
 - [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md): starved hosts passed for slow disks
 - [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lied about its queues or its use held back others' volumes

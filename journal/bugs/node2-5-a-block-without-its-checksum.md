@@ -22,7 +22,7 @@ and those bytes are old. Either fix would serve them, which promise 4 forbids.
 **What no fix can mend.** If every member loses both twins, the block still gives EIO. Take two runs, in one of which the absent node misses a change to this block, and in the other a change to its neighbour. Its disk is the same in both, so only the members' records
 can tell them apart. Whatever a design records, a fault can destroy it on every member, and a rule that then serves the block in one run serves stale bytes in the other. More records can only raise the number of sectors that this takes, which was two and is now four.
 
-`a_holder_that_missed_a_write_mends_a_block_whose_checksum_no_member_has` and `so_does_one_that_missed_no_trim` erase the checksum through the store, and so from both twins. They are unchanged, and still expected to fail.
+Two tests erase the checksum through the store, and so from both twins. They were expected to fail until there was an order for this case (see the end of this page).
 `it_does_not_bring_back_a_block_that_was_trimmed_in_its_absence` is the run in which EIO is the right answer.
 
 **Attacked.** Random changes were run with a power cut after every operation, while one twin of every page kept going bad, on the smallest disks and with both sizes of sector. That found [twins-1](twins-1-a-page-was-folded-twice.md).
@@ -32,3 +32,7 @@ and this block was not trimmed, so it acts there as either of the two candidates
 
 Two things qualify the count of sectors. A checksum that is still loose has no twin: it is in the image, whose loss makes the whole copy incomplete. And two bad sectors leave the extent's digest, which the open tests erase as well. It could vouch for
 the returning node's checksums of a segment that has not changed, but not for one that was overwritten and folded in its absence. That would narrow this case again without closing it, and it was not built.
+
+**The operator's way out.** `volume accept-old` has such a block read as the absent node's copy, and says that the bytes may be old. A catch-up now keeps the checksum that it used to erase, so that the copy can be verified.
+[old-copies](../old-copies.md) has the design. The two open tests are now ordinary ones, named `once_accepted_…`: the block is lost until the order, and is then read rightly.
+The simulator's `old_copies` plays the order among writes, restarts, power cuts and lost messages, and `an_operator_accepts_old_copies_of_blocks_that_have_lost_their_checksums` spoils both twins on real disk files.
