@@ -197,12 +197,12 @@ fn a_kept_copy_that_has_rotted_is_not_accepted() {
 fn a_copy_that_a_members_checksum_shows_to_be_old_is_not_accepted() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
-    s.write(block(0, 0));
+    [0, 10].into_iter().for_each(|at| s.write(block(0, at)));
     s.kill(c);
     s.until_active(&[a, b]);
     s.write(block(0, 0));
     s.run_for(seconds(2));
-    [a, b].into_iter().for_each(|node| s.rot(node, 2));
+    [a, b].into_iter().for_each(|node| s.rot(node, 3));
     s.order_node(c, NodeOrder::Drain);
     s.run_for(seconds(10));
     s.start(c);
