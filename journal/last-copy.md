@@ -11,7 +11,7 @@ Three things did: the pacer, a share among floods, and the short queue that repa
 | as it was | 2.45 s; 3.5 ms | 0.35 s; 0.9 ms | 44 s |
 | **no pacer and no share, but a short queue at the disk** | 2.45 s; 4.7 ms | 0.33 s; 0.8 ms | 14 s |
 | the same, and the brake does not set the size of pieces either | 2.36 s; 4.9 ms | 0.33 s; 0.8 ms | 14 s |
-| nothing holds it back (LOSER) | 2.07 s; **425 ms** | 0.26 s; **60 ms** | 0.5 s |
+| nothing holds it back (commit 2e634401) | 2.07 s; **425 ms** | 0.26 s; **60 ms** | 0.5 s |
 
 These are single runs in the simulator. In the first two columns the load was 1,000 requests a second, whose calm p99 was 1.5 and 0.6 ms.
 
