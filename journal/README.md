@@ -58,7 +58,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |
 | | [nvme-holder](nvme-holder.md) | a second process holds the NVMe sockets | |
 | | [nvme-backlog](nvme-backlog.md) | an NVMe host waits while its limit saves up | |
-| | [migration](migration.md) | who shares a volume while its VM moves | |
+| | [attachments](attachments.md) | telling a replaced VM from its successor | |
+| | [migration](migration.md) | who shares a volume while its VM moves | [attachments](attachments.md) |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |

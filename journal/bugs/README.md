@@ -29,7 +29,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
 - [salvage-1 to salvage-6](salvage-1-the-list-was-still-wrong.md): in six more cases `status` listed a worse disk first
 - [serial numbers](serial-numbers.md): two disks of one guest had the same serial number
-- [awaited-1 to awaited-6](awaited-1-flaws-in-awaiting-guests.md): flaws in awaiting and in shutting out guests; awaited-1 is open
+- [awaited-1 to awaited-6](awaited-1-flaws-in-awaiting-guests.md): flaws in awaiting and in shutting out guests
 - [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail
 - [store-4](store-4-the-sweeps-mark.md): the sweep's mark outgrew its limit, and how long every other counter lasts
 - [store-7](store-7-a-fold-after-damage.md): after damage to the image, a fold destroyed verified blocks

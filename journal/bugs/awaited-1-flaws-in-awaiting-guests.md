@@ -12,11 +12,18 @@ An independent tester found these with real guests, while trying to break the fi
 
 Each test fails without its fix, and the testers' five scripts now pass. They cost nothing. A restore still forgets the takeovers and awaited names since its backup, as the runbook now says.
 
-## awaited-1 is open
+## awaited-5 and awaited-6 lost their timers
+
+Both came from guessing, by two limits and a list of sources, when a migration's sharing was over. A migration now has [two attachments](../attachments.md), and
+its source keeps the volume until the target's guest writes or the source is released. `a_migration_waits_for_either_side_however_long_and_however_often_they_restart` replaces their tests.
+With the old limits a source lost its place after ten minutes.
+
+## awaited-1
 
 **How it shows.** A vhost guest's gateway dies. A client asks another gateway for the volume, and that one dies too while the first one's lease is waited out. The monitors grant it the volume all the same, and when it is ended they must
 assume that it has written. So the guest is shut out, and its VM must be restarted. No data is harmed. The fix of clients-6 caused this, and stays, since that bug lost data.
 
-**No fix has been tried,** for want of time. Granting a volume only to a gateway that has been heard within a second or two would narrow it. It cannot be closed that way, since a gateway may die just after its grant.
+**Fix.** To ask for a volume now ends nobody. A guest loses its volume only to a forced attachment, or to a first write, which the monitors hear of before it is sent.
+A gateway that died while it waited has sent none.
 
-**Test.** `a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it` is expected to fail.
+**Test.** `a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look`, and for a guest with no attachment `a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it`, which was expected to fail until then.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ballast_map::Time;
-use ballast_wire::control::{AttachError, FromGateway, Listing, Migration};
+use ballast_wire::control::{AttachError, FromGateway, Listing};
 use ballast_wire::origin::Origins;
 
 use crate::guest::{Event, Ticket};
@@ -38,10 +38,6 @@ pub enum Topic {
     Describe {
         name: String,
         host: Option<String>,
-    },
-    Migrate {
-        name: String,
-        step: Migration,
     },
     ClientsEnded {
         name: String,
@@ -151,9 +147,6 @@ impl Question {
             Topic::Describe { name, host } => {
                 FromGateway::Describe { token, name: name.clone(), host: host.clone() }
             }
-            Topic::Migrate { name, step } => {
-                FromGateway::Migrate { token, name: name.clone(), step: *step }
-            }
             Topic::ClientsEnded { name, ended } => {
                 FromGateway::ClientsEnded { token, name: name.clone(), ended: ended.clone() }
             }
@@ -168,7 +161,7 @@ impl Question {
         match self.topic {
             Topic::List { .. } => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
-            Topic::ClientsEnded { .. } | Topic::Describe { .. } | Topic::Migrate { .. } => {
+            Topic::ClientsEnded { .. } | Topic::Describe { .. } => {
                 Event::Described { ticket, result: Err(AttachError::NoQuorum) }
             }
         }

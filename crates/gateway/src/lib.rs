@@ -47,7 +47,7 @@ use std::net::SocketAddr;
 
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
-use ballast_wire::control::{DomainStep, HandOver, Listing, Migration, ToGateway, split_token};
+use ballast_wire::control::{DomainStep, HandOver, Listing, ToGateway, split_token};
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
@@ -153,13 +153,6 @@ impl Gateway {
             }
             None => self.catalogue.ask(now, ticket, Topic::Describe { name, host }),
         }
-        ticket
-    }
-
-    /// Has a volume shared for a live migration, or no longer. [`Event::Described`] answers.
-    pub fn migrate(&mut self, now: Time, name: String, step: Migration) -> Ticket {
-        let ticket = Ticket(self.lane.next_number());
-        self.catalogue.ask(now, ticket, Topic::Migrate { name, step });
         ticket
     }
 

@@ -58,7 +58,7 @@ impl Kind {
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }
                 | FromGateway::Describe { .. }
-                | FromGateway::Migrate { .. }
+                | FromGateway::Doors { .. }
                 | FromGateway::Diff { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,

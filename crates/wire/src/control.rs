@@ -553,15 +553,6 @@ pub enum FromGateway {
         /// Refused unless the volume names this NVMe host.
         host: Option<String>,
     },
-    /// Repeated until answered, which it is once the step has been taken.
-    Migrate {
-        /// Echoed in [`ToGateway::Described`].
-        token: u64,
-        /// The volume whose VM moves to or from this gateway.
-        name: String,
-        /// How far it has come.
-        step: Migration,
-    },
     /// About the names by which it may serve a volume.
     Doors {
         /// The lane's life.
@@ -699,7 +690,7 @@ pub enum ToGateway {
         /// Whether another page follows.
         more: bool,
     },
-    /// Answers [`FromGateway::Describe`] and [`FromGateway::Migrate`].
+    /// Answers [`FromGateway::Describe`].
     Described {
         /// Echoes the request's.
         token: u64,
@@ -764,16 +755,6 @@ pub struct Arrival {
     pub incarnation: Incarnation,
     /// Its token.
     pub token: u64,
-}
-
-/// A step of a VM's live migration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Migration {
-    /// The volume becomes shared, unless it is.
-    Begin,
-    /// Whether it has succeeded or not. While both gateways have the volume open it is answered
-    /// with [`AttachError::Migrating`], and the leader finishes it later.
-    End,
 }
 
 /// How far a gateway has come with flattening a clone.
@@ -887,9 +868,6 @@ pub enum AttachError {
     /// The volume does not name the NVMe host on whose behalf the gateway asked.
     #[error("the volume does not allow this host")]
     HostNotAllowed,
-    /// A migration cannot end yet.
-    #[error("the volume is still open on both sides of its migration")]
-    Migrating,
     /// A guest has come through a reload, but its [`Tenure`] has not.
     #[error("the volume was taken from this gateway while it reloaded")]
     Lapsed,

@@ -130,7 +130,7 @@ pub enum Volume {
         #[arg(value_parser = parse_size)]
         offset: u64,
     },
-    /// Let several gateways open a volume at once, as live migration needs
+    /// Let several gateways open a volume at once
     Share { name: String },
     /// Let only one gateway open a volume again
     Unshare { name: String },
@@ -178,8 +178,8 @@ pub struct Create {
     /// Let several gateways open it at once
     // Off by default. Gain: several hosts can use one volume; there is no gain in speed to measure.
     // It is off because each read then costs another round trip, and nothing stops a VM from being
-    // started twice. Turn it on for guests that share a disk on purpose. libvirt's hook shares a
-    // volume for a migration by itself. See journal/migration.md.
+    // started twice. Turn it on for guests that share a disk on purpose. A live migration needs
+    // no sharing. See journal/attachments.md.
     #[arg(long)]
     shared: bool,
     /// Make this many, named NAME-0, NAME-1 and so on

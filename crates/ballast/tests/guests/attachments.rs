@@ -41,6 +41,8 @@ fn a_holder_keeps_one_export_on_one_gateway_until_it_is_detached() {
     refused(&mut cluster.command("volume attach disk --holder other"), "is attached to vm");
     let mut guest = open(cluster, 0, &export);
     assert_eq!(guest.write(0, b"mine"), 0);
+    cluster.reload("gateway-0").unwrap();
+    assert_eq!(guest.write(4096, b"still"), 0);
     assert_shut(cluster, 1, &export, "served only by gateway-0");
     assert!(cluster.run("volume info disk").unwrap().contains(&format!("gateway-0 as {export}")));
     let listed = sh(cluster, &format!("nbdinfo --list {}", cluster.uri(0, "")));

@@ -169,7 +169,7 @@ impl Turn<'_, '_> {
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }
-        let in_the_way = state.in_the_way_of_write(volume, door);
+        let in_the_way = volume.in_the_way_of_write(lane, door);
         self.abandon(id, volume, &in_the_way, write.since)?;
         let is_ready = match volume.attachments.standing.get(&door).map(|it| (it.role, it.since)) {
             Some((Role::Refused, _)) => return Err(AttachError::SourceRuns),

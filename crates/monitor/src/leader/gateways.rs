@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
 use ballast_wire::control::{
-    Arrival, AttachError, FromGateway, Grant, Listing, Migration, Tenure, ToGateway, split_token,
+    Arrival, AttachError, FromGateway, Grant, Listing, Tenure, ToGateway, split_token,
 };
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins};
 
@@ -60,8 +60,6 @@ pub struct Gateways {
     deserted: BTreeMap<(Life, VolumeId), u64>,
     /// The holders that have made way since the last decision, and for whom.
     made_way: BTreeSet<(Arrival, Life)>,
-    /// Steps that have been asked for, and not yet taken.
-    migrations: BTreeMap<VolumeId, Migration>,
     /// Volumes whose holders may not have heeded a change. At first, any.
     changed: Option<Reminders>,
     last_reminder: Time,
@@ -173,18 +171,6 @@ impl Gateways {
                 if let Err(error) = &result {
                     self.stale.note(world.now, gateway, name, error);
                 }
-                ToGateway::Described { token, result }
-            }
-            FromGateway::Migrate { token, name, step } => {
-                let result = match find(state, gateway, &name) {
-                    Ok((_, volume)) if volume.has_reached(step) => Ok(listing(volume)),
-                    Ok((id, volume)) if volume.can_take(step) => {
-                        self.migrations.insert(id, step);
-                        return true;
-                    }
-                    Ok(_) => Err(AttachError::Migrating),
-                    Err(error) => Err(error),
-                };
                 ToGateway::Described { token, result }
             }
             FromGateway::ClientsEnded { name, ended, .. }
@@ -308,14 +294,6 @@ impl Gateways {
             {
                 let deserted = GatewayCommand::Deserted { volume, token };
                 commands.push(Command::Gateway(gateway, life, deserted));
-            }
-        }
-        for (id, step) in std::mem::take(&mut self.migrations) {
-            if state.catalogue.get(id).is_some_and(|volume| volume.can_take(step)) {
-                commands.push(Command::Migrate(id, step));
-                self.migrations.insert(id, step);
-            } else {
-                self.volume_changed(id);
             }
         }
         for ((name, gateway), ended) in std::mem::take(&mut self.ended_clients) {

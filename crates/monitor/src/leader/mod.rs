@@ -21,7 +21,6 @@ mod lag;
 mod layers;
 mod liveness;
 mod long_lags;
-mod migrations;
 mod operator;
 mod outdated;
 mod overrule;
@@ -126,7 +125,6 @@ pub struct Leader {
     cuts: cuts::Cuts,
     deposits: deposits::Deposits,
     gateways: gateways::Gateways,
-    migrations: migrations::Migrations,
     doors: doors::Doors,
     unheard: unheard::Unheard,
     groups: groups::Groups,
@@ -167,7 +165,6 @@ impl Leader {
             cuts: Default::default(),
             deposits: deposits::Deposits::new(term),
             gateways: Default::default(),
-            migrations: Default::default(),
             doors: Default::default(),
             unheard: Default::default(),
             groups: Default::default(),
@@ -514,7 +511,6 @@ impl Leader {
             self.gateways.stale.decide(world, &mut commands);
         }
         self.deposits.decide(&mut commands);
-        self.migrations.decide(world, &mut self.gateways, &mut commands);
         self.doors.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);

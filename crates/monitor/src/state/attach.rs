@@ -142,10 +142,7 @@ impl State {
             let is_predecessor =
                 id.number == gateway.number && !self.is_current(**id, holder.incarnation);
             let has_lease = volume.shared_since.is_none_or(|since| holder.heeded < since);
-            **id != gateway
-                && !is_predecessor
-                && !volume.is_mere_target(**id)
-                && (has_lease || !volume.is_shared_with(gateway))
+            **id != gateway && !is_predecessor && !volume.is_mere_target(**id) && has_lease
         });
         rivals.map(|(id, holder)| (*id, holder.incarnation)).collect()
     }

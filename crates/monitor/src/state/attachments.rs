@@ -50,6 +50,8 @@ pub struct Attachment {
     pub is_domain: bool,
     /// The revision at which it was made.
     pub since: u64,
+    /// The number of the gateway that had the volume open for writing then, if one did.
+    pub source: Option<u32>,
     /// A restore cannot tell whether it has ended. See [`super::recall`].
     pub is_suspended: bool,
 }
@@ -166,8 +168,18 @@ impl State {
         let number = self.volume_mut(id).attachments.next_number();
         let (token, since) = (self.token_of(id, number), self.revise_doors(id));
         let (gateway, is_domain) = (domain_on, domain_on.is_some());
-        let new =
-            Attachment { holder, token, role, gateway, is_domain, since, is_suspended: false };
+        let holders = &self.volume_mut(id).holders;
+        let source = holders.iter().find(|(_, it)| !it.is_beside).map(|(lane, _)| lane.number);
+        let new = Attachment {
+            holder,
+            token,
+            role,
+            gateway,
+            is_domain,
+            since,
+            source,
+            is_suspended: false,
+        };
         let attachments = &mut self.volume_mut(id).attachments;
         if new.is_owner() {
             attachments.saved = Saved::Outdated;

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use ballast_map::{Epoch, GatewayId, Incarnation, VolumeId};
 use ballast_wire::Serial;
-use ballast_wire::control::{Limits, Migration};
+use ballast_wire::control::Limits;
 use serde::{Deserialize, Serialize};
 
 use super::Holder;
@@ -44,10 +44,6 @@ pub struct Volume {
     pub revision: u64,
     /// The revision at which it became shared. A holder that has heeded that one holds no lease.
     pub shared_since: Option<u64>,
-    /// The last step of the live migration for which it is shared, if that is why.
-    pub migration: Option<Migration>,
-    /// The numbers of the gateways that held it when that migration began.
-    pub sources: Vec<u32>,
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
     pub holders: BTreeMap<GatewayId, Holder>,

@@ -7,7 +7,7 @@ use ballast_map::{
     Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, Version, VolumeId,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, Migration, Promotion, ScrubStatus};
+use ballast_wire::control::{Boot, Promotion, ScrubStatus};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::origin::{ClientReport, Origins};
 use serde::{Deserialize, Serialize};
@@ -66,8 +66,6 @@ pub enum Command {
         machine_boot: Option<u64>,
     },
     Gateway(GatewayId, Incarnation, GatewayCommand),
-    /// From a gateway that may open the volume.
-    Migrate(VolumeId, Migration),
     Doors(VolumeId, DoorCommand),
     Layers(LayerCommand),
     Order(Key, Order),

@@ -64,6 +64,21 @@ impl Volume {
             .is_some_and(|it| !it.is_owner())
     }
 
+    /// The attachments that keep a plain client on `lane` from writing. A target does so unless that
+    /// client may be its source, since its guest may have been handed over and not have written yet.
+    fn in_the_way_of_plain(&self, lane: GatewayId) -> Vec<u64> {
+        let is_from_elsewhere = |it: &Attachment| {
+            it.role == Role::Target && it.source.is_some_and(|it| it != lane.number)
+        };
+        self.attachments.numbers(|it| !self.is_shared() && (it.is_owner() || is_from_elsewhere(it)))
+    }
+
+    /// The attachments that keep a write at `door` out, and that it may not end by itself.
+    pub fn in_the_way_of_write(&self, lane: GatewayId, door: u64) -> Vec<u64> {
+        let is_plain = !self.attachments.standing.contains_key(&door);
+        if is_plain { self.in_the_way_of_plain(lane) } else { Vec::new() }
+    }
+
     pub(super) fn is_migrating(&self) -> bool {
         self.attachments.standing.values().any(|it| it.role == Role::Target)
     }
@@ -141,7 +156,7 @@ impl State {
         let mut doors =
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
         if !is_beside && self.attachment_for(volume, lane.number, None) == Ok(None) {
-            let is_free = volume.is_shared() || volume.attachments.owner().is_none();
+            let is_free = volume.in_the_way_of_plain(lane).is_empty();
             let may_write = is_free && !self.must_ask(volume, lane, volume.attachments.plain);
             doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
         }
@@ -161,12 +176,6 @@ impl State {
         if let (name, Some(changer)) = (volume.name.clone(), volume.changer(lane, door)) {
             self.bar_losers(&name, changer);
         }
-    }
-
-    /// The attachments that keep a write at `door` out, and that it may not end by itself.
-    pub fn in_the_way_of_write(&self, volume: &Volume, door: u64) -> Vec<u64> {
-        let is_plain = !volume.attachments.standing.contains_key(&door);
-        volume.attachments.numbers(|it| is_plain && it.is_owner() && !volume.is_shared())
     }
 
     pub(super) fn command_doors(&mut self, id: VolumeId, command: DoorCommand) {
@@ -190,7 +199,7 @@ impl State {
     fn let_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
         let volume = self.catalogue.get(id).expect("it is held");
         let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
-        if !is_shut || !self.in_the_way_of_write(volume, door).is_empty() {
+        if !is_shut || !volume.in_the_way_of_write(lane, door).is_empty() {
             return;
         }
         match volume.attachments.standing.get(&door).map(|it| it.role) {

@@ -23,7 +23,6 @@ mod index;
 mod lagging;
 mod machines;
 mod members;
-mod migration;
 #[cfg(test)]
 mod model;
 mod nodes;
@@ -287,7 +286,6 @@ impl State {
                 self.boot_gateway(gateway, nonce, name, version, machine_boot)
             }
             Command::Gateway(id, life, command) => self.command_gateway(id, life, command),
-            Command::Migrate(volume, step) => self.migrate(volume, step),
             Command::Doors(volume, command) => self.command_doors(volume, command),
             Command::Layers(command) => self.command_layers(command),
             Command::ClientsEnded { name, gateway, ended } => {

@@ -183,7 +183,7 @@ impl State {
             VolumeOrder::Resize(size) => volume.size = check_size(size).map(|()| size)?,
             VolumeOrder::Share(is_shared) => {
                 let since = volume.shared_since.unwrap_or(volume.revision + 1);
-                (volume.shared_since, volume.migration) = (is_shared.then_some(since), None);
+                volume.shared_since = is_shared.then_some(since);
             }
             VolumeOrder::Limit(limits) => volume.limits = limits,
             VolumeOrder::Grant(names) => volume.granted_to = names,

@@ -7,10 +7,11 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{Epoch, LEAP, Rewrite, Rewrites, Standing, VolumeId};
+use ballast_map::{Epoch, Rewrite, Rewrites, Standing, VolumeId};
 
 use super::attachments::{Attachment, Role};
 use super::domains::Saved;
+use super::restore::SHORT_LEAP;
 use super::{State, short_hash};
 use crate::admin::{Error, EventKind};
 
@@ -66,7 +67,7 @@ impl State {
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
             let volume = self.volume_mut(id);
             let (is_shared, all) = (volume.is_shared(), &mut volume.attachments);
-            all.last += leaps * LEAP;
+            all.last += leaps * SHORT_LEAP;
             // The nodes do not know who has written under the bare name.
             all.saved.outdate();
             for (&number, it) in &mut all.standing {
@@ -87,10 +88,19 @@ impl State {
         (all.last, all.saved) = (all.last.max(number), Saved::Outdated);
         let known = all.standing.remove(&number);
         let Some(Standing { holder, gateway, is_domain, is_owner }) = standing else { return };
+        let source = known.as_ref().and_then(|it| it.source);
         let holder = known.map_or(unknown_holder(holder), |it| it.holder);
         let role = if is_owner { Role::Writer } else { Role::Target };
-        let recalled =
-            Attachment { holder, token, role, gateway, is_domain, since, is_suspended: false };
+        let recalled = Attachment {
+            holder,
+            token,
+            role,
+            gateway,
+            is_domain,
+            since,
+            source,
+            is_suspended: false,
+        };
         all.standing.insert(number, recalled);
     }
 

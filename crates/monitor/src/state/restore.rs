@@ -25,7 +25,7 @@ use crate::{Config, StoredError};
 const MAX_GROUP_BITS: u8 = 20;
 /// As [`LEAP`], for counters that rise only with boots and orders. Format 7's restores leapt as far, and
 /// the nodes' incarnations still count those.
-const SHORT_LEAP: u64 = 1 << 32;
+pub(super) const SHORT_LEAP: u64 = 1 << 32;
 
 /// What a stopped node's disk holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]

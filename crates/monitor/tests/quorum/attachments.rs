@@ -109,7 +109,6 @@ fn no_gateway_ends_an_attachment_that_an_operator_has_made() {
     assert_eq!(attachments(quorum), ["vm Writer"]);
 }
 
-/// This was awaited-1.
 #[test]
 fn a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look() {
     let quorum = &mut cluster();
@@ -172,7 +171,6 @@ fn a_mirrors_write_is_refused_for_good_even_if_its_source_has_been_released() {
     }
 }
 
-/// These were awaited-5 and its kin, which each had a timer.
 #[test]
 fn a_migration_waits_for_either_side_however_long_and_however_often_they_restart() {
     let quorum = &mut cluster();
@@ -204,6 +202,21 @@ fn a_dead_target_keeps_nobody_from_the_next_migration_and_lets_no_third_gateway_
     }
     assert_eq!(next.stepped(quorum, 2), Some(Ok(())));
     assert!(next.attach(quorum, 3).unwrap().is_ok());
+}
+
+#[test]
+fn a_target_that_has_yet_to_write_is_ended_before_its_successor_writes() {
+    let quorum = &mut cluster();
+    let [source, target, successor] = [1, 2, 3].map(|number| Gateway::boot(quorum, number));
+    source.attach(quorum, 1).unwrap().unwrap();
+    target.step(quorum, 1, DomainStep::Arrive);
+    assert!(source.heed(quorum).doors[0].may_write, "a source needs no attachment");
+    successor.attach(quorum, 1);
+    successor.renew_for(quorum, seconds(6));
+    let grant = successor.outcome(quorum, 1).unwrap().unwrap();
+    assert!(!grant.doors[0].may_write);
+    successor.write(quorum, 2, &grant, Writer::Unknown);
+    assert!(successor.outcome(quorum, 2).unwrap().is_ok() && attachments(quorum).is_empty());
 }
 
 #[test]

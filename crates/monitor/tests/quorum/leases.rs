@@ -6,7 +6,7 @@ use ballast_monitor::admin::{
     Answer, Error, ImportStep, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
 use ballast_wire::Message;
-use ballast_wire::control::{AttachError, FromGateway, Grant, Migration, Tenure, ToGateway};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Tenure, ToGateway};
 
 use crate::harness::Quorum;
 use crate::{create, seconds};
@@ -378,106 +378,6 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
     quorum.ask(1, import(8, Finish(Some("new".into())))).unwrap();
     assert_eq!(attach(quorum, 7, "v~8"), Err(AttachError::NotImporting));
     assert!(attach(quorum, 8, "v").is_ok() && attach(quorum, 9, "v@new").is_ok());
-}
-
-fn is_shared(quorum: &mut Quorum) -> bool {
-    match quorum.ask(1, Request::Query(Query::Volume { name: "v".into() })) {
-        Ok(Reply::Volume(volume)) => volume.shared,
-        other => panic!("{other:?}"),
-    }
-}
-
-/// The source and the target of a migration, each with the volume open.
-fn migration(quorum: &mut Quorum) -> (Gateway, Gateway) {
-    let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
-    target.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin });
-    for side in [source, target] {
-        side.attach(quorum, 1).unwrap().unwrap();
-    }
-    (source, target)
-}
-
-#[test]
-fn the_end_of_a_migration_is_asked_for_once_and_waits_out_a_holder_that_has_restarted() {
-    let quorum = &mut cluster();
-    let (_, target) = migration(quorum);
-    let (source, third) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 3));
-    source.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::End });
-    assert!(!matches!(third.attach(quorum, 1), Some(Ok(_))), "a second start was let in");
-
-    let leader = quorum.leader().unwrap();
-    quorum.kill(leader);
-    quorum.run(seconds(1));
-    quorum.start(leader);
-    target.renew_for(quorum, seconds(8));
-    assert!(!is_shared(quorum));
-    let is_told = |it| matches!(it, ToGateway::Changed { grant, .. } if grant.exclusive);
-    assert!(target.heard(quorum).any(is_told));
-}
-
-#[test]
-fn a_migration_lasts_while_both_sides_live_and_ends_by_itself_once_the_target_is_dead() {
-    let quorum = &mut cluster();
-    let (source, target) = migration(quorum);
-    for _ in 0..400 {
-        [source, target].into_iter().for_each(|side| side.renew_for(quorum, seconds(1)));
-    }
-    source.renew_for(quorum, seconds(30));
-    assert!(is_shared(quorum));
-    source.renew_for(quorum, seconds(40));
-    assert!(!is_shared(quorum));
-}
-
-#[test]
-fn a_silent_source_is_waited_for_as_long_as_its_qemu_waits_and_no_longer() {
-    for is_back_in_time in [true, false] {
-        let quorum = &mut cluster();
-        let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
-        let Grant { volume, revision, .. } = source.attach(quorum, 1).unwrap().unwrap();
-        let begin = FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin };
-        target.say(quorum, begin);
-        let revision = revision + 1;
-        source.say(quorum, FromGateway::Heeded { incarnation: source.1, volume, revision });
-        target.attach(quorum, 1).unwrap().unwrap();
-        target.renew_for(quorum, seconds(590));
-        assert!(is_shared(quorum));
-        if is_back_in_time {
-            assert!(Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().is_ok());
-        } else {
-            target.renew_for(quorum, seconds(30));
-            assert!(!is_shared(quorum));
-        }
-    }
-}
-
-/// Returns the target, a minute after the source has let go.
-fn migrate_from_absent_source(quorum: &mut Quorum) -> Gateway {
-    let (source, target) = (Gateway::boot(quorum, 1), Gateway::boot(quorum, 2));
-    let Grant { volume, revision, .. } = source.attach(quorum, 1).unwrap().unwrap();
-    target.say(quorum, FromGateway::Migrate { token: 9, name: "v".into(), step: Migration::Begin });
-    let (incarnation, revision) = (source.1, revision + 1);
-    source.say(quorum, FromGateway::Heeded { incarnation, volume, revision });
-    target.attach(quorum, 1).unwrap().unwrap();
-    let has_written = true;
-    source.say(quorum, FromGateway::Detach { incarnation, token: 2, volume, has_written });
-    target.renew_for(quorum, seconds(70));
-    target
-}
-
-#[test]
-fn so_is_one_that_has_stopped_though_the_targets_gateway_is_reloaded() {
-    let quorum = &mut cluster();
-    let target = migrate_from_absent_source(quorum);
-    Gateway::boot_lane(quorum, target.0);
-    assert!(is_shared(quorum));
-}
-
-#[test]
-fn but_not_once_the_target_has_been_silent_for_a_minute() {
-    let quorum = &mut cluster();
-    migrate_from_absent_source(quorum);
-    quorum.run(seconds(65));
-    assert!(!is_shared(quorum));
 }
 
 #[test]

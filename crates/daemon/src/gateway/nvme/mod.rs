@@ -284,14 +284,13 @@ fn allows(grant: &Option<Grant>, host: &str) -> bool {
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
         Attached, BadHolder, Barred, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing,
-        InUse, Lapsed, Migrating, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained,
-        Unknown,
+        InUse, Lapsed, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained, Unknown,
     };
     let status = match error {
         OpenError::Attach(
             Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_) | Barred(_),
         ) => Status::InvalidHost,
-        OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | Migrating | NoQuorum | Importing)
+        OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | NoQuorum | Importing)
         | OpenError::Attach(Attached(_) | Changed | SourceRuns | Suspended | BadHolder)
         | OpenError::Crowded => Status::Busy,
     };
