@@ -26,6 +26,7 @@ pub const ALL: &[Scenario] = &[
     second("one-side-writes", "of a migration's two sides, only one can write", one_side).long(),
     second("attachment-in-tunnel", "a tunnel delivers a dead client's write late", in_tunnel)
         .long(),
+    second("attachment-orders", "no order on a volume revives an ended export", orders).long(),
 ];
 
 /// Returns the name of the export. `how` is the holder, and any options.
@@ -219,6 +220,39 @@ fn in_tunnel(trial: &Trial) -> Result {
         let byte = overwrite_all(trial, uri)?;
         _ = dead.exchange(command, 0, &mut [Guest::BYTE; BLOCK]);
         require_all(trial, uri, byte, &format!("after an older connection's {command:?}"))?;
+    }
+    Ok(())
+}
+
+/// In each round the guest's gateway is dead or alive while its volume is changed under it.
+fn orders(trial: &Trial) -> Result {
+    trial.admit_bystander()?;
+    trial.cluster.create_volume("blank", VOLUME_SIZE)?;
+    trial.run("snapshot create blank@empty")?;
+    let detach = "volume detach DISK --holder old";
+    let (create, clone) =
+        (&*format!("volume create DISK --size {VOLUME_SIZE}"), "volume clone blank@empty DISK");
+    let changes: [&[&str]; 4] = [
+        &["snapshot rollback DISK@empty --yes --force"],
+        &["volume delete DISK --yes --force", create],
+        &[detach, "volume rename DISK DISK-before", clone],
+        &[detach, "volume share DISK", "snapshot rollback DISK@empty --yes"],
+    ];
+    for (round, orders) in changes.iter().flat_map(|it| [it, it]).enumerate() {
+        let (volume, dies) = (&format!("disk-{round}"), round % 2 == 1);
+        trial.cluster.create_volume(volume, VOLUME_SIZE)?;
+        trial.run(format!("snapshot create {volume}@empty"))?;
+        let guest = Guest::start(trial, &everywhere(trial, 1, &attach(trial, volume, "old")?))?;
+        if dies {
+            trial.kill(&["gateway-1"])?;
+        }
+        orders.iter().try_for_each(|order| trial.insist(order.replace("DISK", volume)))?;
+        let changed = Instant::now();
+        trial.restart_the_dead()?;
+        let export = attach(trial, volume, "old")?;
+        let when = &format!("after {orders:?}");
+        guest.is_kept_out(changed, when)?;
+        require_all(trial, &trial.cluster.uri(0, &export), 0, when)?;
     }
     Ok(())
 }
