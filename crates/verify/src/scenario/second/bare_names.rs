@@ -16,8 +16,7 @@ use crate::scenario::{Result, Scenario, require};
 pub const ALL: &[Scenario] = &[
     second("stale-guest", "a guest returns after its successor has been and gone", after_successor)
         .long(),
-    second("stale-guest-after-orders", "the same, after a rollback or a deletion", after_orders)
-        .long(),
+    second("stale-guest-after-orders", "the same, after a rollback or a deletion", after_orders),
     second("guest-returns", "a guest that nobody has replaced is served again", returns).long(),
     second("older-connection", "from afar, an older connection does not overwrite a newer", older)
         .long(),
