@@ -60,6 +60,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [nvme-backlog](nvme-backlog.md) | an NVMe host waits while its limit saves up | |
 | | [attachments](attachments.md) | telling a replaced VM from its successor | |
 | | [migration](migration.md) | who shares a volume while its VM moves | [attachments](attachments.md) |
+| | [nvme-tokens](nvme-tokens.md) | tokens in NVMe's names, and Cinder's attachments | |
+| | [migration](migration.md) | who shares a volume while its VM moves | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |

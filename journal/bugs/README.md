@@ -168,6 +168,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
 - [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
 - [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
+- [cinder-1 to cinder-4](cinder-1-a-forced-off-host-came-back.md): a host that Cinder had forced off wrote to the reverted volume, and smaller faults
 - [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md): a busy NVMe host lost its controller for want of a keep-alive
 - [clients-1b](clients-1b-a-queue-deeper-than-its-retries.md): an NVMe host without multipath failed requests that waited minutes for a limit
 - [clients-3](clients-3-write-zeroes-never-ended.md): write-zeroes over NVMe never ended on a limited volume

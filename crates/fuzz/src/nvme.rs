@@ -207,6 +207,7 @@ impl Stage {
             return Self::Io;
         }
         let namespace = |name: &str| Namespace {
+            token: String::new(),
             serial: name.into(),
             size: 1 << 32,
             is_read_only: false,

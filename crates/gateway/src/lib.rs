@@ -146,7 +146,8 @@ impl Gateway {
         let (bare, token) = split_token(&name);
         let volume = self.lane.volumes.named(bare).filter(|it| it.door_for(token).is_some());
         let grant = volume.and_then(|volume| volume.grant());
-        match grant.filter(|grant| host.as_ref().is_none_or(|host| grant.hosts.contains(host))) {
+        match grant.filter(|grant| host.as_ref().is_none_or(|host| grant.allows_host(host, token)))
+        {
             Some(grant) => {
                 let result = Ok(Listing { name: bare.into(), size: grant.size });
                 self.lane.events.push_back(Event::Described { ticket, result });

@@ -19,7 +19,7 @@ const NQN_LEN: usize = 256;
 const NO_FLOW_CONTROL: u8 = 1 << 2;
 const MUST_AUTHENTICATE: u32 = 1 << 17;
 
-/// The NVMe qualified name of a volume, or of the snapshot `VOLUME@NAME`.
+/// The NVMe qualified name of a volume, of its attachment `VOLUME~TOKEN`, or of the snapshot `VOLUME@NAME`.
 pub fn subsystem_nqn(volume: &str) -> String {
     format!("{VOLUME_PREFIX}{volume}")
 }
@@ -67,7 +67,7 @@ impl Connect {
         is_valid.then_some(connect).ok_or(Status::InvalidQueue)
     }
 
-    /// The volume or snapshot that it names, unless it is for discovery.
+    /// The volume or snapshot that it names, with any token, unless it is for discovery.
     pub fn volume(&self) -> Option<&str> {
         self.subsystem.strip_prefix(VOLUME_PREFIX)
     }

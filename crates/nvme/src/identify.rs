@@ -42,6 +42,10 @@ pub struct Namespace {
     pub cluster: u64,
     /// The number that no other volume or snapshot of the cluster ever has.
     pub volume: u64,
+    /// That of the attachment, or empty. It changes the UUID too, since Linux makes no disk of a
+    /// namespace that has the UUID of one whose controller is still trying to reconnect.
+    #[serde(default)]
+    pub token: String,
 }
 
 /// The structure that an Identify command asks for.
@@ -123,7 +127,8 @@ impl Namespace {
 
     /// Of version 8, whose layout is the maker's own.
     fn uuid(&self) -> [u8; 16] {
-        let cluster = self.cluster.to_be_bytes();
+        // The checksum of no token is zero.
+        let cluster = (self.cluster ^ crc_fast::crc64_nvme(self.token.as_bytes())).to_be_bytes();
         let mut uuid = [0; 16];
         uuid.set(0, &cluster[..6]);
         let [_, _, high, next, low @ ..] = self.volume.to_be_bytes();
@@ -131,5 +136,25 @@ impl Namespace {
         uuid.set(10, &cluster[6..]);
         uuid.set(12, low);
         uuid
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Linux drops the disk of a host that reconnects and finds another UUID.
+    #[test]
+    fn a_name_keeps_its_uuid_from_release_to_release() {
+        let uuid = |token: &str| {
+            let (cluster, volume) = (0x0102_0304_0506_0708, 0x1112_1314_1516);
+            let (serial, token) = ("disk".into(), token.into());
+            let namespace =
+                Namespace { serial, size: 0, is_read_only: false, cluster, volume, token };
+            u128::from_be_bytes(namespace.uuid())
+        };
+        assert_eq!(uuid(""), 0x0102_0304_0506_8011_8012_0708_1314_1516);
+        // The standard's check value for these digits is 0xae8b_1486_0a79_9888.
+        assert_eq!(uuid("123456789"), 0xaf89_1782_0f7f_8011_8012_9f80_1314_1516);
     }
 }

@@ -3,7 +3,7 @@
 use ballast_map::{Incarnation, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::control::Arrival;
+use crate::control::{Arrival, Grant};
 
 /// One name by which a lane may serve a volume. Each client comes in by one door, and is cut off
 /// when that leaves the [`Grant`](crate::control::Grant).
@@ -13,6 +13,8 @@ pub struct Door {
     pub id: u64,
     /// That of an attachment or an import. Without one, nothing is known of who the clients are.
     pub token: Option<String>,
+    /// The only NVMe host that may come in. Without one, those that the volume names may.
+    pub host: Option<String>,
     /// Whether the bare name leads here.
     pub is_bare: bool,
     /// If not, a write waits for the answer to [`DoorRequest::Write`].
@@ -24,12 +26,21 @@ pub struct Door {
 impl Door {
     /// The bare name of a volume that has no attachment.
     pub fn plain() -> Self {
-        Self { id: 0, token: None, is_bare: true, may_write: true, is_target: false }
+        Self { id: 0, token: None, host: None, is_bare: true, may_write: true, is_target: false }
     }
 
     /// Whether a name with this token, or with none, leads here.
     pub fn admits(&self, token: Option<&str>) -> bool {
         if token.is_some() { self.token.as_deref() == token } else { self.is_bare }
+    }
+}
+
+impl Grant {
+    /// Whether an NVMe host may use the name with this token, or with none.
+    pub fn allows_host(&self, host: &str, token: Option<&str>) -> bool {
+        let is_named = || self.hosts.iter().any(|named| named == host);
+        let door = self.doors.iter().find(|door| door.admits(token));
+        door.is_some_and(|door| door.host.as_ref().map_or_else(is_named, |own| own == host))
     }
 }
 

@@ -79,7 +79,8 @@ class Client:
 
     def _load(self):
         try:
-            addresses = tomllib.loads((self._directory / "client.toml").read_text())["monitors"]
+            # Some editors begin a file with a byte-order mark.
+            addresses = tomllib.loads((self._directory / "client.toml").read_text("utf-8-sig"))["monitors"]
             monitors = [urllib.parse.urlsplit(f"//{address}") for address in addresses.values()]
             # A credential's file holds its key, its certificate and the cluster's authority.
             tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -1,13 +1,17 @@
 """Cinder's volumes and snapshots as Ballast's, attached over NVMe/TCP.
 
-The driver keeps no state. A volume's NVMe hosts are those of its attachments, and it is shared for
-as long as it has more than one, as during a live migration.
+The driver keeps no state. Each host that uses a volume holds an attachment in Ballast, under its own
+NQN, and connects to a name with that attachment's token. So a host that has been detached is refused for
+ever, even if it is attached again. A volume is shared only while multiattach has it on several hosts.
+
+An earlier release of the driver had the volume name its hosts instead. Those keep the bare name until they leave.
 """
 
 import contextlib
 import functools
 import threading
 import time
+from collections.abc import Collection
 
 from cinder import context as contexts
 from cinder import coordination, exception, interface, objects
@@ -32,10 +36,10 @@ OPTIONS = [
         default="credentials/admin.pem",
         help="An admin credential. A relative path starts from ballast_cluster.",
     ),
-    cfg.HostAddressOpt(
+    cfg.IPOpt(
         "ballast_gateway_address",
         default="127.0.0.1",
-        help="Where a host finds its gateway. By default each host has its own.",
+        help="The IP address at which a host finds its gateway. By default each host has its own.",
     ),
     cfg.PortOpt("ballast_gateway_port", default=4420, help="The gateways' port for NVMe/TCP."),
 ]
@@ -121,11 +125,21 @@ class BallastDriver(driver.VolumeDriver):
     @_translated
     def delete_volume(self, volume):
         with contextlib.suppress(client.NotFound):
+            self._cut_off(volume, None)
             _once_closed(self._order, volume, "delete")
 
     @_translated
     def extend_volume(self, volume, new_size):
-        self._order(volume, {"resize": new_size * units.Gi})
+        self._resize(volume, new_size)
+        # Nova asks the host for the size once, and gives the guest whatever it is told.
+        deadline = time.monotonic() + CLOSE_LIMIT
+        while unaware := self._client.get("volumes", volume.name)["unaware"]:
+            if time.monotonic() > deadline:
+                raise client.Conflict(f"{volume.name} has grown, but {', '.join(unaware)} has not heard of that")
+            time.sleep(POLL)
+
+    def _resize(self, volume: objects.Volume, gibibytes: int) -> None:
+        self._order(volume, {"resize": gibibytes * units.Gi})
 
     @_translated
     def retype(self, context, volume, new_type, diff, host):
@@ -153,11 +167,11 @@ class BallastDriver(driver.VolumeDriver):
 
     @_translated
     def revert_to_snapshot(self, context, volume, snapshot):
-        # Cinder reverts only a volume that no host is allowed, so no guest can come back to it.
-        _once_closed(self._order, volume, "forget_guests")
+        # Cinder reverts only a volume that it takes to be detached, as it may after a reset of its state.
+        self._cut_off(volume, None)
         _once_closed(self._order_snapshot, volume, snapshot.name, "rollback")
         # It now has the snapshot's size.
-        self.extend_volume(volume, volume.size)
+        self._resize(volume, volume.size)
 
     @_translated
     def create_volume_from_snapshot(self, volume, snapshot):
@@ -197,7 +211,7 @@ class BallastDriver(driver.VolumeDriver):
                 raise
             self._flatten(source)
             self._order_snapshot(source, snapshot, order)
-        self.extend_volume(volume, volume.size)
+        self._resize(volume, volume.size)
         self._order(volume, {"limit": limits})
 
     def _flatten(self, volume):
@@ -218,21 +232,19 @@ class BallastDriver(driver.VolumeDriver):
         """Every gateway serves every volume."""
 
     def ensure_export(self, context, volume):
-        """The monitors remember a volume's hosts."""
+        """The monitors remember a volume's attachments."""
 
     def remove_export(self, context, volume):
-        """There is none but the hosts, which terminate_connection removes."""
+        """There is none but the attachments, which terminate_connection ends."""
 
     @_translated
     @coordination.synchronized("ballast-{volume.id}")
     def initialize_connection(self, volume, connector, **kwargs):
         host = connector["nqn"]
-        if self._hosts(volume) - {host}:
-            self._order(volume, {"share": True})
-        self._order(volume, {"allow_host": host})
+        export = self._attach(volume, host)
         portal = (self.configuration.ballast_gateway_address, self.configuration.ballast_gateway_port, "tcp")
         data = {
-            "target_nqn": NQN_PREFIX + volume.name,
+            "target_nqn": NQN_PREFIX + export,
             "portals": [portal],
             "ns_id": "1",
             "host_nqn": host,
@@ -240,16 +252,36 @@ class BallastDriver(driver.VolumeDriver):
         }
         return {"driver_volume_type": constants.NVMEOF_VARIANT_2, "data": data}
 
+    def _attach(self, volume: objects.Volume, host: str) -> str:
+        """Returns the name by which `host` opens the volume. Its instances share that, and their one connection."""
+        named, holders = self._hosts(volume)
+        if host in named:
+            return volume.name
+        others, mode = (named | holders) - {host}, "plain"
+        if others and host not in holders:
+            if volume.multiattach:
+                self._order(volume, {"share": True})
+            elif _is_attached_elsewhere(volume, host):
+                # Cinder allows that only for one instance. Its first write here will end the other host's attachment.
+                mode = "migrating"
+            else:
+                # Cinder has forgotten them with no word to the driver.
+                self._cut_off(volume, others)
+        return _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]
+
     @_translated
     @coordination.synchronized("ballast-{volume.id}")
     def terminate_connection(self, volume, connector, **kwargs):
         """Without a connector, every host is cut off."""
-        host = connector.get("nqn") if connector else None
-        # Two of a host's instances share one connection, which the last to leave ends.
-        if connector and _attachments_on(volume, host) > 1:
+        if not connector:
+            self._cut_off(volume, None)
+        elif not (host := connector.get("nqn")):
+            LOG.info("%s has never been attached through a connector that has no NQN.", volume.name)
+        elif _attachments_on(volume, host) > 1:
+            # Two of a host's instances share one connection, which the last to leave ends.
             threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
         else:
-            self._cut_off(volume, {host} if connector else None)
+            self._cut_off(volume, {host})
 
     def _watch_departures(self, volume, host):
         """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
@@ -261,7 +293,7 @@ class BallastDriver(driver.VolumeDriver):
                 time.sleep(POLL)
             except client.Error as error:
                 # Nobody else would cut the host off. The attachments are looked at anew each time.
-                LOG.warning("%s may still allow %s, and will be tried again: %s", volume.name, host, error)
+                LOG.warning("%s may still be attached to %s, and will be tried again: %s", volume.name, host, error)
                 time.sleep(RETRY_AFTER)
 
     @coordination.synchronized("ballast-{volume.id}")
@@ -272,13 +304,17 @@ class BallastDriver(driver.VolumeDriver):
         self._cut_off(volume, {host})
         return True
 
-    def _cut_off(self, volume, leaving):
+    def _cut_off(self, volume: objects.Volume, leaving: Collection[str] | None) -> None:
+        """Once this returns, no write through the attachments of these hosts can land. None means all hosts."""
         with contextlib.suppress(client.NotFound):
-            hosts = self._hosts(volume)
-            leaving = hosts & leaving if leaving else hosts
-            for host in leaving:
+            named, holders = self._hosts(volume)
+            leaving = set(named | holders if leaving is None else leaving)
+            for host in named & leaving:
                 self._order(volume, {"disallow_host": host})
-            if len(hosts - leaving) <= 1:
+            # If an earlier call was cut short, the attachment has gone but its writes may not have ended.
+            for host in leaving:
+                _once_closed(self._order, volume, {"detach": host})
+            if len((named | holders) - leaving) <= 1:
                 self._unshare(volume)
 
     def _unshare(self, volume):
@@ -287,11 +323,14 @@ class BallastDriver(driver.VolumeDriver):
         except client.Conflict as error:
             LOG.warning("%s stays shared, which makes its reads slower: %s", volume.name, error)
 
-    def _hosts(self, volume):
-        return set(self._client.get("volumes", volume.name)["nvme_hosts"])
+    def _hosts(self, volume: objects.Volume) -> tuple[set[str], set[str]]:
+        """The hosts that the volume names, and those that hold an attachment. Other holders are an operator's."""
+        detail = self._client.get("volumes", volume.name)
+        holders = {it["holder"] for it in detail["attachments"] if it["holder"].startswith("nqn.")}
+        return set(detail["nvme_hosts"]), holders
 
     def _order(self, volume, order):
-        self._client.post("volumes", volume.name, body=order)
+        return self._client.post("volumes", volume.name, body=order)
 
     def _order_snapshot(self, volume, name, order):
         self._client.post("snapshots", volume.name, name, body=order)
@@ -312,6 +351,14 @@ def _once_closed(order, *arguments):
 def _attachments(volume):
     """As they are now. Those in `volume` are as they were when the request began."""
     return objects.VolumeAttachmentList.get_all_by_volume_id(contexts.get_admin_context(), volume.id)
+
+
+def _is_attached_elsewhere(volume: objects.Volume, host: str) -> bool:
+    """An attachment that was made through Cinder's older API has no connector, and may be anywhere."""
+    return any(
+        it.connector.get("nqn") != host if it.connector else it.attach_status == "attached"
+        for it in _attachments(volume)
+    )
 
 
 def _attachments_on(volume, host):

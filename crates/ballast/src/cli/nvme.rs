@@ -1,6 +1,6 @@
 //! `ballast nvme`: which hosts may use a volume over NVMe.
 
-use ballast_monitor::admin::VolumeOrder;
+use ballast_monitor::admin::{VolumeDetail, VolumeOrder};
 use ballast_nvme::subsystem_nqn;
 
 use super::Options;
@@ -10,7 +10,7 @@ use super::Options;
 pub enum Nvme {
     /// Let a host connect to a volume and its snapshots, and print the name to connect to
     Allow(Names),
-    /// Stop a host from connecting to a volume, and disconnect it
+    /// Stop a host from connecting to a volume, disconnect it, and end any attachment that it holds
     Disallow(Names),
 }
 
@@ -35,6 +35,11 @@ impl Nvme {
             }
             Self::Disallow(Names { volume, host }) => {
                 client.order(&["volumes", &volume], &VolumeOrder::DisallowHost(host.clone()))?;
+                let detail: VolumeDetail = client.get(&["volumes", &volume])?;
+                if detail.attachments.iter().any(|it| it.holder == host) {
+                    client
+                        .order(&["volumes", &volume], &VolumeOrder::Detach(Some(host.clone())))?;
+                }
                 options.done(format!("{volume} does not allow {host}."))
             }
         }

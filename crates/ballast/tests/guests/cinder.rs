@@ -3,11 +3,11 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use ballast_verify::cluster::output_of;
+use ballast_verify::cluster::{Cluster, Options, output_of};
 
 use crate::machine::{Machine, NETWORK, NO_ERRORS};
 use crate::nvme::HOST;
-use crate::{PROGRAM, start};
+use crate::{PROGRAM, options, start};
 
 /// Made by `scripts/fetch-cinder`.
 const CINDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/cinder");
@@ -27,14 +27,23 @@ fn the_driver_passes_cinders_compliance_tests() {
 
 #[test]
 fn cinder_and_os_brick_take_a_volume_through_its_whole_life() {
-    let cluster = start();
-    let mut life = python("life.py");
-    life.arg(cluster.dir()).args([PROGRAM, HOST]).current_dir(cluster.scratch(""));
-    let mut life = life.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    play(&start(), "life.py");
+}
+
+#[test]
+fn a_host_that_cinder_has_migrated_from_evacuated_or_forced_off_never_writes_again() {
+    play(&Options { gateways: 2, ..options() }.start().unwrap(), "moves.py");
+}
+
+/// Runs the script, with a guest as its compute host.
+fn play(cluster: &Cluster, script: &str) {
+    let mut steps = python(script);
+    steps.arg(cluster.dir()).args([PROGRAM, HOST]).current_dir(cluster.scratch(""));
+    let mut steps = steps.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
 
     let disks = [format!("{CINDER}/brick.disk"), format!("{DRIVER}/tests/brick.py")]
         .map(|file| format!("-drive file={file},format=raw,if=virtio,readonly=on"));
-    let mut machine = Machine::boot(&cluster, &format!("{NETWORK} {}", disks.join(" ")));
+    let mut machine = Machine::boot(cluster, &format!("{NETWORK} {}", disks.join(" ")));
     machine.run("mount -o ro /dev/vda /mnt && for d in dev proc run sys; do mount -o bind /$d /mnt/$d; done");
     machine
         .run("mkfifo /run/brick-request /run/brick-answer && tr -d '\\0' </dev/vdb >/run/brick.py");
@@ -43,10 +52,10 @@ fn cinder_and_os_brick_take_a_volume_through_its_whole_life() {
         poweroff -f) &",
     );
 
-    for line in BufReader::new(life.stdout.take().unwrap()).lines() {
+    for line in BufReader::new(steps.stdout.take().unwrap()).lines() {
         machine.run(&line.unwrap());
-        writeln!(life.stdin.as_ref().unwrap()).unwrap();
+        writeln!(steps.stdin.as_ref().unwrap()).unwrap();
     }
-    assert!(life.wait().unwrap().success());
+    assert!(steps.wait().unwrap().success());
     machine.run(NO_ERRORS);
 }

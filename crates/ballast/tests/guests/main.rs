@@ -29,6 +29,7 @@ mod nvme;
 mod nvme_holder;
 mod nvme_limits;
 mod nvme_linux;
+mod nvme_tokens;
 mod qemu;
 mod raw;
 mod reconnect;

@@ -18,7 +18,7 @@ const SIZE: u64 = 64 * MIB;
 
 const TRY_AGAIN: u16 = 0x181;
 const NO_CONTROLLER: u16 = 0x182;
-const NOT_ALLOWED: u16 = 0x4184;
+pub const NOT_ALLOWED: u16 = 0x4184;
 
 /// Makes the volume "disk", which allows [`HOST`].
 pub fn export(cluster: &Cluster, size: u64) -> Host {

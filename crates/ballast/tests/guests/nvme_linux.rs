@@ -12,13 +12,13 @@ const DISK: &str = "nqn.2027-01.local.ballast:disk";
 const WRITE_BLOCK: &str = "yes | dd of=/dev/nvme0n1 bs=4k count=1 iflag=fullblock oflag=direct";
 
 /// The options with which `nvme` reaches the gateway as [`HOST`].
-fn target(cluster: &Cluster) -> String {
+pub fn target(cluster: &Cluster) -> String {
     let address = path_of(cluster, "gateway-0", "nvme");
     let (host, port) = address.split_once(':').unwrap();
     format!("-t tcp -a {host} -s {port} -q {HOST} -I {}", HOST.rsplit(':').next().unwrap())
 }
 
-fn until(condition: &str) -> String {
+pub fn until(condition: &str) -> String {
     format!("until {condition}; do sleep 0.1; done")
 }
 

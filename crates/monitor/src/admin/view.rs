@@ -441,6 +441,8 @@ pub struct VolumeDetail {
     pub attachments: Vec<AttachmentSummary>,
     /// The gateways that have it open.
     pub open_on: Vec<String>,
+    /// Those of them that have yet to act on its last change, such as a new size.
+    pub unaware: Vec<String>,
     /// Nothing while it is idle.
     pub activity: Option<VolumeActivity>,
     /// How many snapshots it has.

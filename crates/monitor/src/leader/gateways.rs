@@ -101,11 +101,6 @@ pub fn listing(volume: &Volume) -> Listing {
     Listing { name: volume.name.clone(), size: volume.size }
 }
 
-/// A question that is not on behalf of an NVMe host concerns every volume.
-fn allows(state: &State, volume: &Volume, host: &Option<String>) -> bool {
-    host.as_ref().is_none_or(|host| state.catalogue.hosts_of(volume).contains(host))
-}
-
 pub fn find<'a>(
     state: &'a State,
     gateway: GatewayId,
@@ -154,19 +149,26 @@ impl Gateways {
             }
             FromGateway::List { token, after, host } => {
                 let name = state.name_of(Peer::Gateway(gateway));
-                let is_wanted = |it: &&Volume| it.is_granted_to(&name) && allows(state, it, &host);
-                let mut all = state.catalogue.after(after.as_deref()).filter(is_wanted);
-                let volumes = all.by_ref().take(LIST_PAGE).map(listing).collect();
+                let list = |volume: &Volume| {
+                    let Some(host) = &host else { return Some(listing(volume)) };
+                    let name = state.export_for_host(volume, gateway.number, host)?;
+                    Some(Listing { name, ..listing(volume) })
+                };
+                let all = state.catalogue.after(after.as_deref().map(|it| split_token(it).0));
+                let mut all = all.filter(|it| it.is_granted_to(&name)).filter_map(list);
+                let volumes = all.by_ref().take(LIST_PAGE).collect();
                 ToGateway::Listed { token, volumes, more: all.next().is_some() }
             }
             FromGateway::Describe { token, name, host } => {
                 let (name, key) = split_token(&name);
                 let result = find(state, gateway, name).and_then(|(_, volume)| {
-                    if key.is_some() {
-                        state.attachment_for(volume, gateway.number, key)?;
-                    }
-                    let listing = allows(state, volume, &host).then(|| listing(volume));
-                    listing.ok_or(AttachError::HostNotAllowed)
+                    let attachment = match key {
+                        Some(_) => state.attachment_for(volume, gateway.number, key)?,
+                        None => None,
+                    };
+                    let is_allowed =
+                        host.is_none_or(|it| state.allows_host(volume, attachment, &it));
+                    is_allowed.then(|| listing(volume)).ok_or(AttachError::HostNotAllowed)
                 });
                 if let Err(error) = &result {
                     self.stale.note(world.now, gateway, name, error);

@@ -167,6 +167,11 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         granted_to: volume.granted_to.clone(),
         attachments: state.attachments_of(volume),
         nvme_hosts: volume.hosts.clone(),
+        unaware: state
+            .users_of(volume)
+            .filter(|gateway| volume.holders[gateway].heeded < volume.revision)
+            .map(|gateway| state.name_of(Peer::Gateway(gateway)))
+            .collect(),
         open_on: state
             .users_of(volume)
             .map(|gateway| state.name_of(Peer::Gateway(gateway)))

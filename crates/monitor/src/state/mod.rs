@@ -27,6 +27,7 @@ mod members;
 mod model;
 mod nodes;
 mod numbered;
+mod nvme_hosts;
 mod orders;
 mod passes;
 mod plan;

@@ -80,9 +80,9 @@ impl Lane {
         for (&other, seat) in
             self.seats.iter_mut().filter(|(_, seat)| is_same(&seat.volume, volume))
         {
-            // A host's queues are all of one controller, since a new one has ended the old.
-            let is_same_client =
-                other == client || host.is_some() && seat.guest.host() == host.as_deref();
+            // A host's queues for one name are all of one controller, since a new one has ended the old.
+            let is_same_host = host.is_some() && seat.guest.host() == host.as_deref();
+            let is_same_client = other == client || is_same_host && seat.volume == volume;
             if !is_same_client {
                 seat.guest.handle_arrival(self.route);
             }

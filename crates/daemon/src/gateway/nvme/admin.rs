@@ -30,6 +30,7 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let connect = registration.connect.clone();
     let Connect { host, subsystem, .. } = &connect;
+    let export = connect.volume().unwrap_or_default();
     let mut heard = Instant::now();
     let terms = registration.shared.terms.clone();
     let mut all_counted = pin!(terms.all_counted());
@@ -57,7 +58,7 @@ pub async fn serve(
                 // The lane is stopping, or the cluster has ended it.
                 let Ok(()) = changed else { break };
                 let grant = claim.grant.borrow_and_update();
-                ensure!(allows(&grant, host), "{subsystem} no longer allows {host}");
+                ensure!(allows(&grant, host, export), "{subsystem} no longer allows {host}");
                 grant.iter().for_each(|grant| controller.resize(grant.size));
             }
             () = registration.shared.pings.asked() => {}
@@ -98,7 +99,7 @@ fn keep_alive_deadline(
     controller.keep_alive().map(|promised| since + promised + GRACE)
 }
 
-/// Tells a host which volumes name it, for as long as it keeps asking.
+/// Tells a host which volumes it may use, and by which names, for as long as it keeps asking.
 pub async fn discover(mut link: Link, connect: &Connect, lanes: &Lanes) -> anyhow::Result<()> {
     let mut controller = Controller::new(connect, None);
     loop {

@@ -24,7 +24,7 @@ use ballast_map::ClusterId;
 use ballast_nvme::{
     Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
 };
-use ballast_wire::control::{AttachError, Grant};
+use ballast_wire::control::{AttachError, Grant, split_token};
 use ballast_wire::origin::Origin;
 use socket2::Socket;
 use tokio::net::TcpStream;
@@ -217,12 +217,14 @@ impl Target {
         described.map_err(|error| refusal(error.into()))?;
         let origin = origin::of_host(socket, lanes.route, host);
         let mut claim = open(volume, resumed, Some(origin), lanes).await?;
-        let named = timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host))).await;
+        let named =
+            timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host, volume))).await;
         let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
         // Only a snapshot's name has one.
         let is_read_only = name.contains('@');
         let (cluster, volume, serial) = (self.cluster.0, grant.volume.0, grant.serial.to_string());
-        Ok((claim, Namespace { serial, size: grant.size, is_read_only, cluster, volume }))
+        let token = split_token(&name).1.unwrap_or_default().to_owned();
+        Ok((claim, Namespace { serial, size: grant.size, is_read_only, cluster, volume, token }))
     }
 }
 
@@ -276,8 +278,8 @@ async fn open(
     opened.map_err(refusal)
 }
 
-fn allows(grant: &Option<Grant>, host: &str) -> bool {
-    grant.as_ref().is_some_and(|grant| grant.hosts.iter().any(|named| named == host))
+fn allows(grant: &Option<Grant>, host: &str, export: &str) -> bool {
+    grant.as_ref().is_some_and(|grant| grant.allows_host(host, split_token(export).1))
 }
 
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
