@@ -137,7 +137,7 @@ fn linux_discovers_its_attachment_and_its_old_write_never_lands_on_a_rolled_back
                 "/sbin/nvme connect {target} -n {nqn} --reconnect-delay 1 --ctrl-loss-tmo -1 && \
                  own=$(dirname $(grep -l -x {nqn} /sys/class/nvme-subsystem/*/subsysnqn)) && \
                  {} && disk=/dev/$(basename $own/nvme*n1)",
-                until("[ -e /dev/$(basename $own/nvme*n1) ]")
+                until("[ -b \"/dev/$(basename $own/nvme*n1)\" ]")
             ));
         };
         connect(&mut machine);
