@@ -56,6 +56,13 @@ class Client:
         self.process.wait()
 
 
+def pause(gateway):
+    """Its threads run on for a moment after the signal has been sent."""
+    pid = PROCESSES[gateway]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    until(lambda: all("State:\tT" in it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/status")))
+
+
 def assert_guest_reads(word, device="/dev/nvme0n1"):
     guest(f"dd if={device} bs=4k count=1 iflag=direct | head -n 1 | grep -x {word}")
 
@@ -110,7 +117,7 @@ repeated = manager.driver.initialize_connection(volume, CONNECTOR)
 assert repeated["data"]["target_nqn"] == source.connection_info["target_nqn"]
 
 print("Growth, while the host's gateway is paused", file=sys.stderr)
-os.kill(PROCESSES["gateway-0"]["pid"], signal.SIGSTOP)
+pause("gateway-0")
 growth = threading.Thread(target=manager.driver.extend_volume, args=(volume, 2))
 growth.start()
 until(lambda: info(volume)["size"] == 2 * GIB)
@@ -143,7 +150,7 @@ assert_guest_reads("back")
 
 print("An evacuation from a host that is only paused", file=sys.stderr)
 away, other = migrate_away(volume, back)
-os.kill(PROCESSES["gateway-1"]["pid"], signal.SIGSTOP)
+pause("gateway-1")
 print("late", file=other.process.stdin, flush=True)
 rebuilt = API.attachment_create(ADMIN, volume, INSTANCE)
 detach(volume, away)
@@ -151,7 +158,7 @@ rebuilt = API.attachment_update(ADMIN, rebuilt, CONNECTOR)
 brick("connect", rebuilt, "/dev/nvme0n1")
 write("rebuilt")
 os.kill(PROCESSES["gateway-1"]["pid"], signal.SIGCONT)
-assert other.read() == "refused"
+assert (answer := other.read()) == "refused", answer
 assert_guest_reads("rebuilt")
 
 print("A forced detach, a revert and a new attachment to the same host", file=sys.stderr)
