@@ -110,10 +110,7 @@ impl State {
         let name = volume.name.clone();
         self.gateway_mut(lane).last_step = token;
         // A domain is also released when it has failed to start, which says nothing of any other.
-        if step != DomainStep::Release
-            || own.is_some()
-            || self.has_shut_out(&name, gateway, &holder)
-        {
+        if !step.is_end() || own.is_some() || self.has_shut_out(&name, gateway, &holder) {
             self.lift_bar(&name, gateway);
         }
         match (step, own) {
@@ -138,12 +135,14 @@ impl State {
     ) {
         let ended = own.and_then(|number| self.end_attachment(id, number));
         let was_owner = ended.as_ref().is_some_and(Attachment::is_owner);
+        let name = self.volume_mut(id).name.clone();
+        let is_barred = self.check_unbarred(&name, gateway).is_err();
         let volume = self.volume_mut(id);
         let is_alone = volume.holders.keys().all(|lane| lane.number == gateway);
         let was_the_writer = match step {
             // One that has lost its attachment has been replaced.
             DomainStep::Save { was_attached: true } => was_owner || ended.is_some() && is_alone,
-            DomainStep::Save { was_attached: false } => is_alone,
+            DomainStep::Save { was_attached: false } => is_alone && !is_barred,
             _ => false,
         };
         if was_the_writer && volume.attachments.owner().is_none() && !volume.is_shared() {
