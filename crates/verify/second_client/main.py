@@ -24,7 +24,7 @@ class Tenants:
 
     def add(self, habits, places):
         kind = getattr(tenant, habits.pop("kind"))
-        self.all[habits["name"]] = kind(places=places, **habits)
+        self.all[habits["name"]] = kind(places=places, cluster=self.cluster, **habits)
 
     def add_curator(self, seed, tolerated):
         self.all["curator"] = Curator(self.cluster, seed, tolerated)

@@ -197,7 +197,8 @@ class Curator(multiprocessing.Process):
         roams = not shared and self.random.random() < 0.5
         places = [self.place(it, name) for it in ([0, 1] if shared or roams else [self.random.randrange(2)])]
         self.records[name] = Record(shared, image, path)
-        self.tenants[name] = Echo(name, CHUNKS, places, rate=400, roams=roams, tolerated=self.tolerated, shadow=shadow)
+        self.tenants[name] = Echo(name, CHUNKS, places, rate=400, roams=roams, tolerated=self.tolerated, shadow=shadow,
+                                  cluster=self.cluster)
 
     def dismiss(self, name):
         tenant = self.tenants.pop(name)
@@ -291,13 +292,9 @@ class Curator(multiprocessing.Process):
     def roll_back(self):
         name = self.pick()
         self.dismiss(volume_of(name))
-
-        def forget_guests():
-            """A gateway may have died under the tenant. This never counts as the rollback."""
-            self.attempt("volume", "forget-guests", volume_of(name))
-            return False
-
-        self.insist(["snapshot", "rollback", name, "--yes"], forget_guests)
+        self.insist(["snapshot", "rollback", name, "--yes"])
+        # A gateway may have died under the tenant, which has now ended.
+        self.insist(["volume", "forget-guests", volume_of(name)])
         self.serve(volume_of(name), self.records[volume_of(name)].shared, self.images[name])
 
     def clones(self):

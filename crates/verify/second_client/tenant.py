@@ -20,13 +20,15 @@ SEGMENT = 256 << 10
 class Tenant(multiprocessing.Process):
     """`places` are NBD URIs, all in use at once, or the path of one vhost-user socket.
 
-    One that `roams` uses its places in turn, and leaves each with requests in flight.
+    One that `roams` uses its places in turn, and leaves each with requests in flight. A gateway that has lost it
+    is then barred, so it is given the `cluster`, to say when it is refused that its old connections have ended.
     """
 
-    def __init__(self, name, chunks, places, shared=False, rate=1500, roams=False, tolerated=(), shadow=None):
+    def __init__(self, name, chunks, places, shared=False, rate=1500, roams=False, tolerated=(), shadow=None,
+                 cluster=None):
         super().__init__(name=name, daemon=True)
         self.chunks, self.places, self.rate = chunks, places, rate
-        self.roams, self.tolerated = roams, tolerated
+        self.roams, self.tolerated, self.cluster = roams, tolerated, cluster
         self.shadow, self.random = shadow or Shadow(name, shared), random.Random(name)
         self.is_vhost = not places[0].startswith("nbd")
         self.links, self.open, self.counts = [], {}, collections.Counter()
@@ -71,9 +73,11 @@ class Tenant(multiprocessing.Process):
                 if not self.links:
                     self.connect()
                 return work()
-            except Broken:
+            except Broken as error:
                 self.counts["broken"] += len(self.links) == len(self.places)
                 self.hang_up()
+                if self.roams and "policy" in str(error):
+                    self.cluster.attempt("volume", "forget-guests", self.name)
                 time.sleep(0.05)
 
     def connect(self):
