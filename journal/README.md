@@ -55,6 +55,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |
+| | [bare-names](bare-names.md) | a gateway that has lost a client is barred from its name | |
+| | [older-connections](older-connections.md) | an older NBD connection yields to a newer one | |
 | | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |
 | | [nvme-holder](nvme-holder.md) | a second process holds the NVMe sockets | |
 | | [nvme-backlog](nvme-backlog.md) | an NVMe host waits while its limit saves up | |

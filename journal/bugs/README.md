@@ -50,11 +50,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [operator-19, operator-20](operator-19-join-could-not-be-repeated.md): a repeated `join` believed its own files, or had lost its key
 - [guests-1, guests-2, guests-13d](guests-1-2-a-reload-lost-hold-of-its-volumes.md): a reload lost hold of its guests' volumes
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
-- [clients-2, clients-2b](clients-2-a-waiting-guest-looked-closed.md): a volume whose guest waited for its gateway could be renamed or rolled back, as an idle NBD guest's still can
-- [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back, as one on NBD or NVMe still can
+- [clients-2, clients-2b](clients-2-a-waiting-guest-looked-closed.md): a volume whose guest waited for its gateway could be renamed or rolled back
+- [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
-- [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death; mended for NVMe, and no default can mend it for NBD
+- [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death
 - [layers-11a](layers-11a-a-predecessors-answer.md): a restarted gateway took its predecessor's diff for its own
 - [promises-1, promises-2, copies-2, copies-3, copies-4, promises-5, node-5](promises-1-repair-destroyed-the-last-good-copy.md): repair destroyed the last good copy, and forgot damage
 - [copies-5](copies-5-a-refusal-was-remembered.md): a stale member's refusal was remembered for ever
@@ -248,8 +248,8 @@ These are the costs that an operator is most likely to meet.
 | [streams-1](streams-1-another-base-of-the-same-name.md) | Exporting or importing an increment reads its whole base, unless the export says `--by-name`. |
 | [node2-5](node2-5-a-block-without-its-checksum.md) | Checksums are written twice, which takes 0.4% of each disk. |
 | [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. The monitors keep a proof for each group that has been wholly silent, and a read of a shared volume brings one. |
-| [clients-2](clients-2-a-waiting-guest-looked-closed.md) | After a gateway has stopped under a client, a rollback, a rename or the reuse of that name waits until it has been back for 20 s, or for `volume forget-guests`. |
-| [clients-6](clients-6-a-replaced-guest-came-back.md) | A vhost guest must be restarted if another gateway may have written to its volume while its own was away. |
+| [clients-2b](clients-2-a-waiting-guest-looked-closed.md) | After a gateway has lost a client, a rollback, a rename or the reuse of that name bars that gateway from it, until the client is known to have ended. |
+| [clients-6](clients-6-a-replaced-guest-came-back.md) | A guest must be restarted if another gateway has written to its volume while its own was away. A new client of its gateway may need `volume forget-guests`. |
 | [streams-5](streams-5-a-killed-import.md) | The volume of a killed import must be deleted or rolled back before it opens. |
 | [core-3](core-3-eio-after-a-rebuild.md) | A read waits for a dead or hung node that may have a block's one good copy, even after its rebuild, until it is declared lost. |
 | [verdicts-3](verdicts-3-a-sudden-shortage.md) | Six or more nodes that go silent at once in three or more domains are marked down after 1.0 s, where it was 0.36 s. |

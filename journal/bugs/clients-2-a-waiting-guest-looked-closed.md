@@ -22,10 +22,15 @@ A revoked gateway's guests count for nothing, so a stolen credential holds up no
 
 **Cost.** After a host has died, a volume that it had open needs one more command before a rollback, a rename or the reuse of its name, unless it has been opened since or the gateway has been back for 20 s. So does a shared volume whose client has moved to another gateway, and one whose client closed it while its gateway was paused. Only the refusal shows that a name is awaited. `Detach` and the monitors' state have a new field.
 
-## What is left: clients-2b
+## What that left: clients-2b
 
 A guest that has lost its connection and is no longer awaited still gets whatever has its volume's name. QEMU on NBD reconnects only when its guest makes a request, so an idle or paused one
 outlasts the 20 s. So does a guest whose volume a tool has opened meanwhile, and one that the network has cut off from a gateway that stays up was never awaited.
 
 To a gateway such a client is just like one that has died, and NBD gives a returning client no way to say what it had. Waiting for ever would close the first gap, but not the others, and a script that
-rolls back a volume after its client has died with a gateway would never succeed. `an_nbd_guest_that_is_idle_for_long…` is expected to fail.
+rolls back a volume after its client has died with a gateway would never succeed.
+
+**Fix.** The timer has gone, and so have the refusals of orders. The order goes through, and the gateway is [barred from the name](../bare-names.md) until its lost clients are known to have ended.
+A tool that opens the volume and leaves no longer ends the wait, since it says nothing of the client that was lost.
+
+**Tests.** `bars.rs` among the guests' tests and among the monitor's, which replace those above. `an_nbd_guest_that_is_idle_for_long…` was expected to fail until then.

@@ -17,10 +17,9 @@ and the log says to end its VM. The keeper itself has not changed.
 **Cost.** Availability. A running VM must be restarted if, while its gateway was away, another gateway opened its volume and wrote, or died or was reloaded with it open. A pause does not release it, since its
 disk may have changed under its caches. `Detach`, `Grant` and the monitors' state have new fields.
 
-## What is open: clients-6b
+## What that left: clients-6b
 
 An NBD or NVMe guest still comes back. So does a vhost guest whose keeper has been killed, once it makes a new request, and any guest whose successor opened the volume while it was shared.
-`a_replaced_nbd_guest_is_kept_out_too` is expected to fail.
 
 A QEMU or an NVMe host that reconnects sends the same handshake as a VM that has just been started on that machine, and then its old write as a new one. The gateway cannot refuse one and admit the other.
 
@@ -28,4 +27,7 @@ A QEMU or an NVMe host that reconnects sends the same handshake as a VM that has
 as when one is moved back after an ordinary crash: of a hundred simulator seeds, one never got its volume open again. Such a bar needs an operator's order to lift it, which libvirt and Cinder would
 not give, so it was dropped. It remains the likeliest cure, and a grant has the same effect by hand.
 
-So [the runbook](../../docs/operating/runbook.md#dead-gateway) now says to revoke the old gateway, or grant the volume away from it, before the VMs are started elsewhere.
+**Fix.** The bar is back, with [three ways to lift it that need no operator](../bare-names.md): libvirt's hook, a new boot of the machine, and the end of the lost process. Cinder uses attachments, which are never barred.
+It holds for all three transports, and replaces the keeper's revision.
+
+**Tests.** `a_replaced_nbd_guest_is_kept_out_too` was expected to fail until then. In the simulator's seeds, lost guests now come back.

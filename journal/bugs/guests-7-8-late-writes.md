@@ -26,5 +26,4 @@ waits 5 s, and that lane loses all its guests. Behind a proxy, a writer must rec
 152 snapshots, 26 unsharings and 9 killed leaders. No late write landed; in a build without the announcement and the drain, one did. An NVMe host that waited to be asked for its data, with digests and up
 to 14 writes at once, saw no stray byte through 483 arrivals. A new client waited 5.0 s beside a dead or paused holder, 0.1 s for a new leader, and not at all beside a gateway that had restarted.
 With no monitors it was refused after 8 s, even on a gateway that had the volume open, whose other clients went on.
-Without `behind-proxy`, guests-8b is open: `a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors` is expected to fail.
-[Its own page](guests-8b-a-proxy-hides-a-death.md) shows that no default can close it for NBD, and mends it for NVMe.
+Without `behind-proxy`, that left guests-8b open. [Its own page](guests-8b-a-proxy-hides-a-death.md) says how it was mended.

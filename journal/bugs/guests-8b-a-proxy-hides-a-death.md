@@ -1,6 +1,6 @@
 # guests-8b: a proxy hides a client's death
 
-This is mended for NVMe hosts. For NBD it stays open, because no default can mend it.
+NVMe hosts were mended first. For NBD no default keeps both promises below, so [one of them has yielded](../older-connections.md): beyond loopback, an older connection is closed when it overwrites a newer one's bytes.
 
 **How it showed.** A proxy held a dead client's write, and passed it on after the client's successor had written the same block. The [probe](../late-writes.md) took the proxy's
 acknowledgement for the client's. `behind-proxy = true` prevents that, but only for those who set it. A test showed the same for an NVMe host whose successor has another name or transport.
@@ -13,7 +13,7 @@ acknowledgement for the client's. `behind-proxy = true` prevents that, but only 
 In both the gateway receives the same bytes at the same times, from the same addresses if all come through the proxy. It can get no more. An NBD server has no message that a client must answer, so the live client
 may stay silent until it has its reply. (Under TLS a request for new keys need not be answered before the client's next data.) The proxy acknowledges whatever it is sent, and may hold the hang-up for any time.
 In the first world the gateway must answer the write and the read in some finite time, so it gives the same answers in the second, and one of the two is wrong.
-`late.rs` has both worlds: `a_client_with_two_connections_overwrites…` passes, and `a_proxy_that_nobody_has_declared_lands_no_dead_clients_write…` is expected to fail. They send the same bytes.
+`late.rs` has both worlds: `a_local_client_with_two_connections_overwrites…` and `a_proxy_that_nobody_has_declared_lands_no_dead_clients_write…`. They send the same bytes, and the second was expected to fail until it came from another address.
 
 | default | what it does in the first world, or the second |
 | --- | --- |

@@ -6,13 +6,14 @@ use std::{fs, thread};
 
 use ballast_verify::cluster::{Cluster, Options};
 use ballast_vhost::front_end::{FrontEnd, request};
+use serde_json::json;
 
 use crate::bars::{BARRED, assert_barred};
 use crate::machine::{AWAIT_REQUEST, Machine};
 use crate::raw::Raw;
 use crate::restart::{READ, await_log};
 use crate::vhost::export;
-use crate::{MIB, eventually, options};
+use crate::{MIB, PROGRAM, config_of, eventually, options, sh};
 
 fn start() -> Cluster {
     Options { gateways: 2, ..options() }.start().unwrap()
@@ -148,4 +149,54 @@ fn a_replaced_nbd_guest_is_kept_out_too() {
     drop(machine);
     assert!(!has_written, "its old write landed on its successor's");
     open(&cluster).assert_holds(0, b"new");
+}
+
+/// Follows the runbook.
+fn restore_monitors(cluster: &Cluster) {
+    cluster.strike(&cluster.everyone()).unwrap();
+    for node in cluster.names("node") {
+        let line = format!("node inventory {}", config_of(cluster, &node).display());
+        fs::write(cluster.scratch(&format!("{node}.json")), cluster.run(&line).unwrap()).unwrap();
+    }
+    cluster.names("monitor").iter().for_each(|name| cluster.wipe(name).unwrap());
+    let config = config_of(cluster, "monitor-0");
+    sh(cluster, &format!("{PROGRAM} monitor restore {} backup node-*.json", config.display()));
+    cluster.everyone().iter().for_each(|name| cluster.restart(name).unwrap());
+}
+
+#[test]
+fn a_restore_of_the_monitors_lets_in_no_guest_that_was_lost_or_barred_after_their_backup() {
+    for was_barred in [true, false] {
+        let cluster = start();
+        let uri = cluster.create_volume("disk", MIB).unwrap();
+        cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
+        let _old = Raw::open(&uri).unwrap();
+        kill(&cluster);
+        if was_barred {
+            drop(take_over(&cluster));
+        }
+        restore_monitors(&cluster);
+        if !was_barred {
+            eventually("the volume", || Raw::open(&uri).ok()).assert_holds(0, &[0; 3]);
+            drop(take_over(&cluster));
+        }
+        open(&cluster).assert_holds(0, b"new");
+        assert_barred(&cluster, 0);
+        cluster.run("volume forget-guests disk").unwrap();
+        Raw::open(&uri).unwrap().assert_holds(0, b"new");
+    }
+}
+
+#[test]
+fn a_vm_whose_attachment_has_ended_is_named_while_it_keeps_trying() {
+    let cluster = start();
+    cluster.create_volume("disk", MIB).unwrap();
+    let attached: serde_json::Value = cluster.json("volume attach disk --holder old").unwrap();
+    let export = attached["export"].as_str().unwrap();
+    cluster.run("volume attach disk --holder new --force").unwrap();
+    let named = eventually("the status to name it", || {
+        assert!(Raw::open(&cluster.uri(1, export)).is_err());
+        cluster.json::<serde_json::Value>("status").unwrap()["stale_guests"].get(0).cloned()
+    });
+    assert_eq!(named, json!({"volume": "disk", "gateway": "gateway-1", "reason": "ended"}));
 }

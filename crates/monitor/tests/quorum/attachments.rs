@@ -1,9 +1,11 @@
 //! What the monitors let gateways do with tokens, with domains and with a migration's first write.
 
+use ballast_map::GatewayId;
 use ballast_monitor::admin::{AttachMode, Error, Query, Reply, Request, VolumeOrder};
 use ballast_wire::control::{
     AttachError, DomainStep, DoorRequest, FromGateway, Grant, ToGateway, Writer,
 };
+use ballast_wire::origin::{ClientReport, Origin};
 
 use crate::harness::Quorum;
 use crate::leases::{Gateway, cluster, order};
@@ -230,4 +232,48 @@ fn a_holder_is_one_line_of_bounded_text() {
     }
     (0..64).for_each(|number| _ = attach(&format!("höst {number}/~")).unwrap());
     assert!(matches!(attach("one more"), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_new_boot_of_its_machine_ends_a_domains_attachment_and_a_restart_of_its_gateway_does_not() {
+    let quorum = &mut cluster();
+    let boot = |quorum: &mut Quorum, lane, machine| {
+        Gateway::boot_on(quorum, GatewayId { number: 1, lane }, Some(machine))
+    };
+    assert_eq!(boot(quorum, 0, 1).step(quorum, 1, DomainStep::Start), Some(Ok(())));
+    boot(quorum, 1, 1);
+    assert_eq!(attachments(quorum), ["g1 Writer"]);
+    let first = boot(quorum, 0, 2);
+    assert!(attachments(quorum).is_empty());
+    assert_eq!(first.step(quorum, 1, DomainStep::Start), Some(Ok(())));
+    boot(quorum, 1, 2);
+    assert_eq!(attachments(quorum), ["g1 Writer"]);
+}
+
+#[test]
+fn a_replaced_domain_bars_its_gateway_until_it_is_released_or_a_domain_starts_there() {
+    use DomainStep::{Release, Start};
+    for (holder, step, is_lifted) in
+        [("other", Release, false), ("vm", Release, true), ("vm", Start, true)]
+    {
+        let quorum = &mut cluster();
+        let (old, Grant { volume, .. }) = Gateway::start_domain(quorum, 1);
+        let report = ClientReport { present: [Origin::default()].into(), ..Default::default() };
+        old.say(quorum, FromGateway::Clients { incarnation: old.1, token: 3, volume, report });
+        quorum.run(seconds(6));
+        let new = Gateway::boot(quorum, 2);
+        new.step(quorum, 1, Start);
+        new.renew_for(quorum, seconds(6));
+        assert_eq!(new.step(quorum, 2, Release), Some(Ok(())));
+
+        let back = Gateway::boot(quorum, 1);
+        assert!(matches!(back.attach(quorum, 1), Some(Err(AttachError::Barred(_)))));
+        let (name, holder) = ("v".into(), holder.into());
+        back.tell(quorum, DoorRequest::Domain { token: 2, name, holder, step });
+        assert_eq!(back.stepped(quorum, 2), Some(Ok(())));
+        if step == Start {
+            assert_eq!(back.step(quorum, 3, Release), Some(Ok(())));
+        }
+        assert_eq!(back.attach(quorum, 4).unwrap().is_ok(), is_lifted);
+    }
 }

@@ -33,11 +33,15 @@ impl Gateway {
     }
 
     pub fn boot_lane(quorum: &mut Quorum, id: GatewayId) -> Self {
+        Self::boot_on(quorum, id, None)
+    }
+
+    pub fn boot_on(quorum: &mut Quorum, id: GatewayId, machine_boot: Option<u64>) -> Self {
         quorum.sent.clear();
         let gateway = Self(id, Incarnation(0));
         let nonce = quorum.random();
         let boot = |replaces| FromGateway::Boot {
-            machine_boot: None,
+            machine_boot,
             nonce,
             name: format!("g{}", id.number),
             replaces,

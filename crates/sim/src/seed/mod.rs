@@ -132,12 +132,15 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
 fn report(cluster: &Cluster, reached: impl Iterator<Item = (String, u64)>) -> Report {
     let kinds = cluster.traffic.by_kind.iter();
     let messages = kinds.map(|(kind, tally)| (format!("message {kind}"), tally.messages));
+    let (readmitted, refused) = cluster.returns_of_lost_guests();
+    let guests = [("guest Readmitted", readmitted), ("guest Barred", refused)].into_iter();
+    let guests = guests.filter(|(_, count)| *count > 0).map(|(it, count)| (it.to_owned(), count));
     Report {
         digest: cluster.trace.digest(),
         simulated: cluster.now() - Time(0),
         requests: cluster.history.requests().len(),
         acting_changes: cluster.ledger.acting_changes,
-        reached: reached.chain(messages).collect(),
+        reached: reached.chain(messages).chain(guests).collect(),
     }
 }
 

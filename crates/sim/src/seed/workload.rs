@@ -285,7 +285,7 @@ impl Workload {
             && cluster.is_running(id)
             && !self.archive.is_rolling_back(name)
         {
-            guests.push(Guest { connection: cluster.connect(id, name), outstanding: 0 });
+            guests.push(Guest { connection: cluster.reconnect(id, name), outstanding: 0 });
         }
     }
 

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_cast::Cast;
-use ballast_gateway::{ClientId, Event, Gateway, Opener, Ticket};
+use ballast_gateway::{ClientId, Event, Gateway, Opener};
 use ballast_map::{GatewayId, Time};
 use ballast_wire::control::{AttachError, Writer, split_token};
-use ballast_wire::origin::{Identity, Origin, Origins};
+use ballast_wire::origin::Origin;
 
+use super::lost::{LostGuests, process};
 use super::process::Role;
 use super::{Cluster, Notice, seconds};
 use crate::check::{Intent, Request, RequestNumber};
@@ -34,33 +34,26 @@ pub enum ConnectionState {
     Closed,
 }
 
-struct Guest {
-    gateway: GatewayId,
-    client: ClientId,
-    origin: Origin,
-    volume: Arc<str>,
+pub(super) struct Guest {
+    pub gateway: GatewayId,
+    pub client: ClientId,
+    pub origin: Origin,
+    pub volume: Arc<str>,
     /// In the name that it opened.
-    token: Option<String>,
-    state: ConnectionState,
-    asked: Time,
-    opened: Time,
-    closed: Time,
+    pub token: Option<String>,
+    pub state: ConnectionState,
+    pub asked: Time,
+    pub opened: Time,
+    pub closed: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Guests {
-    all: Vec<Guest>,
+    pub all: Vec<Guest>,
     live: BTreeMap<(GatewayId, ClientId), Connection>,
     by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
     waiting: BTreeSet<RequestNumber>,
-    /// The proofs that lost guests have ended, each with the connection that waits for it.
-    proofs: BTreeMap<(GatewayId, Ticket), Connection>,
-}
-
-/// Each guest is a process on its gateway's machine.
-fn process(number: usize) -> Origin {
-    let identity = Identity::Process { namespace: 0, pid: number.exact() };
-    Origin { boot: Some(0), identity: Some(identity) }
+    pub lost: LostGuests,
 }
 
 impl Guest {
@@ -78,7 +71,15 @@ impl Guest {
 impl Cluster {
     /// Begins to open a volume on a gateway that is running.
     pub fn connect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
-        let origin = process(self.guests.all.len());
+        self.connect_from(gateway, volume, process(self.guests.all.len()))
+    }
+
+    pub(super) fn connect_from(
+        &mut self,
+        gateway: GatewayId,
+        volume: &str,
+        origin: Origin,
+    ) -> Connection {
         let client = self
             .call(gateway, |machine, now| machine.open_from(now, volume, Opener::Newcomer, origin));
         let (volume, token) = split_token(volume);
@@ -195,7 +196,11 @@ impl Cluster {
         self.history.request(number)
     }
 
-    fn call<R>(&mut self, id: GatewayId, call: impl FnOnce(&mut Gateway, Time) -> R) -> R {
+    pub(super) fn call<R>(
+        &mut self,
+        id: GatewayId,
+        call: impl FnOnce(&mut Gateway, Time) -> R,
+    ) -> R {
         assert!(self.is_running(id), "a guest cannot reach a gateway that is not running");
         self.wake(id.into(), self.now);
         let now = self.now;
@@ -215,7 +220,7 @@ impl Cluster {
     pub(super) fn drop_guests(&mut self, id: GatewayId) {
         let own = self.guests.live.range((id, ClientId(0))..=(id, ClientId(u64::MAX)));
         for connection in own.map(|(_, connection)| *connection).collect::<Vec<_>>() {
-            self.end_connection(connection, ConnectionState::Closed);
+            self.lose_connection(connection);
         }
     }
 
@@ -224,16 +229,13 @@ impl Cluster {
         match event {
             Event::Opened { client, result: Ok(_) } => self.open_connection(of(client)?),
             Event::Opened { client, result: Err(AttachError::Barred(lost)) } => {
-                self.end_lost_guests(of(client)?, lost);
+                self.meet_bar(of(client)?, lost);
             }
-            Event::Described { ticket, .. } => {
-                let connection = self.guests.proofs.remove(&(id, ticket))?;
-                self.open_again(connection);
-            }
+            Event::Described { ticket, .. } => self.handle_proof_heard(id, ticket),
             Event::Opened { client, result: Err(error) } => {
                 self.end_connection(of(client)?, ConnectionState::Refused(error));
             }
-            Event::Dropped { client } => self.end_connection(of(client)?, ConnectionState::Closed),
+            Event::Dropped { client } => self.lose_connection(of(client)?),
             Event::Completed { client, tag, result } => {
                 of(client)?;
                 let number = RequestNumber(tag);
@@ -257,19 +259,7 @@ impl Cluster {
         Some(())
     }
 
-    /// A new guest has met a bar. The old ones have ended, and its gateway proves that as a daemon does.
-    fn end_lost_guests(&mut self, connection: Connection, lost: Origins) {
-        let Guest { gateway, ref volume, .. } = self.guests.all[connection.0];
-        if lost.iter().any(|origin| origin.boot.is_none()) {
-            let refusal = ConnectionState::Refused(AttachError::Barred(lost));
-            return self.end_connection(connection, refusal);
-        }
-        let name = volume.to_string();
-        let ticket = self.call(gateway, |machine, now| machine.report_ended(now, name, lost));
-        self.guests.proofs.insert((gateway, ticket), connection);
-    }
-
-    fn open_again(&mut self, connection: Connection) {
+    pub(super) fn open_again(&mut self, connection: Connection) {
         let Guest { gateway, client, origin, ref volume, .. } = self.guests.all[connection.0];
         let volume = volume.clone();
         if *self.state_of(connection) == ConnectionState::Opening {
@@ -283,6 +273,7 @@ impl Cluster {
     }
 
     fn open_connection(&mut self, connection: Connection) {
+        self.check_not_stale(connection);
         let new = &self.guests.all[connection.0];
         // A gateway that has been ended, and is yet to find out, supersedes nobody.
         let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
@@ -297,7 +288,7 @@ impl Cluster {
         self.set_state(connection, ConnectionState::Open);
     }
 
-    fn end_connection(&mut self, connection: Connection, state: ConnectionState) {
+    pub(super) fn end_connection(&mut self, connection: Connection, state: ConnectionState) {
         let guest = &mut self.guests.all[connection.0];
         guest.closed = self.now;
         self.history.closed(self.now, connection);

@@ -12,6 +12,7 @@ mod disk;
 mod faults;
 mod guests;
 mod kind;
+mod lost;
 mod network;
 mod pipe;
 mod process;

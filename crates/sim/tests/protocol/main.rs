@@ -3,6 +3,7 @@
 
 mod advice;
 mod attachments;
+mod bars;
 mod catch_up;
 mod cut_leader;
 mod damage;

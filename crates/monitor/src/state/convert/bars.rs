@@ -28,3 +28,56 @@ pub fn carry(old: &format7::State, new: &mut State) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ballast_format7::state::Holder;
+    use ballast_map::Incarnation;
+
+    use super::super::convert;
+    use super::*;
+    use crate::state::bars::Changer;
+
+    #[test]
+    fn awaited_names_and_open_volumes_have_clients_that_can_be_lost() {
+        let mut old = ballast_shape::samples::<format7::State>().remove(0);
+        (old.gateways, old.catalogue, old.awaited) = Default::default();
+        let (lane, life) = (GatewayId { number: 1, lane: 0 }, Incarnation(1));
+        let old_lane = by_name(&lane).unwrap();
+        Arc::make_mut(&mut old.map).gateways.insert(old_lane, by_name(&life).unwrap());
+        let gateway = old.gateways.entry(old_lane).or_default();
+        gateway.name = "g1".into();
+        for (id, name) in (1..).map(VolumeId).zip(["awaited", "open", "closed"]) {
+            let id = by_name(&id).unwrap();
+            old.catalogue.ids.insert(name.into(), id);
+            let volume = old.catalogue.volumes.entry(id).or_default();
+            volume.name = name.into();
+            if name == "open" {
+                let (incarnation, accepted) = (by_name(&life).unwrap(), true);
+                let holder = Holder {
+                    incarnation,
+                    token: 1,
+                    heeded: 0,
+                    accepted,
+                    deserted: 0,
+                    took_at: None,
+                };
+                volume.holders.insert(old_lane, holder);
+                gateway.volumes.insert(id);
+            }
+        }
+        for name in ["awaited", "deleted"] {
+            old.awaited.names.insert(name.into(), [(old_lane, 0)].into());
+        }
+
+        let mut new = convert(&old);
+        let names = ["awaited", "open", "closed", "deleted"];
+        let barred = |state: &State| names.map(|it| state.check_unbarred(it, 1).is_err());
+        assert_eq!(barred(&new), [false, false, false, true]);
+        new.lose_clients(lane, VolumeId(2));
+        names.iter().for_each(|name| new.bar_losers(name, Changer::Bare(2)));
+        assert_eq!(barred(&new), [true, true, false, true]);
+    }
+}
