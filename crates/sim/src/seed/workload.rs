@@ -264,7 +264,10 @@ impl Workload {
             && let Some(guest) = self.dice.pick_from(guests.iter())
             && cluster.is_running(cluster.gateway_of(guest.connection))
         {
-            cluster.hang_up(guest.connection);
+            match guest.connection.0 % 3 {
+                0 => cluster.break_off(guest.connection),
+                _ => cluster.hang_up(guest.connection),
+            }
         }
         let is_live = |state: &_| matches!(state, ConnectionState::Opening | ConnectionState::Open);
         guests.retain(|guest| is_live(cluster.state_of(guest.connection)));

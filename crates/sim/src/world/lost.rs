@@ -45,6 +45,15 @@ impl Cluster {
         connection
     }
 
+    /// The connection fails, and its guest lives on. The gateway must be running.
+    pub fn break_off(&mut self, connection: Connection) {
+        let Guest { gateway, client, ref state, .. } = self.guests.all[connection.0];
+        if matches!(state, ConnectionState::Opening | ConnectionState::Open) {
+            self.call(gateway, |machine, now| machine.close(now, client));
+            self.lose_connection(connection);
+        }
+    }
+
     /// How many lost guests have come back and been let in, and how many have been refused.
     pub fn returns_of_lost_guests(&self) -> (u64, u64) {
         (self.guests.lost.readmitted, self.guests.lost.refused)
