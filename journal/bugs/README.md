@@ -28,6 +28,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
 - [salvage-1 to salvage-6](salvage-1-the-list-was-still-wrong.md): in six more cases `status` listed a worse disk first
+- [a volume copied onto itself](migration-copied-a-volume-onto-itself.md): `--copy-storage-all` put old blocks back
+- [overlooked disks](the-hook-overlooked-disks.md): libvirt's hook passed over disks that it did not recognise
 - [serial numbers](serial-numbers.md): two disks of one guest had the same serial number
 - [awaited-1 to awaited-6](awaited-1-flaws-in-awaiting-guests.md): flaws in awaiting and in shutting out guests
 - [recent-3](recent-3-a-layer-that-was-only-in-a-tail.md): an inventory missed a layer that was only in a log's tail

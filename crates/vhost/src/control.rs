@@ -111,20 +111,7 @@ impl Device {
 
     /// Has the keeper, if there is one, remember which volume the front end is about to be served.
     pub fn bind_to(&self, volume: u64) -> io::Result<()> {
-        let body = [volume].into_iter().chain(self.served_at).flat_map(u64::to_ne_bytes);
-        let body = Vec::from_iter(body);
-        self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &body))
-    }
-
-    /// Also has it tell them that the rings were served at this revision of the volume.
-    pub fn bind_at(&mut self, volume: u64, revision: u64) -> io::Result<()> {
-        self.served_at = Some(revision);
-        self.bind_to(volume)
-    }
-
-    /// The revision that was last given to [`Device::bind_at`], here or on an earlier device.
-    pub fn bound_at(&self) -> Option<u64> {
-        self.served_at
+        self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
     }
 
     /// The volume to which an earlier device has bound the front end, which must get no other.
@@ -250,7 +237,6 @@ impl Device {
             kind::KEEP if self.holder.kept.is_none() && self.queues.is_empty() => {
                 self.holder = Arc::new(Holder::keeping(file()?));
                 self.served = body.try_get_u64_ne().ok();
-                self.served_at = body.try_get_u64_ne().ok();
             }
             kind::SET_OWNER => self.slots = Slots::Offered,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,

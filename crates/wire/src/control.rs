@@ -898,7 +898,10 @@ pub enum AttachError {
     #[error("the volume is attached to {0}")]
     Attached(String),
     /// A saved domain's memory no longer fits its volume.
-    #[error("the volume has been attached elsewhere or changed since this domain was saved")]
+    #[error(
+        "the volume has been used or changed since this domain was saved; boot it afresh, or if \
+         the volume is again just as it was then, run `ballast volume confirm`"
+    )]
     Changed,
     /// A migration's target may not write.
     #[error("the source of this migration was still running when its target first wrote")]

@@ -143,6 +143,15 @@ fn a_domain_on_vhost_user_blk_that_was_started_elsewhere_never_writes_again() {
     });
 }
 
+/// Each resumption has QEMU connect anew, and send its write again.
+#[test]
+fn a_domain_on_nbd_that_was_started_elsewhere_never_writes_again() {
+    a_replaced_domain_never_writes_again(example("protocol='nbd'"), |cluster, host| {
+        _ = output_of(&mut host.virsh("resume vm1"));
+        cluster.run("status").unwrap().contains("forget-guests")
+    });
+}
+
 #[test]
 fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() {
     let (cluster, [here, there]) = two_hypervisors();

@@ -49,6 +49,22 @@ fn a_writing_guest_migrates_there_and_back_with_only_the_hook_to_help() {
     machine.stop_and_reboot_and_check();
 }
 
+#[test]
+fn a_guest_migrates_away_from_a_dead_gateway_and_back_once_that_has_returned() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("vhostuser");
+    let mut machine = here.boot(&cluster, disk);
+    machine.run(WRITE_PASSES);
+    machine.run(AWAIT_PASSES);
+    cluster.kill("gateway-0").unwrap();
+    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    arrive(&cluster, &there, "gateway-1", AWAIT_PASSES);
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || cluster.run("vhost list").ok());
+    output_of(&mut there.migrate(&cluster, &here, disk)).unwrap();
+    arrive(&cluster, &here, "gateway-0", AWAIT_PASSES);
+}
+
 /// It starts as one did before the hook made attachments. Any I/O error would pause it for good.
 #[test]
 fn a_domain_on_nbd_migrates_with_the_hook_too() {

@@ -84,15 +84,27 @@ fn a_guest_that_cannot_reconnect_keeps_its_files_through_reloads() {
 
 #[test]
 fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
+    let share = |cluster: &Cluster| cluster.run("volume share disk").map(|_| "disk".into());
+    migrate_live(|cluster| share(cluster).unwrap(), "volume unshare disk");
+}
+
+#[test]
+fn a_guest_on_vhost_user_blk_migrates_live_to_an_attachment() {
+    let attach = "volume attach disk --holder there --migrating";
+    migrate_live(|cluster| cluster.run(attach).unwrap(), "volume attach disk --holder there");
+}
+
+/// `prepare` returns the name that the target opens. The order `finish` must succeed afterwards.
+fn migrate_live(prepare: impl Fn(&Cluster) -> String, finish: &str) {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let mut source = Machine::boot(&cluster, &vhost_device(&export(&cluster, 256 * MIB)));
     source.begin_writing();
     // It is reads that change the guest's memory behind QEMU's back.
     source.begin_reading();
 
-    cluster.run("volume share disk").unwrap();
+    let name = prepare(&cluster);
     let there = crate::path_of(&cluster, "gateway-1", "vhost");
-    let socket = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
+    let socket = cluster.run(&format!("vhost add {} --dir {there}", name.trim())).unwrap();
     let devices = format!("{} -incoming unix:migration", vhost_device(socket.trim()));
     let mut target = Machine::start(&cluster, "second", &devices);
     eventually("the target", || cluster.scratch("migration").exists().then_some(()));
@@ -108,7 +120,7 @@ fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     drop(source);
 
     target.run(AWAIT_PROGRESS);
-    eventually("the source to let go", || cluster.run("volume unshare disk").ok());
+    eventually("the source to let go", || cluster.run(finish).ok());
     target.run(AWAIT_PROGRESS);
     target.stop_and_reboot_and_check();
 }

@@ -72,7 +72,7 @@ fn a_replaced_vhost_guest_does_not_get_in_while_its_successors_gateway_restarts(
     let (guest, _socket) = owed_a_write(&cluster, pause);
     let _successor = take_over(&cluster);
     cluster.resume("gateway-0").unwrap();
-    await_log(&cluster, "is waiting for its volume");
+    await_log(&cluster, BARRED);
     cluster.kill("gateway-1").unwrap();
     // The guest goes on asking, and the volume is free once gateway-1's lease has run out.
     thread::sleep(Duration::from_secs(7));

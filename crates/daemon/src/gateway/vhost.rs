@@ -143,12 +143,6 @@ impl Guest for Connection {
                 _ => Pulled::Blocked,
             });
         }
-        if self.device.bound_at().is_none()
-            && self.device.is_running()
-            && let Some(grant) = intake.gateway.grant_of(intake.client)
-        {
-            self.device.bind_at(grant.volume.0, grant.revision)?;
-        }
         let (before, descriptors) = (self.held(), self.device.descriptors_read());
         for _ in 0..TURN_REQUESTS {
             let held = self.held();

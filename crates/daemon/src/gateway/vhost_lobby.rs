@@ -10,8 +10,8 @@
 //! has been killed, starts even those of a guest that has migrated, whose writes would land on later ones.
 //! So if another gateway may have had the volume, such writes wait until the guest shows that it runs here.
 //!
-//! A guest that has been replaced by one on another gateway does still run here. Its keeper knows when it
-//! was first served, so it is not served again once another gateway has taken the volume and written to it.
+//! A guest that has been replaced does still run here. The monitors refuse it, and it goes on waiting,
+//! since QEMU would only connect again.
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
@@ -95,7 +95,7 @@ async fn open(
 ) -> anyhow::Result<Claim> {
     let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
     let origin = origin::of(&device.kept_socket().unwrap_or(socket.as_fd()), Route::Direct);
-    let loss = loop {
+    loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
         }
@@ -105,10 +105,7 @@ async fn open(
         };
         place.take_if(|_| opened.is_ok());
         let refusal = match opened {
-            Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
-                break "has gone, and another has its name";
-            }
-            Ok(claim) if is_replaced(device, &claim) => break "was taken over by another gateway",
+            Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => break,
             Ok(claim) if may_have_left(socket, device, &claim, is_in_doubt).await? => {
                 is_in_doubt = true;
                 continue;
@@ -127,8 +124,9 @@ async fn open(
         if std::mem::replace(&mut logged, refusal.to_string()) != logged {
             log_wait(volume, &refusal);
         }
-    };
+    }
     // If it were dropped, QEMU would connect afresh and get that volume.
+    let loss = "has gone, and another has its name";
     tracing::error!(volume, "a vhost-user-blk guest's volume {loss}: end the VM");
     while !rest(socket, device).await? {}
     bail!("its volume {loss}")
@@ -136,7 +134,7 @@ async fn open(
 
 fn log_wait(volume: &str, refusal: &OpenError) {
     match refusal {
-        OpenError::Attach(Ended) => {
+        OpenError::Attach(Ended | Barred(_)) => {
             tracing::error!(
                 volume,
                 "a vhost-user-blk guest has lost its volume, so end the VM: {refusal}"
@@ -144,12 +142,6 @@ fn log_wait(volume: &str, refusal: &OpenError) {
         }
         _ => tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}"),
     }
-}
-
-/// Whether its writes would land on a successor's.
-fn is_replaced(device: &Device, claim: &Claim) -> bool {
-    let taken_at = claim.grant.borrow().as_ref().map_or(0, |grant| grant.taken_at);
-    device.bound_at().is_some_and(|revision| revision < taken_at)
 }
 
 /// Whether the front end has writes waiting that another gateway may have done.

@@ -248,6 +248,22 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_volume_of_format_7_keeps_its_serial_number_until_its_name_begins_differently() {
+        let mut catalogue = Catalogue::default();
+        let name = "billing-postgres-prod-data".into();
+        catalogue.create(vec![NewVolume { name, size: 512, shared: false }]).unwrap();
+        let id = catalogue.last_id();
+        catalogue.get_mut(id).unwrap().has_cut_serial = true;
+        for (name, serial) in [
+            ("billing-postgres-prod-old", "billing-postgres-pro".into()),
+            ("payroll-postgres-prod-old", Serial::of("payroll-postgres-prod-old").to_string()),
+        ] {
+            catalogue.rename(id, name).unwrap();
+            assert_eq!(catalogue.get(id).unwrap().serial().to_string(), serial);
+        }
+    }
+
     /// The best of many tries, and a ratio, so that a busy machine makes no difference.
     #[test]
     fn snapshots_hardly_add_to_the_cost_of_a_listing() {

@@ -13,9 +13,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use ballast_daemon::gateway::handover::Stage;
 use roxmltree::{Document, Node};
 
-use super::daemon::definitions;
+use super::daemon::{Record, definitions};
 
 /// The longest that libvirt is expected to take from one call to the next.
 const PREPARE_WITHIN: Duration = Duration::from_secs(30);
@@ -25,15 +26,14 @@ const NAMESPACE: &str = "urn:ballast:arrival";
 /// What is known of a domain's arrival is kept in files, among the gateway's sockets.
 pub struct Arrival<'a> {
     name: &'a str,
-    uuid: &'a str,
     announced: PathBuf,
     believed: PathBuf,
 }
 
 impl<'a> Arrival<'a> {
-    pub fn of(name: &'a str, uuid: &'a str, directory: &Path) -> Self {
+    pub fn of(name: &'a str, uuid: &str, directory: &Path) -> Self {
         let note = |kind| directory.join(format!("{}.{kind}", uuid.replace('/', "")));
-        Self { name, uuid, announced: note("announced"), believed: note("arriving") }
+        Self { name, announced: note("announced"), believed: note("arriving") }
     }
 
     /// Returns the domain's XML with a new ticket.
@@ -75,23 +75,17 @@ impl<'a> Arrival<'a> {
         Ok(is_live)
     }
 
-    /// Says whether the domain is arriving. Once QEMU runs, its arguments show the truth. On an error
-    /// libvirt stops it, and releases the domain.
-    pub fn confirm(&self) -> anyhow::Result<bool> {
-        if fs::remove_file(&self.believed).is_err() {
-            return Ok(false);
-        }
-        let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let mut lines =
-            processes.filter_map(|it| fs::read_to_string(it.path().join("cmdline")).ok());
-        let qemu = lines.find(|line| line.contains(&format!("\0-uuid\0{}\0", self.uuid)));
+    /// Once QEMU runs, libvirt's record shows the truth. Returns it if the domain is arriving. On an
+    /// error libvirt stops the domain, and releases it.
+    pub fn confirm(&self) -> anyhow::Result<Option<Record>> {
+        let record = fs::remove_file(&self.believed).ok().and_then(|()| Record::of(self.name));
         ensure!(
-            qemu.is_none_or(|line| line.contains("\0-incoming\0")),
+            record.as_ref().is_none_or(|it| it.stage() == Some(Stage::Absent)),
             "a migration of {} to this host has just failed, so it may be running elsewhere; if \
              it is not, start it again",
             self.name
         );
-        Ok(true)
+        Ok(record)
     }
 }
 

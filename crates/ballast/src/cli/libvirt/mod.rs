@@ -130,8 +130,7 @@ impl Domain<'_> {
 
     /// QEMU runs by now, and a migration's source has yet to send it anything.
     fn watch_arrival(&self) -> anyhow::Result<()> {
-        let record = self.arrival().confirm()?.then(|| Record::of(self.name)).flatten();
-        let Some(Record { path, pid }) = record else { return Ok(()) };
+        let Some(Record { path, pid }) = self.arrival().confirm()? else { return Ok(()) };
         // The gateway is another user. The directory decides who may connect.
         rustix::process::umask(Mode::empty());
         for disk in self.disks.iter().filter(|it| it.transport == Transport::Nbd) {

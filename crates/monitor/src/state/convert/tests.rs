@@ -34,3 +34,13 @@ fn going_by_name_loses_nothing_of_format_7() {
         assert_eq!(postcard::to_stdvec(&again), postcard::to_stdvec(&old));
     }
 }
+
+#[test]
+fn the_volumes_of_format_7_keep_their_serial_numbers() {
+    let mut volumes = Vec::new();
+    for mut old in samples::<format7::State>() {
+        prepare(&mut old);
+        volumes.extend(by_name::<State>(&old).unwrap().catalogue.all().cloned());
+    }
+    assert!(!volumes.is_empty() && volumes.iter().all(|it| it.has_cut_serial));
+}

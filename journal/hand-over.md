@@ -1,0 +1,59 @@
+# Telling a migration's hand-over from a copy of its disk
+
+**The problem.** The first write on a migration's target takes the volume from the source ([attachments](attachments.md)). With `--copy-storage-all` that write is not the guest's.
+It comes from QEMU's mirror, while the guest still runs on the source, and it [puts old blocks back](bugs/migration-copied-a-volume-onto-itself.md). The hook needed a fact that tells the two apart.
+
+## What QEMU and libvirt do
+
+We put a tap on each side's NBD socket, and logged the hook's calls beside it. This is QEMU 7.2 under libvirt 9.0.
+
+| case | on the source, around the target's first write | the target's record says |
+| --- | --- | --- |
+| plain | FLUSH, 290 ms of nothing, and FLUSH and DISC 15 ms before that write. `release` follows 200 ms later | running |
+| post-copy | It stays until the last page has gone, 15 s after the guest had begun to run on the target | running, post-copy |
+| mirror, guest writing | block status, reads, and the guest's writes | `migration in`, phase `prepare` |
+| mirror, guest paused | block status and a read before that write, and nothing after it | the same |
+| mirror whose own target has `discard=unmap` (QEMU alone) | **QEMU begins by zeroing the whole volume.** That wiped ours | |
+| cancelled | No hook runs. The target has written nothing, and closes without DISC | phase `finish3`, paused |
+
+The target's hook is called at `migrate`, `prepare`, `start` and `started`, all before anything is copied. No hook runs when the guest is resumed. On vhost-user-blk
+QEMU can neither mirror nor use post-copy, so every write there is a guest's.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| The source's gateway says whether its guest still runs | A guest that is idle or paused looks like one that has left. The mirror's block status gives it away only if the mirror does not zero first. This is what remains where there is no libvirt. |
+| Hold the target's writes until the source closes | A post-copy guest could not write for the whole migration. The mirror of a paused guest would hang, and its zeroes would land when the operator destroyed the source. |
+| Ask libvirt for the *source's* state | A domain that was paused before the migration is paused in both cases. |
+| Refuse at `started` if the job has the flag for copying storage | The record does not say which disks. That would refuse `--migrate-disks vdb`, without which a domain with a local disk cannot move. |
+| Demand `<shareable/>`, which libvirt does not copy by default | A running domain cannot be given it, and `--migrate-disks vda` overrides it. |
+| Give the gateway a QMP socket, by editing the XML at `migrate` | The gateway would control QEMU, and libvirt marks such a domain as tainted. |
+| The gateway runs `virsh` | It would need access to libvirt, and the state can lag behind the guest's first write. |
+| **A witness on the target reads libvirt's record after the write has come** | |
+
+## Why the witness is right
+
+libvirt writes its record before each phase, and leaves `prepare` before it resumes the guest. So if the record still says `prepare` after a write has come, the write is no guest's. The converse is false:
+we first meant to take any later phase for a hand-over, but the cancelled migration showed `finish3` too. So the witness waits until the domain is running, or is paused for another reason than its migration.
+
+Only root can read the record, which is why the hook starts a process and the gateway does not look itself. Once the guest has arrived, the witness leaves a note and ends, so it lives only as long as the migration.
+If it has been killed, or the record is not where libvirt usually keeps it, the gateway says that it does not know, and the source is asked. The record's format is libvirt's own, and only 9.0's was tried.
+
+Under a system daemon that ran as root, two post-copy migrations of 16 s each passed the volume to the target 6 s and 8 s before the source ended, with no error. Two mirrors failed within 2.5 s, and the guest went on.
+The suite's daemons run in user namespaces, which have no post-copy, so there a test plays libvirt's part for that case.
+
+## Saved domains
+
+libvirt calls `release` alike for a shutdown and a save. If every release vouched for a saved image, then one could save, boot afresh, shut down and restore the old image onto a changed disk.
+The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. What is left is an older image of a domain that has been saved again:
+nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then.
+
+## What went
+
+The hook's sharing, with its wait of 5 s for the source to close, the search of `/proc` for QEMU's arguments, and the revision that a keeper remembered. The ticket in the domain's XML stays, since `prepare` must know
+whether to take the volume or to stand beside its holder, and libvirt has no record yet. There is one new constant, the 20 ms between the witness's looks, and it decides nothing.
+
+Without tests, the hook and its part of the gateway had 326 lines, and now have 894. Of those, 207 recognise disks.
