@@ -79,3 +79,95 @@ impl Applier {
         self.old.as_ref().map_or_else(|| encode_record(state), |old| encode_as(Format::FROZEN, old))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use format7::state::Command;
+
+    use super::*;
+    use crate::admin::{Error, Key, Order};
+    use crate::state::{Fate, by_name};
+
+    /// The snapshot and the entries of each log that the frozen crate's own test describes.
+    fn recorded_logs() -> impl Iterator<Item = (format7::State, Vec<format7::Proposal>)> {
+        fn take<T: serde::de::DeserializeOwned>(bytes: &mut &[u8], after: usize) -> T {
+            let len = u32::from_le_bytes(bytes.split_off(..4).unwrap().try_into().unwrap());
+            postcard::from_bytes(bytes.split_off(..len as usize + after).unwrap()).unwrap()
+        }
+        let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../format7/tests/logs"));
+        files.unwrap().map(|file| {
+            let mut log = &fs::read(file.unwrap().path()).unwrap()[..];
+            let snapshot = take(&mut log, 0);
+            (
+                snapshot,
+                std::iter::from_fn(|| (!log.is_empty()).then(|| take(&mut log, 4))).collect(),
+            )
+        })
+    }
+
+    fn converted(snapshot: &[u8], entries: &[format7::Proposal]) -> State {
+        let (mut applier, mut state) = (Applier::default(), State::default());
+        applier.load(&mut state, snapshot);
+        for entry in entries {
+            applier.apply(&mut state, &encode_as(Format::FROZEN, entry));
+        }
+        assert!(!applier.is_converted());
+        let outcome = applier.apply(&mut state, &encode_record(&Proposal::default()));
+        assert!(matches!(outcome, Applied::Conversion) && applier.is_converted());
+        state
+    }
+
+    /// Monitors fold their logs at different entries, and look at the view at different times.
+    #[test]
+    fn a_log_converts_to_one_state_wherever_it_was_folded() {
+        for (mut old, entries) in recorded_logs() {
+            let snapshot = encode_as(Format::FROZEN, &old);
+            let expected = encode_record(&converted(&snapshot, &entries));
+            let (mut applier, mut view) = (Applier::default(), State::default());
+            applier.load(&mut view, &snapshot);
+            for (at, entry) in entries.iter().enumerate() {
+                old.apply(entry.clone());
+                applier.apply(&mut view, &encode_as(Format::FROZEN, entry));
+                applier.update_view(&mut view);
+                let folded = applier.encode(&view);
+                assert!(folded == encode_as(Format::FROZEN, &old));
+                if at % 16 == 0 {
+                    assert!(encode_record(&converted(&folded, &entries[at + 1..])) == expected);
+                }
+            }
+            applier.apply(&mut view, &encode_record(&Proposal::default()));
+            assert!(applier.encode(&view) == expected);
+        }
+    }
+
+    /// Only a member of the old acting set is sure to hold every acknowledged write.
+    #[test]
+    fn a_conversion_changes_no_group_and_takes_one_epoch() {
+        for (mut old, entries) in recorded_logs() {
+            for entry in entries {
+                old.apply(entry);
+                let new = converted(&encode_as(Format::FROZEN, &old), &[]);
+                assert!(new.map.groups == by_name::<Vec<_>>(&old.map.groups).unwrap());
+                assert_eq!(new.map.epoch.0, old.map.epoch.0 + 1);
+                assert_eq!(new.reach().stamp_before, old.stamps.kept.back().copied().unwrap_or(0));
+            }
+        }
+    }
+
+    #[test]
+    fn an_order_that_format_7_took_is_known_again_when_it_is_retried() {
+        let mut retried = 0;
+        for (old, entries) in recorded_logs() {
+            let state = converted(&encode_as(Format::FROZEN, &old), &entries);
+            for command in entries.iter().flat_map(|entry| &entry.commands) {
+                let Command::Order(key, order) = command else { continue };
+                let fate = state.answers.fate_of(0, Key(key.0), &by_name::<Order>(order).unwrap());
+                assert_ne!(fate, Fate::Answered(Box::new(Err(Error::key_reused()))), "{order:?}");
+                retried += usize::from(fate != Fate::New);
+            }
+        }
+        assert!(retried > 50);
+    }
+}

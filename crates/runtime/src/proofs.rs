@@ -174,5 +174,13 @@ mod tests {
     #[test]
     fn proofs_that_format_7_kept_are_read_as_they_were_written() {
         ballast_shape::Shape::assert_pinned::<KeptProofs>(include_str!("proofs.shape"));
+        let acknowledged = Position { interval: Epoch(4), sequence: 5 };
+        let pass = ballast_wire::client::PassKey([1; 16]).proof_of_commit(
+            Epoch(2),
+            GroupId(3),
+            8,
+            acknowledged,
+        );
+        assert_eq!(pass.0, 14049210909713379842, "an old proof would no longer be believed");
     }
 }

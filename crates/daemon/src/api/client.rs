@@ -52,7 +52,9 @@ pub enum ClientError {
     #[error("{0}")]
     Conflict(String),
     /// The answer was not the JSON that was expected.
-    #[error("the monitor's answer makes no sense: {0}")]
+    #[error(
+        "the monitor's answer makes no sense. If it runs an earlier release, use its own `ballast`"
+    )]
     Malformed(#[from] serde_json::Error),
 }
 

@@ -68,6 +68,8 @@ pub use catalogue::{Catalogue, Volume};
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
+#[cfg(test)]
+pub use convert::by_name;
 pub use convert::convert;
 pub use doors::DoorCommand;
 pub use nodes::{Node, Presence};

@@ -54,7 +54,7 @@ fn carry(old: &format7::State, new: &mut State) {
 }
 
 /// The value of another type that has the same fields and variants, in whatever order.
-pub(super) fn by_name<T: DeserializeOwned>(value: &impl Serialize) -> Result<T, String> {
+pub fn by_name<T: DeserializeOwned>(value: &impl Serialize) -> Result<T, String> {
     let mut bytes = Vec::new();
     ciborium::into_writer(value, &mut bytes).map_err(|error| error.to_string())?;
     ciborium::from_reader(&*bytes).map_err(|error| error.to_string())
