@@ -68,7 +68,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
-| | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | |
+| | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | in part, [format-8](format-8.md) |
+| | [format-8](format-8.md) | opening all that release 0.2 stored | |
 | **security** | [ways-in](ways-in.md) | what a stranger or one member can cost | |
 | | [second-attack](second-attack.md) | the same surfaces, attacked again | |
 | | [fuzzing](fuzzing.md) | getting past the front door | |

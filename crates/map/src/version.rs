@@ -4,6 +4,7 @@
 //! disks, the monitors' records, and what applying a command does. The map names the format in use,
 //! and nobody writes anything that belongs to a later one. It rises only on an operator's order, and
 //! only once every member can read the next. Until then any member can go back to the older program.
+//! The step from [`Format::FROZEN`] is the exception: a quorum of new monitors takes it by itself.
 
 use std::cmp::Ordering;
 use std::fmt;
