@@ -42,8 +42,8 @@ snapshots, imports and credentials. No kept log has an enrolment or a migration,
 
 Going by name has silences of its own: a field that has gone is dropped, a new `Option` is `None`, and a missing field fails only if the
 data happens to hold that struct. So `ballast-shape` walks both types through serde, every variant included. A test wants one line in
-`differences.txt` for each difference, and another converts made-up states that hold every variant. It caught its first change within
-a minute of landing. We did not use `serde-reflection`: as we know it, it keys types by their bare names, and needs each nested enum traced by hand.
+`differences.txt` for each difference, and another converts made-up states that hold every variant. It caught its first change in the
+rebase that landed it. We did not use `serde-reflection`: as we know it, it keys types by their bare names, and needs each nested enum traced by hand.
 
 In the tests' barely optimised build, on a busy machine, once each:
 
