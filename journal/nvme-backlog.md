@@ -28,6 +28,7 @@ That uses two of the five retries, whatever the backlog's size. The host is neve
 | load | before | after |
 | --- | --- | --- |
 | Linux 6.1, 48 writes of 1 MiB at 1 MiB/s | 23 failed | none failed, and the whole test took 54 s |
+| the same writes, in the script that reported the bug | 24 failed | none failed, and they took 50 s |
 | Linux 6.12, 80 reads of 4 KiB at 2 a second | 39 failed | none failed, and the whole test took 47 s |
 
 **Cost.** Once a request has timed out behind a limit, all of that host's requests to the volume pause until the backlog is paid for, and then go as one burst. The gateway cannot tell which hosts have multipath, so those pause too.

@@ -21,7 +21,8 @@ A reload hands each tether to the next program. That starts its own holder, send
 So some holder has the socket at every moment, no old program stays running, and the only thing that two releases share is that byte. A holder that dies is replaced by the same code.
 
 **Numbers.** Sixteen readers and two writers ran in a guest without multipath. Without the holder, 27 of their runs failed in 12 kills under Linux 6.1.
-With it none did, in 12 kills under each of 6.1 and 6.12.
+With it none did, in 12 kills under each of 6.1 and 6.12. The script that had seen 113 failures saw none in the same 65 kills.
+The holder keeps 5 MiB resident. Its system calls were traced, and the package's unit allows them all, but it has not been run under systemd itself.
 
 **Cost.** One more process for each gateway that serves NVMe, one more descriptor for each queue in the gateway, and two in the holder. No request passes through it.
 `linger.rs` went, with its 75 lines and its bound of 1,024 sockets. The holder and its tethers have about 260 lines. The code that starts a process which outlives the gateway is now shared with the keeper.

@@ -10,4 +10,6 @@
 **Tests.** `a_host_that_cinder_has_migrated_from_evacuated_or_forced_off_never_writes_again` runs `packaging/cinder/tests/moves.py` under Cinder, with os-brick in a Linux 6.1 guest. It has a step for each, which was seen to fail with the old driver.
 `nvme_tokens.rs` gives the same orders by hand, to Linux 6.1 and 6.12.
 
+**Afterwards.** The reproducer gives the old driver's orders by hand, with the bare name. Its write no longer lands either, because the rollback bars that name on the gateway.
+
 **What is left.** `nvme disallow` and then `nvme allow` still let a host's old controller back in, unless the volume has changed meanwhile and so barred that name. That is what allowing a host means. An attachment is the way to end one for good.

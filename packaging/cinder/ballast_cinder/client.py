@@ -87,7 +87,7 @@ class Client:
             tls.load_cert_chain(self._credential)
             tls.load_verify_locations(self._credential)
         except (OSError, KeyError, ValueError) as error:
-            raise Error(f"cannot read client.toml in {self._directory}, or {self._credential}: {error}")
+            raise Error(f"cannot read client.toml in {self._directory}, or {self._credential}: {error}") from error
         # The API is on the port after a monitor's own.
         return [(monitor.hostname, monitor.port + 1) for monitor in monitors], tls
 

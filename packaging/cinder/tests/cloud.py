@@ -6,6 +6,9 @@ Only the message bus and Nova are stand-ins. The compute host is a guest that ru
 that a script prints is a command for it, and is answered with an empty line once it has succeeded.
 """
 
+# Cinder must patch the standard library, and register its objects, before the rest is imported.
+# ruff: noqa: E402
+
 from cinder import monkey_patch
 
 monkey_patch.patch()

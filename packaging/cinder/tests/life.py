@@ -2,6 +2,8 @@
 
 import cloud  # noqa: F401 It patches the standard library, so it comes first.
 
+# isort: split
+
 import os
 import signal
 import sys
@@ -9,11 +11,31 @@ import time
 import uuid
 from unittest import mock
 
-from cinder import objects
-from cloud import ADMIN, API, GIB, GUEST_NQN, OTHER_NQN, PROCESSES, assert_holds, attach, ballast, brick, create
-from cloud import delete, detach, guest, hosts, info, make_type, manager, settled, until, write
-
 from ballast_cinder import client
+from cinder import objects
+from cloud import (
+    ADMIN,
+    API,
+    GIB,
+    GUEST_NQN,
+    OTHER_NQN,
+    PROCESSES,
+    assert_holds,
+    attach,
+    ballast,
+    brick,
+    create,
+    delete,
+    detach,
+    guest,
+    hosts,
+    info,
+    make_type,
+    manager,
+    settled,
+    until,
+    write,
+)
 
 print("Creation, limits and statistics", file=sys.stderr)
 volume = create(1)

@@ -5,6 +5,8 @@ The guest is one host, on the first gateway. The other is played by an NBD clien
 
 import cloud  # noqa: F401 It patches the standard library, so it comes first.
 
+# isort: split
+
 import os
 import shutil
 import signal
@@ -16,11 +18,31 @@ import uuid
 from pathlib import Path
 from unittest import mock
 
-from cloud import ADMIN, API, CLUSTER, GIB, GUEST_NQN, OTHER_NQN, PROCESSES, attach, ballast, brick, create
-from cloud import delete, detach, guest, hosts, info, make_type, manager, settled, until, write
-from oslo_config import cfg
-
 from ballast_cinder import client, driver
+from cloud import (
+    ADMIN,
+    API,
+    CLUSTER,
+    GIB,
+    GUEST_NQN,
+    OTHER_NQN,
+    PROCESSES,
+    attach,
+    ballast,
+    brick,
+    create,
+    delete,
+    detach,
+    guest,
+    hosts,
+    info,
+    make_type,
+    manager,
+    settled,
+    until,
+    write,
+)
+from oslo_config import cfg
 
 INSTANCE = str(uuid.uuid4())
 CONNECTOR = {"nqn": GUEST_NQN, "host": "guest"}
