@@ -23,7 +23,8 @@ const LATE_SHARE: f64 = 0.01;
 /// cost more if there were too many such: up to this many times as much.
 const STEP: f64 = 0.08;
 const FAR_LATE: f64 = 2.5;
-/// At its start a pace rises this many times as fast, until so many requests have been late. One or two may be noise.
+/// At its start a pace rises this many times as fast, until requests have been late so many times. One or two may
+/// be noise. Those that waited together count once, since one stall of a disk makes them all late.
 const START_GAIN: f64 = 4.0;
 const LATE_AT_START: f64 = 3.0;
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
@@ -37,7 +38,7 @@ const PARTS: f64 = 256.0;
 pub(super) struct Brake {
     pace: f64,
     range: RangeInclusive<f64>,
-    /// How many more requests may be late before its start is over.
+    /// How many more times requests may be late before its start is over.
     start_left: f64,
     /// When the pace began to fall for the requests that are late now, and how far they may take it.
     fall: (Time, f64),
@@ -78,10 +79,10 @@ impl Brake {
         if latency > limit {
             if now - latency > self.fall.0 {
                 self.fall = (now, self.pace / 2.0);
+                self.start_left -= 1.0;
             }
             let lateness = latency.div_duration_f64(limit).min(FAR_LATE);
             self.pace = (self.pace * (1.0 - STEP * lateness)).max(self.fall.1);
-            self.start_left -= lateness;
         } else if is_in_use {
             let gain = if self.start_left > 0.0 { START_GAIN } else { 1.0 };
             self.pace *= 1.0 + STEP * LATE_SHARE * gain;
@@ -137,6 +138,13 @@ mod tests {
             node.serve(node.brake.pace() / 1000.0);
         }
         assert!((5.0..10.0).contains(&node.brake.pace()), "{}", node.brake.pace());
+    }
+
+    #[test]
+    fn one_stall_halves_a_pace_but_does_not_end_its_start() {
+        let mut brake = Brake::new(0.4, 0.1..=100.0).with_start();
+        (0..8).for_each(|_| brake.observe(Time(0) + 200 * LIMIT, 90 * LIMIT, LIMIT, true));
+        assert!(brake.pace() == 0.2 && brake.start_left > 0.0);
     }
 
     #[test]
