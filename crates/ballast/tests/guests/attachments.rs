@@ -1,14 +1,19 @@
 //! A holder's export works until its attachment ends, and never after.
 
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::Value;
 
+use crate::machine::{AWAIT_PROGRESS, Machine};
+use crate::qemu::vhost_device;
 use crate::raw::{EPERM, Raw, WRITE_ZEROES, header};
-use crate::{MIB, eventually, options, refused, sh};
+use crate::{MIB, eventually, options, path_of, refused, sh};
 
 fn start() -> Cluster {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
-    cluster.create_volume("disk", 16 * MIB).unwrap();
+    cluster.create_volume("disk", 256 * MIB).unwrap();
     cluster
 }
 
@@ -160,4 +165,64 @@ fn zeroes_from_a_migrations_target_fail_if_its_source_goes_on_writing() {
     cluster.run("volume detach disk --holder source").unwrap();
     assert_eq!(target.write(0, b"late"), EPERM);
     target.assert_holds(0, b"kept");
+}
+
+fn nbd_device(cluster: &Cluster, gateway: usize, export: &str) -> String {
+    let uri = cluster.uri(gateway, export);
+    format!("-drive if=none,id=disk,format=raw,file={uri} -device virtio-blk-pci,drive=disk")
+}
+
+/// Gives `orders` to the first machine's monitor, and returns the first line that has one of `words`.
+fn ask_qemu(cluster: &Cluster, orders: &str, words: &[&str]) -> String {
+    let mut monitor = UnixStream::connect(cluster.scratch("first.monitor")).unwrap();
+    writeln!(monitor, "{orders}").unwrap();
+    let mut lines = BufReader::new(&monitor).lines().map(Result::unwrap);
+    lines.find(|line| words.iter().any(|word| line.contains(word))).unwrap()
+}
+
+#[test]
+fn a_guest_migrates_between_two_attachments_while_its_old_qemu_stays_connected() {
+    let vhost = |cluster: &Cluster, gateway: usize, export: &str| {
+        let there = path_of(cluster, &format!("gateway-{gateway}"), "vhost");
+        vhost_device(cluster.run(&format!("vhost add {export} --dir {there}")).unwrap().trim())
+    };
+    for device in [nbd_device, vhost] {
+        let cluster = &start();
+        let mut source = Machine::boot(cluster, &device(cluster, 0, &attach(cluster, "source")));
+        source.begin_writing();
+        let devices = device(cluster, 1, &attach(cluster, "target --migrating"));
+        let mut target =
+            Machine::start(cluster, "second", &format!("{devices} -incoming unix:migration"));
+        eventually("the target", || cluster.scratch("migration").exists().then_some(()));
+        let orders =
+            "migrate_set_parameter downtime-limit 2000\nmigrate unix:migration\ninfo migrate";
+        let outcome = ask_qemu(cluster, orders, &["Migration status"]);
+        assert!(outcome.contains("completed"), "{outcome}");
+        target.run(AWAIT_PROGRESS);
+        assert_eq!(attachments(cluster), ["target writer"]);
+        target.stop_and_reboot_and_check();
+    }
+}
+
+/// With `discard=unmap`, QEMU begins by zeroing the target.
+#[test]
+fn qemus_mirror_of_a_volume_onto_itself_fails_and_the_guest_goes_on() {
+    for discard in ["ignore", "unmap"] {
+        let cluster = &start();
+        let device = nbd_device(cluster, 0, &attach(cluster, "source"));
+        let device = device.replace("if=none", &format!("if=none,discard={discard}"));
+        let mut source = Machine::boot(cluster, &device);
+        source.begin_writing();
+        let target = cluster.uri(1, &attach(cluster, "target --migrating"));
+        ask_qemu(
+            cluster,
+            &format!("drive_mirror -n -f disk {target} raw\ninfo name"),
+            &["info name"],
+        );
+        eventually("the refusal", || (attachments(cluster)[1] == "target refused").then_some(()));
+        let jobs = || ask_qemu(cluster, "info block-jobs", &["No active jobs", "Type mirror"]);
+        eventually("the job to fail", || jobs().contains("No active jobs").then_some(()));
+        source.run(AWAIT_PROGRESS);
+        source.stop_and_reboot_and_check();
+    }
 }
