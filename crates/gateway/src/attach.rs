@@ -155,7 +155,7 @@ impl Gateway {
         if let Some((_, volume)) =
             self.lane.volumes.all.iter_mut().find(|(_, volume)| volume.awaits(token))
         {
-            (volume.state, volume.has_written) = (State::Detached, false);
+            volume.state = State::Detached;
             self.lane.volumes.due = now;
         }
     }
@@ -186,8 +186,7 @@ impl Gateway {
             && self.lane.volumes.all.iter().all(|(_, volume)| is_other(volume))
         {
             let token = self.lane.next_number();
-            let (volume, has_written) = (stray, false);
-            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume, has_written });
+            self.lane.tell_monitor(FromGateway::Detach { incarnation, token, volume: stray });
         }
     }
 
@@ -322,12 +321,9 @@ impl Gateway {
                     resumes,
                 }
             }
-            State::Detaching { token, volume: id } => FromGateway::Detach {
-                incarnation,
-                token,
-                volume: id,
-                has_written: volume.has_written,
-            },
+            State::Detaching { token, volume: id } => {
+                FromGateway::Detach { incarnation, token, volume: id }
+            }
             State::Detached | State::Attached(_) => return,
         };
         self.lane.tell_monitor(message);

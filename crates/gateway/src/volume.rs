@@ -94,8 +94,6 @@ pub struct Volume {
     pub clients: Vec<ClientId>,
     pub presence: Presence,
     pub precedence: Precedence,
-    /// A client has submitted a write since it was attached.
-    pub has_written: bool,
     /// Commands that are not finished, whether or not their client is still there.
     pub jobs: usize,
     pub depth: Depth,

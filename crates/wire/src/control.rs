@@ -493,8 +493,6 @@ pub enum FromGateway {
         token: u64,
         /// The volume to detach.
         volume: VolumeId,
-        /// Whether any of them wrote to it. See [`Grant::taken_at`].
-        has_written: bool,
     },
     /// Who uses an attached volume's bare name. Repeated until [`ToGateway::Done`].
     Clients {
@@ -817,9 +815,6 @@ pub struct Grant {
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
-    /// The revision at which another gateway last took the volume for itself, unless it wrote
-    /// nothing; or zero. A guest that was last served here before then has been replaced.
-    pub taken_at: u64,
     /// What the gateway must hold the volume to.
     pub limits: Limits,
     /// The NVMe hosts that may use it.

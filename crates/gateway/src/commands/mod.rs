@@ -115,7 +115,6 @@ impl Commands {
                 return is_taken;
             }
         };
-        volume.has_written |= kind.is_write();
         state.entry.has_written |= kind.is_write();
         if let Kind::Status(_) = kind {
             state.entry.mapped_at = revision;

@@ -38,7 +38,6 @@ pub fn grant() -> Grant {
         exclusive: true,
         doors: vec![ballast_wire::control::Door::plain()],
         is_migrating: false,
-        taken_at: 0,
         fence: Epoch(0),
         limits: Default::default(),
     }

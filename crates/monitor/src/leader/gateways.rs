@@ -79,7 +79,7 @@ struct Boot {
 enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
-    Detach { volume: VolumeId, has_written: bool },
+    Detach { volume: VolumeId },
     Clients { volume: VolumeId, report: ClientReport },
 }
 
@@ -209,8 +209,8 @@ impl Gateways {
                 self.made_way.insert((arrival, (gateway, incarnation)));
                 return;
             }
-            FromGateway::Detach { incarnation, token, volume, has_written } => {
-                (incarnation, token, Waiting::Detach { volume, has_written })
+            FromGateway::Detach { incarnation, token, volume } => {
+                (incarnation, token, Waiting::Detach { volume })
             }
             FromGateway::Clients { incarnation, token, volume, report } if report.is_bounded() => {
                 (incarnation, token, Waiting::Clients { volume, report })
@@ -329,8 +329,8 @@ impl Gateways {
                 {
                     Some(ToGateway::Done { incarnation, token })
                 }
-                &mut Waiting::Detach { volume, has_written } => {
-                    let detach = GatewayCommand::Detach { volume, token, has_written };
+                &mut Waiting::Detach { volume } => {
+                    let detach = GatewayCommand::Detach { volume, token };
                     commands.push(Command::Gateway(gateway, incarnation, detach));
                     None
                 }

@@ -50,8 +50,6 @@ pub struct Holder {
     pub accepted: bool,
     /// The token with which it last said that the volume has no clients.
     pub deserted: u64,
-    /// The revision at which it attached the volume, unless that was shared.
-    pub took_at: Option<u64>,
     /// It has come for a migration's target, so it has no lease and cannot write.
     #[serde(default)]
     pub is_beside: bool,
@@ -92,23 +90,6 @@ impl Volume {
     pub fn lane_of(&self, gateway: GatewayId, life: Incarnation) -> Option<GatewayId> {
         let mut lanes = self.holders.iter().filter(|(id, _)| id.number == gateway.number);
         lanes.find(|(_, holder)| holder.incarnation == life).map(|(id, _)| *id)
-    }
-
-    /// See [`Grant::taken_at`].
-    fn taken_from(&self, gateway: GatewayId) -> u64 {
-        let present = self.holders.iter().filter_map(|(id, it)| Some((id.number, it.took_at?)));
-        let all = self.takers.iter().map(|(number, at)| (*number, *at)).chain(present);
-        all.filter(|(number, _)| *number != gateway.number).map(|(_, at)| at).max().unwrap_or(0)
-    }
-
-    fn remove_holder(&mut self, id: GatewayId) {
-        let Some(took_at) = self.holders.remove(&id).and_then(|it| it.took_at) else { return };
-        let latest = self.takers.entry(id.number).or_default();
-        *latest = took_at.max(*latest);
-        if self.takers.len() > 2 {
-            let oldest = self.takers.values().copied().min();
-            self.takers.retain(|_, at| Some(*at) != oldest);
-        }
     }
 }
 
@@ -178,7 +159,6 @@ impl State {
             doors: self.doors(volume, gateway),
             is_migrating: volume.is_migrating(),
             fence: volume.fence,
-            taken_at: volume.taken_from(gateway),
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),
             view,
@@ -247,12 +227,9 @@ impl State {
                     self.attach(id, life, volume, token, attachment);
                 }
             }
-            GatewayCommand::Detach { volume, token, has_written } => {
+            GatewayCommand::Detach { volume, token } => {
                 self.gateway_mut(id).note_detach(volume, token);
-                if let Some(holder) =
-                    self.holder_mut(id, life, volume).filter(|it| it.token <= token)
-                {
-                    holder.took_at.take_if(|_| !has_written);
+                if self.holder(id, life, volume).is_some_and(|it| it.token <= token) {
                     self.release(id, volume);
                     self.review_passes(volume);
                 }
@@ -318,8 +295,6 @@ impl State {
         // A stray grant from an earlier attachment must be older than this one.
         volume.revision +=
             u64::from(!volume.is_shared() || volume.holders.keys().all(|holder| *holder == id));
-        volume.remove_holder(id);
-        let took_at = (!volume.is_shared() && !is_beside).then_some(volume.revision);
         volume.holders.insert(
             id,
             Holder {
@@ -328,7 +303,6 @@ impl State {
                 heeded: volume.revision,
                 accepted: false,
                 deserted: 0,
-                took_at,
                 is_beside,
             },
         );
@@ -384,7 +358,7 @@ impl State {
             self.gateway_mut(id).given_back.note(written, unix_ms);
         }
         self.gateway_mut(id).volumes.remove(&volume);
-        self.catalogue.get_mut(volume).expect("it is held").remove_holder(id);
+        self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
         self.review_sides(volume);
     }
 

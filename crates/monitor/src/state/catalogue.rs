@@ -49,9 +49,6 @@ pub struct Volume {
     pub holders: BTreeMap<GatewayId, Holder>,
     #[serde(default)]
     pub attachments: Attachments,
-    /// The last two gateways that have had it to themselves and may have written, by number, with
-    /// their [`Holder::took_at`]. Whichever gateway asks, one of them is the latest other.
-    pub takers: BTreeMap<u32, u64>,
     /// The lanes that have been given a pass for it which may still be good.
     pub passes: BTreeMap<GatewayId, Incarnation>,
     /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.

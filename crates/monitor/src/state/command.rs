@@ -169,7 +169,6 @@ pub enum GatewayCommand {
     Detach {
         volume: VolumeId,
         token: u64,
-        has_written: bool,
     },
     Clients {
         volume: VolumeId,

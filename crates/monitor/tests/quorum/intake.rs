@@ -62,12 +62,7 @@ fn all_the_lanes_of_a_gateway_have_one_share_and_a_flood_leaves_room_for_others(
     for number in 1..10_000 {
         for &(lane, incarnation) in &lanes {
             let (token, volume) = (number, VolumeId(number));
-            say(
-                &mut quorum,
-                1,
-                lane,
-                FromGateway::Detach { incarnation, token, volume, has_written: true },
-            );
+            say(&mut quorum, 1, lane, FromGateway::Detach { incarnation, token, volume });
         }
     }
     say(&mut quorum, 2, 0, FromGateway::Renew { incarnation: honest, sent: 1 });

@@ -7,6 +7,7 @@ use ballast_monitor::admin::{
 };
 use ballast_wire::Message;
 use ballast_wire::control::{AttachError, FromGateway, Grant, Tenure, ToGateway};
+use ballast_wire::origin::{ClientReport, Origin};
 
 use crate::harness::Quorum;
 use crate::{create, seconds};
@@ -108,8 +109,8 @@ impl Gateway {
     }
 
     pub fn detach(self, quorum: &mut Quorum, token: u64, volume: VolumeId) {
-        let (incarnation, has_written) = (self.1, false);
-        self.say(quorum, FromGateway::Detach { incarnation, token, volume, has_written });
+        let incarnation = self.1;
+        self.say(quorum, FromGateway::Detach { incarnation, token, volume });
     }
 
     fn tenure(self, quorum: &mut Quorum) -> Option<Tenure> {
@@ -140,27 +141,12 @@ fn a_volume_opens_on_one_gateway_at_a_time_but_moves_without_an_error() {
     assert_eq!(second.outcome(quorum, 1), Some(Err(AttachError::InUse("g1".into()))));
 
     assert_eq!(second.attach(quorum, 2), None);
-    first.say(
-        quorum,
-        FromGateway::Detach {
-            incarnation: first.1,
-            token: 2,
-            volume: grant.volume,
-            has_written: true,
-        },
-    );
+    first.say(quorum, FromGateway::Detach { incarnation: first.1, token: 2, volume: grant.volume });
     let moved = second.outcome(quorum, 2).unwrap().unwrap();
     assert!(moved.exclusive && moved.fence == grant.fence);
 
-    second.say(
-        quorum,
-        FromGateway::Detach {
-            incarnation: second.1,
-            token: 3,
-            volume: grant.volume,
-            has_written: true,
-        },
-    );
+    second
+        .say(quorum, FromGateway::Detach { incarnation: second.1, token: 3, volume: grant.volume });
     quorum.sent.clear();
     assert_eq!(first.attach(quorum, 1), None, "a stray copy of the first attach");
     assert_eq!(order(quorum, VolumeOrder::Delete), Ok(Reply::Done));
@@ -245,12 +231,7 @@ fn a_detach_that_a_thousand_others_overtook_still_releases_the_volume() {
     let mut quorum = cluster();
     let gateway = Gateway::boot(&mut quorum, 1);
     let volume = gateway.attach(&mut quorum, 1).unwrap().unwrap().volume;
-    let detach = |token, volume| FromGateway::Detach {
-        incarnation: gateway.1,
-        token,
-        volume,
-        has_written: true,
-    };
+    let detach = |token, volume| FromGateway::Detach { incarnation: gateway.1, token, volume };
     for token in 3..1100 {
         let other = Message::FromGateway(detach(token, VolumeId(token)));
         quorum.deliver(quorum.leader().unwrap(), Peer::Gateway(gateway.0), other);
@@ -284,10 +265,7 @@ fn a_tenure_is_not_resumed_once_another_gateway_has_had_the_volume() {
     other.attach(quorum, 1);
     quorum.run(seconds(5));
     let volume = other.outcome(quorum, 1).unwrap().unwrap().volume;
-    other.say(
-        quorum,
-        FromGateway::Detach { incarnation: other.1, token: 2, volume, has_written: true },
-    );
+    other.say(quorum, FromGateway::Detach { incarnation: other.1, token: 2, volume });
     assert_eq!(next.resume(quorum, 1, tenure), Some(Err(AttachError::Lapsed)));
     assert!(next.attach(quorum, 2).unwrap().is_ok());
 }
@@ -336,10 +314,7 @@ fn an_import_does_not_begin_if_a_guest_has_come_since_its_check() {
     guest.renew_for(quorum, seconds(2));
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
 
-    guest.say(
-        quorum,
-        FromGateway::Detach { incarnation: guest.1, token: 2, volume, has_written: true },
-    );
+    guest.say(quorum, FromGateway::Detach { incarnation: guest.1, token: 2, volume });
     assert_refused(quorum.ask(1, import(7, begin)), "was opened or changed");
     assert!(guest.attach(quorum, 3).unwrap().is_ok());
 }
@@ -373,10 +348,7 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
     quorum.submit(1, key, import(8, Finish(Some("new".into()))));
     gateway.renew_for(quorum, seconds(2));
     assert_refused(quorum.answer(key).unwrap(), "v is open on g1");
-    gateway.say(
-        quorum,
-        FromGateway::Detach { incarnation: gateway.1, token: 5, volume, has_written: true },
-    );
+    gateway.say(quorum, FromGateway::Detach { incarnation: gateway.1, token: 5, volume });
     assert!(quorum.ask(1, import(8, Finish(Some("base".into())))).is_err());
     assert_eq!(attach(quorum, 6, "v"), Err(AttachError::Importing));
     quorum.ask(1, import(8, Finish(Some("new".into())))).unwrap();
@@ -385,41 +357,19 @@ fn only_its_last_import_opens_a_volume_and_not_once_that_has_finished() {
 }
 
 #[test]
-fn a_grant_says_when_another_gateway_last_took_the_volume_and_wrote() {
-    let quorum = &mut cluster();
-    let gateways = [1, 2, 3].map(|number| Gateway::boot(quorum, number));
-    let mut token = 0;
-    let mut visit = |index: usize, has_written| {
-        let gateway @ Gateway(_, incarnation) = gateways[index];
-        token += 2;
-        let grant = gateway.attach(quorum, token).unwrap().unwrap();
-        let (token, volume) = (token + 1, grant.volume);
-        let detach = FromGateway::Detach { incarnation, token, volume, has_written };
-        gateway.say(quorum, detach);
-        grant
-    };
-    let first = visit(0, true);
-    assert_eq!(visit(1, false).taken_at, first.revision);
-    assert_eq!(visit(0, true).taken_at, 0);
-    visit(1, true);
-    let last = visit(2, true);
-    for _ in 0..3 {
-        assert_eq!(visit(0, true).taken_at, last.revision);
-    }
-}
-
-#[test]
-#[should_panic = "known issue awaited-1"]
 fn a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it() {
     let quorum = &mut cluster();
-    let first = Gateway::boot(quorum, 1).attach(quorum, 1).unwrap().unwrap();
+    let first @ Gateway(_, incarnation) = Gateway::boot(quorum, 1);
+    let volume = first.attach(quorum, 1).unwrap().unwrap().volume;
+    let report = ClientReport { present: [Origin::default()].into(), ..ClientReport::default() };
+    first.say(quorum, FromGateway::Clients { incarnation, token: 2, volume, report });
     assert!(Gateway::boot(quorum, 2).attach(quorum, 1).is_none());
     quorum.run(seconds(30));
     let back = Gateway::boot(quorum, 1);
     back.attach(quorum, 1);
     back.renew_for(quorum, seconds(2));
-    let taken_at = back.outcome(quorum, 1).unwrap().unwrap().taken_at;
-    assert!(taken_at <= first.revision, "known issue awaited-1: its vhost guest is shut out");
+    let grant = back.outcome(quorum, 1).unwrap().expect("its guest is not shut out");
+    assert!(grant.doors[0].may_write);
 }
 
 #[test]
