@@ -38,6 +38,8 @@ The hard part is the target's first write, which is the guest's in a plain migra
 
 What is left: without libvirt, a copier that is not QEMU's mirror can still win against a source that writes nothing for 0.2 s. Only one side writes even then, but the wrong one.
 
+With a real guest and no libvirt, QEMU's `drive_mirror` onto the target's attachment fails with and without `discard=unmap`, and the guest's files are intact. Under libvirt, `--copy-storage-all` ends with "migration of disk vda failed: Operation not permitted", and no write is lost.
+
 A refused target keeps its connection and gets EPERM. To cut it off would have made QEMU reconnect for ten minutes, where the migration should fail.
 
 The first design let a bare name write whenever the volume had only targets, for a source that has no attachment. But a target that has been handed its guest, and has yet to write, could then take the volume back from a successor.
@@ -58,6 +60,10 @@ A token that the list has forgotten too could be verified, but nothing says whet
 
 ## What it cost, and what went
 
+The ten new files have about 1,700 lines, without tests and without the bar. We had guessed 700 to 900 for both. About 280 lines went: a migration's sharing, and the record of who had taken a volume.
+The two timers of a migration, of 60 s and 600 s, went with them. No new timer ends an attachment. The takeover keeps its 5 s, and the one new wait is the 0.2 s above, which can only add evidence.
+
+A takeover now leaves an event, which `attach --force` prints, if a whole group has restarted since the old gateway last spoke. Only that gateway's proofs could then show [lost writes](bugs/own-2-a-gateways-evidence.md).
 
 ## Tests that were seen to fail
 
