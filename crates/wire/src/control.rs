@@ -810,8 +810,6 @@ pub struct Grant {
     pub exclusive: bool,
     /// The names by which the lane may serve it.
     pub doors: Vec<Door>,
-    /// The target of a live migration is attached, and has yet to write.
-    pub is_migrating: bool,
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,

@@ -37,7 +37,6 @@ pub fn grant() -> Grant {
         epoch: Epoch(5),
         exclusive: true,
         doors: vec![ballast_wire::control::Door::plain()],
-        is_migrating: false,
         fence: Epoch(0),
         limits: Default::default(),
     }

@@ -157,7 +157,6 @@ impl State {
             epoch: self.map.epoch,
             exclusive: !volume.is_shared() && !volume.is_beside(gateway),
             doors: self.doors(volume, gateway),
-            is_migrating: volume.is_migrating(),
             fence: volume.fence,
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),

@@ -78,10 +78,6 @@ impl Volume {
         let is_plain = !self.attachments.standing.contains_key(&door);
         if is_plain { self.in_the_way_of_plain(lane) } else { Vec::new() }
     }
-
-    pub(super) fn is_migrating(&self) -> bool {
-        self.attachments.standing.values().any(|it| it.role == Role::Target)
-    }
 }
 
 impl State {

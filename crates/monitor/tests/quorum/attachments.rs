@@ -70,7 +70,7 @@ fn migration(quorum: &mut Quorum) -> (Gateway, Gateway, Grant) {
     let ((source, _), target) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
     assert_eq!(target.step(quorum, 1, DomainStep::Arrive), None);
     let kept = source.heed(quorum);
-    assert!(kept.exclusive && kept.is_migrating && kept.doors[0].may_write);
+    assert!(kept.exclusive && kept.doors[0].may_write);
     assert_eq!(target.stepped(quorum, 1), Some(Ok(())));
     let grant = target.attach(quorum, 2).unwrap().unwrap();
     assert!(!grant.exclusive && !grant.doors[0].may_write);
