@@ -49,8 +49,8 @@ impl History {
             if self.left_out_in.is_empty() && !is_large(map, &delta) {
                 self.begin_summaries(map);
             }
-            // Summaries cannot span a split, and are not passed from node to node as large news
-            // must be. Everyone gets the whole map instead.
+            // Summaries cannot span a split, and each is encoded anew, which large news must not
+            // be. Everyone gets the whole map instead.
             if self.left_out_in.len() != map.groups.len() {
                 return self.forget(map);
             }
@@ -61,7 +61,7 @@ impl History {
                 }
                 _ => true,
             });
-            if is_worth_printing(map, weight(&delta)) {
+            if is_worth_packing(map, weight(&delta)) {
                 return self.forget(map);
             }
         }
@@ -117,10 +117,10 @@ impl History {
 
 fn is_large(map: &Map, delta: &Delta) -> bool {
     let makes_groups = |change: &Change| matches!(change, Change::Found(_) | Change::Split);
-    is_worth_printing(map, weight(delta)) || delta.changes.iter().any(makes_groups)
+    is_worth_packing(map, weight(delta)) || delta.changes.iter().any(makes_groups)
 }
 
-/// Anything less is quicker to send than to pass round, and a failover is waiting for it.
-pub fn is_worth_printing(map: &Map, size: usize) -> bool {
+/// Whether news of this weight is encoded once for everyone, as a whole map is.
+pub fn is_worth_packing(map: &Map, size: usize) -> bool {
     size >= LARGE_NEWS.max(map.groups.len() / 2)
 }

@@ -51,9 +51,9 @@ impl Senders {
                 true
             }
             (Peer::Monitor(_), Message::ToNode(_) | Message::Map(_)) => true,
-            (_, Message::Map(MapMessage::Subscribe { .. } | MapMessage::Fetch(_))) => true,
-            // The feed believes these only as far as a monitor has vouched for them.
-            (Peer::Node(_), Message::Map(MapMessage::Edition(_) | MapMessage::Delta(..))) => true,
+            (_, Message::Map(MapMessage::Subscribe { .. })) => true,
+            // The feed believes it only if the monitors have signed it.
+            (Peer::Node(_), Message::Map(MapMessage::Delta(..))) => true,
             _ => false,
         }
     }

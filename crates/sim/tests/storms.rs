@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::NodeId;
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Cut, Route, Spec, Traffic, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, Route, Spec, Traffic, gateway, millis, seconds};
 
 const MACHINES: u32 = 12;
 
@@ -95,30 +95,46 @@ fn those_who_cannot_reach_a_machine_keep_their_places() {
     }
 }
 
-/// Returns how many bytes the monitors sent until all was clean, and how many editions took in all.
-fn restart_all(cluster: &mut Cluster, patience: Duration) -> (u64, u64) {
+/// Cuts the power of a fleet whose map is sent 450 times, and starts it with the monitors on links of
+/// this speed. Returns how long it took for all to have the map, and how many leaders there were.
+fn restart_all(bytes_per_second: Option<u64>) -> (Duration, usize) {
+    let spec = Spec { racks: MACHINES, max_copies_per_node: 180, gateways: 306, ..nodes(144) };
+    let mut cluster = Cluster::serving(spec);
     let peers: Vec<_> = cluster.peers().collect();
     peers.iter().for_each(|peer| cluster.power_off(*peer));
-    cluster.traffic = Traffic::default();
-    peers.iter().for_each(|peer| cluster.start(*peer));
-    assert!(cluster.becomes_clean(patience));
-    let by_monitors = cluster.monitors().map(|id| cluster.traffic.sent[&Peer::from(id)].bytes);
-    (by_monitors.sum(), cluster.traffic.by_kind["Edition"].bytes)
-}
-
-fn with_a_large_map() -> Cluster {
-    Cluster::serving(Spec { racks: MACHINES, max_copies_per_node: 180, ..nodes(144) })
-}
-
-#[test]
-fn in_a_cold_start_the_nodes_pass_the_map_on() {
-    let (from_monitors, editions) = restart_all(&mut with_a_large_map(), seconds(10));
-    assert!(from_monitors < editions * 2 / 3, "{from_monitors} bytes of {editions}");
-}
-
-#[test]
-fn and_if_they_do_not_the_leader_sends_it() {
-    let mut cluster = with_a_large_map();
+    for monitor in cluster.monitors().collect::<Vec<_>>() {
+        cluster.network.port(monitor).bytes_per_second = bytes_per_second;
+    }
+    // Nodes and gateways hear only from the monitors, as when they are too busy to help each other.
     cluster.cut(Route::default().only("Fetch"), Cut::Drops);
-    restart_all(&mut cluster, seconds(15));
+    peers.iter().for_each(|peer| cluster.start(*peer));
+    let (began, mut leaders) = (cluster.now(), Vec::new());
+    let has_map = |cluster: &Cluster| {
+        let of_gateway = |it| cluster.gateway(gateway(it)).is_some_and(|it| it.is_ready());
+        (0..306).all(of_gateway)
+            && cluster.nodes().all(|id| cluster.node(id).is_some_and(|it| it.map().epoch.0 > 0))
+    };
+    while !has_map(&cluster) {
+        assert!(cluster.now() - began < seconds(20), "the map never comes; leaders: {leaders:?}");
+        cluster.run_for(millis(10));
+        if !leaders.is_empty() || cluster.leader().is_some() {
+            leaders.push(cluster.leader());
+            leaders.dedup();
+        }
+    }
+    let took = cluster.now() - began;
+    assert!(cluster.becomes_clean(seconds(10)));
+    (took, leaders.len())
+}
+
+#[test]
+fn in_a_cold_start_everyone_has_the_map_soon_though_nobody_passes_it_on() {
+    let (took, leaders) = restart_all(None);
+    assert!(took < millis(1500) && leaders == 1, "{took:?}, with {leaders} leaders");
+}
+
+#[test]
+fn a_cold_start_over_a_slow_link_needs_only_one_leader() {
+    let (took, leaders) = restart_all(Some(30_000_000));
+    assert!(took < seconds(4) && leaders == 1, "{took:?}, with {leaders} leaders");
 }

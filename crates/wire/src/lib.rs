@@ -11,7 +11,6 @@ pub mod buffer;
 pub mod client;
 pub mod control;
 mod doors;
-mod edition;
 pub mod frame;
 mod histogram;
 pub mod keys;
@@ -21,6 +20,7 @@ mod machine;
 mod map_feed;
 pub mod old_disks;
 pub mod origin;
+mod packed;
 pub mod relay;
 pub mod replica;
 mod requests;
@@ -38,12 +38,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use block::{Blocks, Checksum, ChecksumKey, MAX_BLOCKS};
-pub use edition::{Digest, Edition, Referral};
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position};
 pub use machine::{Machine, Outbox, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
 pub use old_disks::Marker;
+pub use packed::Packed;
 pub use requests::{RequestId, Requests};
 pub use serial::Serial;
 pub use signature::{MapKey, Reach, Signature, Signer};
@@ -111,7 +111,7 @@ impl Message {
             Self::Request(request) => request.payload_mut(),
             Self::Reply(reply) => reply.payload_mut(),
             Self::Replica(envelope) => envelope.body.payload_mut(),
-            Self::Consensus(bytes) | Self::Map(MapMessage::Edition(Edition(bytes))) => Some(bytes),
+            Self::Consensus(bytes) | Self::Map(MapMessage::Packed(Packed(bytes))) => Some(bytes),
             _ => None,
         }
     }

@@ -21,9 +21,8 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::edition::EditionCache;
 use crate::steps::Steps;
-use crate::{Allowance, Digest, Edition, Message, Outbox, Referral, Signature, archivists};
+use crate::{Allowance, Message, Outbox, Packed, Signature, archivists};
 
 /// How often a follower of the map checks in with the leader: just after two heartbeats of a node.
 const POLL: Duration = Duration::from_millis(520);
@@ -41,7 +40,7 @@ const ADRIFT: Duration = Duration::from_secs(5);
 const BEREFT: Duration = Duration::from_millis(1200);
 /// After passing on the whole map, so that a node spends little of its time on that.
 const REST_FOR_EACH_GROUP: Duration = Duration::from_micros(10);
-/// A subscriber checks in at once after this many changes, so that the leader can send the next.
+/// A subscriber checks in at once after this many changes, so that the leader knows it has them.
 pub const LARGE_NEWS: usize = 1000;
 
 /// How the map is asked for, and how it travels.
@@ -77,12 +76,8 @@ pub enum MapMessage {
         /// With its address, as it may have been added since the map that the asker holds.
         leader: Option<(MonitorId, SocketAddr)>,
     },
-    /// In place of a large delta or whole map: from the leader, or in answer to a fetch.
-    Edition(Edition),
-    /// From the leader, which sends nothing more until the edition has come, or is said to be lost.
-    Referral(Referral),
-    /// Asks a node for the edition that a referral named.
-    Fetch(Digest),
+    /// From the leader, in place of a large delta or whole map.
+    Packed(Packed),
     /// From the leader, in place of every delta since `after`.
     Summary {
         /// The epoch that it leads on from.
@@ -131,7 +126,6 @@ pub struct MapFeed {
     steps: Steps,
     /// Roles that came before their epoch, and from whom.
     early_roles: BTreeMap<GroupId, (Peer, Roles)>,
-    shelf: EditionCache,
     seeds: BTreeMap<MonitorId, SocketAddr>,
     /// The one that is being asked.
     monitor: MonitorId,
@@ -177,7 +171,6 @@ impl MapFeed {
             node: None,
             steps,
             early_roles: BTreeMap::new(),
-            shelf: EditionCache::default(),
             seeds,
             monitor,
             leader: None,
@@ -248,9 +241,7 @@ impl MapFeed {
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         match peer {
             Peer::Monitor(id) => self.map.monitors.get(&id).or(self.seeds.get(&id)).copied(),
-            Peer::Node(id) => {
-                self.shelf.address_of(peer).or_else(|| Some(self.map.nodes.get(&id)?.address))
-            }
+            Peer::Node(id) => Some(self.map.nodes.get(&id)?.address),
             Peer::Gateway(_) => None,
         }
     }
@@ -302,26 +293,12 @@ impl MapFeed {
             (_, MapMessage::Roles(roles)) if self.map.settings.summaries => {
                 return self.take_roles(now, from, roles);
             }
-            (_, MapMessage::Edition(edition)) => {
-                let news = self.shelf.receive(now, from, edition)?;
-                return self.take_in(now, from, news);
+            (Peer::Monitor(_), MapMessage::Packed(news)) => {
+                return self.take_in(now, from, news.open()?);
             }
             (Peer::Monitor(_), MapMessage::Archive(delta, signature)) => {
                 out.push_back((from, Message::Map(MapMessage::Archived(delta.epoch))));
                 self.keep(delta, signature);
-            }
-            (Peer::Monitor(_), MapMessage::Referral(referral)) => {
-                self.shelf.begin_fetch(now, referral);
-                out.push_back((
-                    referral.holder.into(),
-                    Message::Map(MapMessage::Fetch(referral.digest)),
-                ));
-            }
-            (_, MapMessage::Fetch(digest)) => {
-                out.push_back((
-                    from,
-                    Message::Map(MapMessage::Edition(self.shelf.hand_over(digest))),
-                ));
             }
             (Peer::Monitor(id), MapMessage::Leading { term, epoch, common })
                 if Some(term) >= self.term =>
@@ -342,7 +319,6 @@ impl MapFeed {
 
     /// Notes that the link to a peer has broken, so that another is asked.
     pub fn handle_disconnect(&mut self, peer: Peer) {
-        self.shelf.end_fetch(peer);
         self.leader.take_if(|leader| peer == (*leader).into());
         if peer == self.monitor.into() {
             self.try_next();
@@ -387,8 +363,7 @@ impl MapFeed {
         }
         let have = self.map.epoch;
         (self.named, self.must_ask) = (Epoch(0), false);
-        self.shelf.expire(now);
-        let lost = take(&mut self.sent) > have && !self.shelf.is_fetching();
+        let lost = take(&mut self.sent) > have;
         for node in [self.stand_in(), self.informant(now)].into_iter().flatten() {
             self.stand_ins.retain(|asked| *asked != node);
             self.stand_ins.truncate(2 * COPIES - 1);

@@ -10,8 +10,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use ballast_cast::Cast;
 use ballast_map::{Change, Delta, Epoch, Group, GroupId, Incarnation, Map, PublicKey, VolumeId};
 use serde::{Deserialize, Serialize};
-
-use crate::Digest;
+use sha2::{Digest as _, Sha256};
 
 const GROUPS_IN_PAGE: u32 = 32;
 const VOLUMES_IN_PAGE: u64 = 256;
@@ -50,6 +49,10 @@ struct Statement {
     delta: Digest,
 }
 
+/// A SHA-256.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Digest([u8; 32]);
+
 /// Signs one epoch after another, at a cost that follows the size of each step.
 pub struct Signer {
     pair: Ed25519KeyPair,
@@ -62,6 +65,12 @@ struct Pages {
     groups: Vec<Digest>,
     volumes: BTreeMap<u64, Digest>,
     without_roles: bool,
+}
+
+impl Digest {
+    fn of(value: &(impl Serialize + ?Sized)) -> Self {
+        Self(Sha256::digest(postcard::to_stdvec(value).expect("it serializes")).into())
+    }
 }
 
 impl MapKey {

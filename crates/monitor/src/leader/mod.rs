@@ -13,7 +13,6 @@ mod census;
 mod cuts;
 mod deposits;
 mod doors;
-mod editions;
 mod gateways;
 mod groups;
 mod growth;
@@ -36,6 +35,7 @@ mod stalls;
 mod status;
 mod steps;
 mod strain;
+mod transfers;
 mod twins;
 mod unheard;
 mod unjoined;
@@ -107,6 +107,8 @@ enum Deferred {
     Admin(MonitorId, Key, Request),
     /// A node's [`FromNode::AskToOpen`], with its nonce.
     Opening(NodeId, u64),
+    /// So many bytes of [`transfers`] have gone ahead of the round.
+    Transfers(u64),
 }
 
 pub struct Leader {
@@ -401,6 +403,7 @@ impl Leader {
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }
+                Deferred::Transfers(sent) => self.publisher.transfers.confirm(sent),
                 Deferred::Admin(from, key, request) => {
                     self.operator.accept(world, from, key, request);
                     self.has_news = true;
@@ -437,6 +440,9 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.barrier.tick();
+        if let Some(sent) = self.publisher.transfers.tick(world.now) {
+            self.barrier.defer_reserved(Deferred::Transfers(sent));
+        }
         self.lag.ping(world);
         self.liveness.inquire(world);
         self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);

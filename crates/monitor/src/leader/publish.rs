@@ -3,7 +3,8 @@
 //!
 //! A change goes at once to the members and learners of its groups, and to the gateways that are
 //! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear when
-//! they check in, or in rounds. Large news waits for room on the wire, and small news passes it.
+//! they check in, or in rounds. Large news waits in a [queue of its own](super::transfers), and small
+//! news passes it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,18 +16,16 @@ use ballast_wire::{LARGE_NEWS, MapMessage, Message, archivists, weight};
 use rustc_hash::FxHashMap;
 
 use super::World;
-use super::editions::{EditionId, Editions, Fingerprint, Source, size_of_whole};
+use super::transfers::{Pack, Transfers, size_of_whole};
 use crate::consensus::TICK;
-use crate::history::is_worth_printing;
+use crate::history::is_worth_packing;
 use crate::state::State;
 
-/// How many groups' worth of bytes go out in one turn of the loop, and what a message costs besides.
+/// How many groups' worth of bytes are encoded in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 50_000;
 const MESSAGE_COST: usize = 200;
-/// How many groups' worth may be on the wire. A cold start sends gigabytes, and Raft's heartbeats
-/// share the link. A transfer stops counting after a while, in case its receiver is only slow.
-const WINDOW: usize = 300_000;
-const IN_FLIGHT_LIMIT: Duration = Duration::from_millis(75);
+/// About how long the change of one group is on the wire.
+const BYTES_FOR_EACH_GROUP: usize = 16;
 /// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
 /// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
 const REST_FOR_EACH: Duration = Duration::from_micros(200);
@@ -44,13 +43,9 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     concerned: VecDeque<Peer>,
     others: VecDeque<Peer>,
-    /// Those whose news is large, and has found no room in the window.
-    held_up: VecDeque<Peer>,
+    pub transfers: Transfers,
     /// The gateways that each node is keeping waiting, in the order in which they said so.
     waiting: FxHashMap<NodeId, VecDeque<(Time, Peer)>>,
-    editions: Editions,
-    /// Large transfers that have not been acknowledged: when sent, to whom, up to what, how much.
-    in_flight: VecDeque<(Time, Peer, Epoch, usize)>,
     owes_round: bool,
     next_round: Time,
 }
@@ -63,13 +58,8 @@ struct Subscriber {
     has_map: bool,
     is_concerned: bool,
     is_queued: bool,
-    is_held_up: bool,
-    /// An edition that is on its way. Nothing that follows it is sent until it has come.
-    awaits: Option<EditionId>,
     /// A gateway is owed the roles in these groups, which summaries leave out.
     owed_roles: Vec<GroupId>,
-    /// It did not get the last from another node, so the next is the leader's to send.
-    was_let_down: bool,
 }
 
 impl Publisher {
@@ -81,14 +71,6 @@ impl Publisher {
         let subscriber = self.subscribers.entry(peer).or_default();
         subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
         (subscriber.polled, subscriber.has_map) = (world.now, have > Epoch(0));
-        let mut neighbours = Vec::new();
-        if let Some(title) = subscriber.awaits.take_if(|it| lost || have >= it.epoch) {
-            subscriber.was_let_down = have < title.epoch;
-            if let (Peer::Node(node), false) = (peer, subscriber.was_let_down) {
-                neighbours = self.editions.add_holder(world, title, node);
-            }
-        }
-        self.in_flight.retain(|&(_, to, epoch, _)| to != peer || epoch > have);
         // A gateway that is told of every change of role has no use for it.
         let is_useful = world.state.map.settings.summaries || matches!(peer, Peer::Node(_));
         let common = if is_useful { self.common_epoch } else { Epoch(0) };
@@ -98,8 +80,6 @@ impl Publisher {
         if subscriber.sent < world.state.map.epoch {
             self.hurry(peer);
         }
-        // They come before anyone from another host.
-        neighbours.into_iter().for_each(|neighbour| _ = self.serve(world, neighbour, false));
     }
 
     pub fn unsubscribe(&mut self, peer: Peer) {
@@ -198,46 +178,37 @@ impl Publisher {
 
     pub fn has_work(&self) -> bool {
         let is_waiting = !self.concerned.is_empty() || !self.others.is_empty();
-        is_waiting || !self.held_up.is_empty() && self.has_room()
-    }
-
-    fn has_room(&self) -> bool {
-        self.in_flight.iter().map(|transfer| transfer.3).sum::<usize>() < WINDOW
+        is_waiting || self.transfers.first().is_some() && self.transfers.has_room()
     }
 
     pub fn publish(&mut self, world: &mut World) {
         if self.owes_round && world.now >= self.next_round {
             self.begin_round(world.now, world.state.map.epoch);
         }
-        self.editions.expire(world.now);
-        while self.in_flight.pop_front_if(|it| world.now - it.0 >= IN_FLIGHT_LIMIT).is_some() {}
-        let mut spent = self.serve_held_up(world).min(BUDGET / 2);
+        let mut spent = self.serve_transfers(world).min(BUDGET / 2);
         while spent < BUDGET
             && let Some(&peer) = self.concerned.front().or(self.others.front())
         {
-            // What was sent may have stopped short of an edition, so a turn ends only with nothing to send.
-            match self.serve(world, peer, self.held_up.is_empty()) {
+            // What was sent may have stopped short of large news, so a turn ends only with nothing to send.
+            match self.serve(world, peer, self.transfers.first().is_none()) {
                 Some(0) => self.end_turn(peer),
                 Some(size) => spent += size + MESSAGE_COST,
                 None => {
                     self.end_turn(peer);
-                    self.hold_up(peer);
+                    self.transfers.enqueue(peer);
                 }
             }
         }
     }
 
     /// Returns how much it has spent.
-    fn serve_held_up(&mut self, world: &mut World) -> usize {
+    fn serve_transfers(&mut self, world: &mut World) -> usize {
         let mut spent = 0;
         while spent < BUDGET / 2
-            && let Some(&peer) = self.held_up.front()
+            && let Some(peer) = self.transfers.first()
         {
             match self.serve(world, peer, true) {
-                Some(0) => {
-                    self.held_up.pop_front();
-                    self.subscribers.entry(peer).and_modify(|it| it.is_held_up = false);
-                }
+                Some(0) => self.transfers.end_turn(),
                 Some(size) => spent += size + MESSAGE_COST,
                 None => break,
             }
@@ -255,38 +226,30 @@ impl Publisher {
         }
     }
 
-    fn hold_up(&mut self, peer: Peer) {
-        if let Some(subscriber) = self.subscribers.get_mut(&peer)
-            && !std::mem::replace(&mut subscriber.is_held_up, true)
-        {
-            // A gateway that waits holds up its own tenants, and a node those of every gateway.
-            let is_ahead =
-                |other: &Peer| matches!(other, Peer::Node(_)) || !matches!(peer, Peer::Node(_));
-            self.held_up.insert(self.held_up.partition_point(is_ahead), peer);
-        }
-    }
-
-    /// Returns how many groups' worth it sent, or nothing if that must wait for room.
+    /// Returns how many groups' worth it encoded, or nothing if the news must wait for room.
     fn serve(&mut self, world: &mut World, peer: Peer, is_next: bool) -> Option<usize> {
-        let has_room = is_next && self.has_room();
-        let is_due = |it: &&mut Subscriber| {
-            it.sent < world.state.map.epoch && it.awaits.is_none() && world.now - it.polled < LAPSE
-        };
+        let is_due =
+            |it: &&mut Subscriber| it.sent < world.state.map.epoch && world.now - it.polled < LAPSE;
         let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_due) else {
             return Some(
                 self.subscribers.get_mut(&peer).map_or(0, |it| it.send_roles(world, peer)),
             );
         };
-        let size = match next_edition(world, subscriber.sent, &mut self.editions) {
-            Some(print) => subscriber.send_edition(world, peer, print, has_room)?,
-            None if has_room || world.history.is_little_after(subscriber.sent) => {
-                subscriber.send_plainly(world, peer)
-            }
-            None => return None,
-        };
+        let has_room = is_next && self.transfers.has_room();
+        if !has_room && !world.history.is_little_after(subscriber.sent) {
+            return None;
+        }
         subscriber.last_served = world.now;
+        if let Some(pack) = next_pack(world, subscriber.sent, &mut self.transfers) {
+            world.outbox.push_back((peer, Message::Map(MapMessage::Packed(pack.bytes.clone()))));
+            subscriber.sent = pack.epoch;
+            let bytes = pack.bytes.size();
+            self.transfers.note_sent(bytes);
+            return Some(1);
+        }
+        let size = subscriber.send_plainly(world, peer);
         if size >= LARGE_NEWS {
-            self.in_flight.push_back((world.now, peer, subscriber.sent, size));
+            self.transfers.note_sent(size * BYTES_FOR_EACH_GROUP);
         }
         Some(size)
     }
@@ -299,43 +262,19 @@ fn is_in_trouble(state: &State, node: NodeId) -> bool {
         || state.cuts.iter().chain(&state.detours).any(|(_, to)| *to == node)
 }
 
-/// The edition that follows `sent`, if what follows is so large.
-fn next_edition<'a>(
-    world: &World,
-    sent: Epoch,
-    editions: &'a mut Editions,
-) -> Option<&'a mut Fingerprint> {
+/// What follows `sent`, if that is worth packing.
+fn next_pack<'a>(world: &World, sent: Epoch, transfers: &'a mut Transfers) -> Option<&'a Pack> {
     let map = &world.state.map;
     match world.history.after(sent) {
         Some(mut deltas) => {
-            let large = deltas.next().filter(|delta| is_worth_printing(map, weight(delta)));
-            large.map(|delta| editions.delta(world, delta))
+            let large = deltas.next().filter(|delta| is_worth_packing(map, weight(delta)));
+            large.map(|delta| transfers.pack_delta(world, delta))
         }
-        None => is_worth_printing(map, size_of_whole(map)).then(|| editions.whole(world)),
+        None => is_worth_packing(map, size_of_whole(map)).then(|| transfers.pack_whole(world)),
     }
 }
 
 impl Subscriber {
-    fn send_edition(
-        &mut self,
-        world: &mut World,
-        peer: Peer,
-        print: &mut Fingerprint,
-        has_room: bool,
-    ) -> Option<usize> {
-        let source = if self.was_let_down { Source::Leader } else { print.source(world, peer) };
-        let (message, size) = match source {
-            Source::Holder(referral) => (MapMessage::Referral(referral), 1),
-            Source::Neighbour => return Some(0),
-            Source::Leader if has_room => (MapMessage::Edition(print.edition.clone()), print.size),
-            Source::Leader => return None,
-        };
-        print.note_fetch(world, peer);
-        world.outbox.push_back((peer, Message::Map(message)));
-        (self.sent, self.awaits) = (print.title.epoch, Some(print.title));
-        Some(size)
-    }
-
     fn send_roles(&mut self, world: &mut World, peer: Peer) -> usize {
         let state = world.state;
         let mut groups = std::mem::take(&mut self.owed_roles);
@@ -368,7 +307,7 @@ impl Subscriber {
             return size_of_whole(map);
         };
         let mut size = 0;
-        for delta in deltas.take_while(|delta| !is_worth_printing(map, weight(delta))) {
+        for delta in deltas.take_while(|delta| !is_worth_packing(map, weight(delta))) {
             send(MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch)));
             (self.sent, size) = (delta.epoch, size + weight(delta));
         }

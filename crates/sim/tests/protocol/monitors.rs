@@ -89,7 +89,7 @@ fn and_across_a_split_and_changes_of_role() {
     s.take_back(outsider);
     s.run_for(seconds(1));
     let route = Route::between(s.leader().expect("there is one"), primary);
-    for kind in ["Summary", "Whole", "Edition", "Archive"] {
+    for kind in ["Summary", "Whole", "Packed", "Archive"] {
         s.lose(route.only(kind));
     }
     s.add_node();
