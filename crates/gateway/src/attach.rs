@@ -223,6 +223,17 @@ impl Gateway {
         }
     }
 
+    /// The leader has answered, so what was put off while it was late need not wait so long.
+    pub(crate) fn shorten_waits(&mut self, now: Time) {
+        let (soon, volumes) = (self.lane.session.ask_again_at(now), &mut self.lane.volumes);
+        for (_, volume) in &mut volumes.all {
+            let dues = [&mut volume.due].into_iter().chain(volume.presence.due_mut());
+            for due in dues.filter(|due| **due > soon) {
+                (*due, volumes.due) = (soon, volumes.due.min(soon));
+            }
+        }
+    }
+
     fn accept_offer(&mut self, now: Time, slot: VolumeSlot) {
         let volume = &mut self.lane.volumes.all[slot.0];
         let Some(offered) = &volume.offered else { return };
@@ -305,7 +316,7 @@ impl Gateway {
             _ if now < volume.due || volume.offered.is_some() => return,
             _ => {}
         }
-        volume.due = now + ASK_AGAIN;
+        volume.due = self.lane.session.ask_again_at(now);
         let message = match volume.state {
             State::Attaching(ref request) => {
                 let resumes = volume.opening.iter().filter(|it| it.key == request.key).find_map(

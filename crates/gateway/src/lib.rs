@@ -330,6 +330,7 @@ impl Gateway {
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
                 self.lane.session.handle_renewed(now, Time(sent), lease);
+                self.shorten_waits(now);
             }
             ToGateway::Ended { .. } => self.end_incarnation(now),
             ToGateway::Attached { token, result, .. } => self.handle_attached(now, token, result),

@@ -15,7 +15,6 @@ use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 use crate::Gateway;
 use crate::catalogue::Topic;
 use crate::guest::{ClientId, Opener, Ticket};
-use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
 use crate::volume::Volume;
 
@@ -38,6 +37,11 @@ struct UnderWay {
 }
 
 impl Presence {
+    /// When the report that is under way is to be repeated.
+    pub fn due_mut(&mut self) -> Option<&mut Time> {
+        self.under_way.as_mut().map(|it| &mut it.due)
+    }
+
     /// Whether the monitors would count this client as lost if the lane died, or need not.
     pub fn covers(&self, client: ClientId) -> bool {
         self.origins.get(&client).is_none_or(|origin| {
@@ -156,10 +160,11 @@ impl Gateway {
             let token = self.lane.next_number();
             self.lane.volumes[slot].presence.under_way = Some(UnderWay { token, report, due: now });
         }
+        let again = self.lane.session.ask_again_at(now);
         let Some(under_way) = &mut self.lane.volumes[slot].presence.under_way else { return };
         let is_due = under_way.due <= now;
         if is_due {
-            under_way.due = now + ASK_AGAIN;
+            under_way.due = again;
         }
         let (token, due, report) = (under_way.token, under_way.due, under_way.report.clone());
         if is_due {

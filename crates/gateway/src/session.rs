@@ -2,6 +2,9 @@
 //!
 //! The lease is counted from when its renewal was sent, so it ends here before it ends at the
 //! monitor. One lease covers every volume that the incarnation holds exclusively.
+//!
+//! Renewals also time the leader. One that is late is not helped by hearing everything twice, so the
+//! lane repeats itself only as often as answers come.
 
 use std::time::Duration;
 
@@ -11,6 +14,10 @@ use ballast_wire::control::FromGateway;
 
 /// How soon anything that the monitor has not answered is said again.
 pub const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// While none is answered, a leader hears no more renewals than it does when all is well.
+const MAX_RENEWAL_GAP: Duration = Duration::from_millis(500);
+/// The same for the many requests about volumes.
+const MAX_REQUEST_GAP: Duration = Duration::from_secs(2);
 /// So that a few renewals can be lost, or a leader elected, before the lease runs out.
 const RENEWALS_PER_LEASE: u32 = 6;
 
@@ -24,6 +31,10 @@ pub struct Session {
     checksum_key: ChecksumKey,
     lease_ends: Time,
     due: Time,
+    last_sent: Time,
+    /// How long the last answer took, and since when the next has been owed.
+    round_trip: Duration,
+    unanswered_since: Option<Time>,
 }
 
 impl Session {
@@ -38,6 +49,9 @@ impl Session {
             checksum_key,
             lease_ends: Time(0),
             due: Time(0),
+            last_sent: Time(0),
+            round_trip: Duration::ZERO,
+            unanswered_since: None,
         }
     }
 
@@ -69,6 +83,7 @@ impl Session {
         if is_awaited {
             (self.incarnation, self.checksum_key, self.due) =
                 (Some(incarnation), checksum_key, now);
+            self.unanswered_since = None;
         }
         is_awaited
     }
@@ -82,7 +97,9 @@ impl Session {
     pub fn handle_renewed(&mut self, now: Time, sent: Time, lease: Duration) {
         if sent <= now && sent + lease > self.lease_ends {
             self.lease_ends = sent + lease;
-            self.due = sent + lease / RENEWALS_PER_LEASE;
+            // Counted from the last that was sent, or each late answer would prompt one more.
+            self.due = self.last_sent.max(sent) + lease / RENEWALS_PER_LEASE;
+            (self.round_trip, self.unanswered_since) = (now - sent, None);
         }
     }
 
@@ -100,11 +117,22 @@ impl Session {
         self.due = Time(0);
     }
 
+    /// When to repeat a request about a volume that is sent `now`.
+    pub fn ask_again_at(&self, now: Time) -> Time {
+        now + (self.lateness(now) * 2).clamp(ASK_AGAIN, MAX_REQUEST_GAP)
+    }
+
+    fn lateness(&self, now: Time) -> Duration {
+        self.unanswered_since.map_or(self.round_trip, |since| self.round_trip.max(now - since))
+    }
+
     pub fn poll_transmit(&mut self, now: Time) -> Option<FromGateway> {
         if now < self.due {
             return None;
         }
-        self.due = now + ASK_AGAIN;
+        self.due = now + self.lateness(now).clamp(ASK_AGAIN, MAX_RENEWAL_GAP);
+        self.last_sent = now;
+        self.unanswered_since.get_or_insert(now);
         Some(match self.incarnation {
             None => FromGateway::Boot {
                 nonce: self.nonce,

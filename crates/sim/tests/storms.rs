@@ -7,7 +7,9 @@ use std::time::Duration;
 use ballast_map::NodeId;
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Cut, Route, Spec, Traffic, gateway, millis, seconds};
+use ballast_sim::world::{
+    Cluster, ConnectionState, Cut, Route, Spec, Traffic, gateway, millis, seconds,
+};
 
 const MACHINES: u32 = 12;
 
@@ -137,4 +139,21 @@ fn in_a_cold_start_everyone_has_the_map_soon_though_nobody_passes_it_on() {
 fn a_cold_start_over_a_slow_link_needs_only_one_leader() {
     let (took, leaders) = restart_all(Some(30_000_000));
     assert!(took < seconds(4) && leaders == 1, "{took:?}, with {leaders} leaders");
+}
+
+#[test]
+fn gateways_do_not_flood_a_late_leader_with_what_it_has_yet_to_answer() {
+    const VOLUMES: u64 = 40;
+    let mut cluster = Cluster::serving(Spec { monitors: 1, gateways: 1, ..nodes(6) });
+    let names: Vec<_> = (0..VOLUMES).map(|number| format!("disk-{number}")).collect();
+    names.iter().for_each(|name| cluster.create_volume(name, 1 << 20, false));
+    let leader = cluster.leader().expect("there is a leader");
+    cluster.network.path(leader, gateway(0)).delay = millis(450);
+    cluster.run_for(seconds(3));
+    cluster.traffic = Traffic::default();
+    let guests: Vec<_> = names.iter().map(|name| cluster.connect(gateway(0), name)).collect();
+    cluster.run_for(seconds(4));
+    assert!(guests.iter().all(|it| *cluster.state_of(*it) == ConnectionState::Open));
+    let [renewals, attaches] = ["Renew", "Attach"].map(|it| cluster.traffic.by_kind[it].messages);
+    assert!(renewals <= 12 && attaches == VOLUMES, "{renewals} renewals, {attaches} attaches");
 }
