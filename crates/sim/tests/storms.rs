@@ -157,3 +157,51 @@ fn gateways_do_not_flood_a_late_leader_with_what_it_has_yet_to_answer() {
     let [renewals, attaches] = ["Renew", "Attach"].map(|it| cluster.traffic.by_kind[it].messages);
     assert!(renewals <= 12 && attaches == VOLUMES, "{renewals} renewals, {attaches} attaches");
 }
+
+fn reminders(cluster: &Cluster) -> u64 {
+    cluster.traffic.by_kind.get("Reminder").map_or(0, |it| it.messages)
+}
+
+/// Restarts every node, and waits until the gateway's map has them back.
+fn restart_nodes(cluster: &mut Cluster) {
+    let all: Vec<_> = cluster.nodes().collect();
+    let lives = |cluster: &Cluster| -> Vec<_> {
+        let map = cluster.gateway(gateway(0)).expect("it is up").map();
+        map.nodes.values().map(|it| it.incarnation).collect()
+    };
+    let last = lives(cluster).into_iter().max();
+    all.iter().for_each(|node| cluster.power_off(*node));
+    all.iter().for_each(|node| cluster.start(*node));
+    cluster.traffic = Traffic::default();
+    let began = cluster.now();
+    while lives(cluster).into_iter().min() <= last {
+        assert!(cluster.now() - began < seconds(10), "the nodes do not come back");
+        cluster.run_for(millis(10));
+    }
+}
+
+#[test]
+fn a_gateway_reminds_no_node_that_started_before_it_had_any_volume() {
+    let mut cluster = Cluster::serving(Spec { gateways: 1, ..nodes(12) });
+    cluster.create_volume("disk", 1 << 20, false);
+    restart_nodes(&mut cluster);
+    cluster.open(gateway(0), "disk");
+    cluster.run_for(seconds(2));
+    assert_eq!(reminders(&cluster), 0);
+}
+
+#[test]
+fn reminders_without_proofs_go_a_few_at_a_time_and_reach_every_node() {
+    let mut cluster = Cluster::serving(Spec { gateways: 1, racks: MACHINES, ..nodes(240) });
+    cluster.create_volume("disk", 1 << 20, false);
+    cluster.open(gateway(0), "disk");
+    restart_nodes(&mut cluster);
+    let mut before = 0;
+    for _ in 0..40 {
+        let step = reminders(&cluster) - before;
+        assert!(step <= 64, "{step} reminders in 100 ms");
+        before += step;
+        cluster.run_for(millis(100));
+    }
+    assert!(cluster.traffic.by_kind["Reminded"].messages >= 240);
+}

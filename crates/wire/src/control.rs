@@ -732,6 +732,8 @@ pub struct LanePast {
     pub incarnation: Incarnation,
     /// No proof of theirs comes from a later map than this.
     pub epoch: Epoch,
+    /// They have held a volume lately, so any node that starts will wait for the lane.
+    pub is_writer: bool,
     /// The nodes that may be waiting for its [`Reminder`](crate::client::Reminder).
     pub awaited_by: Vec<NodeId>,
 }

@@ -1,12 +1,14 @@
 //! Showing the lane's proofs, and those that the process before has left, to nodes that have restarted.
 //!
 //! Such a node lets nobody else read this lane's volumes until it has had a reminder. So it is sent one
-//! even if there is no proof to show, and again until it answers.
+//! even if there is no proof to show, and again until it answers. Proofs go at once. Reminders without
+//! any go a few at a time, since after a power cut every lane owes one to every node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{Epoch, Incarnation, Map, NodeId, Peer, Time};
+use ballast_cast::Cast;
+use ballast_map::{Epoch, Incarnation, Map, NodeId, Peer, Time, mix};
 use ballast_wire::Message;
 use ballast_wire::client::Reminder;
 use ballast_wire::control::LanePast;
@@ -19,6 +21,9 @@ use crate::lane::Lane;
 
 /// The first and longest waits for an answer.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+/// How many reminders without proofs go in one step. That reaches 1,500 nodes in half of their wait.
+const BARE_IN_STEP: usize = 32;
+const STEP: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Reminders {
@@ -35,6 +40,11 @@ pub struct Reminders {
     owed: BTreeSet<NodeId>,
     /// Nobody waits for a lane that has never had a volume.
     is_awaited: bool,
+    /// Nor does a node that started before the lane, in this life or an earlier one, had any.
+    was_writer: bool,
+    /// Those with no proof to be shown whose turn has yet to come, and when the next step may be.
+    bare: Vec<NodeId>,
+    next_step: Time,
     /// When to send next, and how long to wait after that.
     due: Option<(Time, Duration)>,
     pub relays: Relays,
@@ -53,6 +63,7 @@ impl Reminders {
                 left.proofs.clear();
             }
         }
+        self.was_writer |= past.is_writer;
         self.is_awaited |= !past.awaited_by.is_empty();
         self.owed.extend(past.awaited_by);
         self.hurry();
@@ -62,7 +73,7 @@ impl Reminders {
         let before = self.last_boot.0;
         for (&node, info) in map.nodes.iter().filter(|(_, info)| info.incarnation > before) {
             self.last_boot = (self.last_boot.0.max(info.incarnation), map.epoch);
-            if self.past_epoch.is_some() && info.incarnation > self.incarnation {
+            if self.may_be_listed() && info.incarnation > self.incarnation {
                 self.owed.insert(node);
                 self.hurry();
             }
@@ -79,13 +90,22 @@ impl Reminders {
             self.relays.handle_answer(node);
         }
         if self.owed.is_empty() {
-            (self.inherited, self.due) = Default::default();
+            (self.inherited, self.due, self.bare) = Default::default();
         }
     }
 
     pub fn poll_timeout(&self) -> Time {
+        if self.bare.is_empty() { self.next_round() } else { self.next_round().min(self.next_step) }
+    }
+
+    fn next_round(&self) -> Time {
         let due = self.due.filter(|_| self.is_awaited && self.left.is_none());
         due.map_or(Time::NEVER, |(due, _)| due)
+    }
+
+    /// Whether a node that starts now may be told to wait for this lane.
+    fn may_be_listed(&self) -> bool {
+        self.past_epoch.is_some() && (self.is_awaited || self.was_writer)
     }
 
     pub fn has_inherited(&self) -> bool {
@@ -106,7 +126,9 @@ impl Reminders {
         self.inherited = left.proofs.into_iter().filter(is_good).collect();
         self.is_awaited |= !self.inherited.is_empty();
         let started_after = |boot| map.nodes.iter().filter(move |it| it.1.incarnation > boot);
-        self.owed.extend(started_after(self.incarnation).map(|(node, _)| *node));
+        if self.may_be_listed() {
+            self.owed.extend(started_after(self.incarnation).map(|(node, _)| *node));
+        }
         for kept in &self.inherited {
             for proof in kept.for_each_child(map) {
                 groups.acknowledge(proof, kept.last_boot, Epoch(0));
@@ -120,13 +142,41 @@ impl Reminders {
     }
 
     fn send(&mut self, lane: &mut Lane, now: Time, groups: &Groups) {
-        let Some((_, wait)) = self.due.filter(|_| now >= self.poll_timeout()) else { return };
-        let map = lane.feed.map();
+        if now < self.poll_timeout() {
+            return;
+        }
+        let mut lists = self.lists(lane.feed.map(), groups);
+        if let Some((_, wait)) = self.due.filter(|_| now >= self.next_round()) {
+            self.due = (!lists.is_empty()).then_some((now + wait, REPEAT.1.min(wait * 2)));
+            if !lists.is_empty() {
+                self.relays.handle_round(lane, now, &lists);
+            }
+            for (node, proofs) in lists.extract_if(.., |_, proofs| !proofs.is_empty()) {
+                send_reminder(lane, node, proofs);
+            }
+            if self.bare.is_empty() {
+                // Each lane has an order of its own, or all would come to a node at the same moment.
+                self.bare.extend(lists.keys());
+                self.bare.sort_by_key(|node| mix(mix(self.incarnation.0) ^ u64::from(node.0)));
+            }
+        }
+        self.bare.retain(|node| lists.contains_key(node));
+        if now >= self.next_step && !self.bare.is_empty() {
+            let step = self.bare.split_off(self.bare.len().saturating_sub(BARE_IN_STEP));
+            // A lone node that has restarted need not wait behind another.
+            self.next_step = now + STEP * step.len().clamped::<u32>() / BARE_IN_STEP.clamped();
+            for (node, proofs) in step.into_iter().filter_map(|node| lists.remove_entry(&node)) {
+                send_reminder(lane, node, proofs);
+            }
+        }
+    }
+
+    /// The proofs to show to each live node that is owed a reminder.
+    fn lists(&self, map: &Map, groups: &Groups) -> BTreeMap<NodeId, Vec<Proof>> {
         let alive = self.owed.iter().filter(|node| map.is_alive(**node));
         let mut lists: BTreeMap<_, _> = alive.map(|node| (*node, Vec::new())).collect();
-        self.due = (!lists.is_empty()).then_some((now + wait, REPEAT.1.min(wait * 2)));
         if lists.is_empty() {
-            return;
+            return lists;
         }
         let all = groups.proofs().chain(self.inherited.iter().copied());
         for proof in all.flat_map(|kept| kept.for_each_child(map)) {
@@ -135,15 +185,16 @@ impl Reminders {
                 list.into_iter().for_each(|list| list.push(proof));
             }
         }
-        let (epoch, group_bits) = (map.epoch, map.group_bits());
         lists.values_mut().for_each(|proofs| proofs.truncate(Reminder::MAX_PROOFS));
-        self.relays.handle_round(lane, now, &lists);
-        for (node, proofs) in lists {
-            let incarnation = lane.feed.map().nodes[&node].incarnation;
-            let reminder = Reminder { incarnation, epoch, group_bits, proofs };
-            lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
-        }
+        lists
     }
+}
+
+fn send_reminder(lane: &mut Lane, node: NodeId, proofs: Vec<Proof>) {
+    let map = lane.feed.map();
+    let (incarnation, epoch) = (map.nodes[&node].incarnation, map.epoch);
+    let reminder = Reminder { incarnation, epoch, group_bits: map.group_bits(), proofs };
+    lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
 }
 
 /// A summary may be out of date about who acts in the group, but not about these.

@@ -49,6 +49,7 @@ impl State {
         LanePast {
             incarnation: self.gateways[&lane].previous,
             epoch: self.map.epoch,
+            is_writer,
             awaited_by: self.nodes.keys().copied().filter(is_waiting).collect(),
         }
     }
