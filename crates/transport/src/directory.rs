@@ -1,9 +1,13 @@
-//! The nodes' secrets, at a monitor, so that one TLS link gives a peer its tickets for every node.
+//! The nodes' secrets, at a monitor, so that one TLS link gives a peer all its tickets.
+//!
+//! A lane may use any node, and is given every ticket. A node has only a few hundred neighbours, and is
+//! given those that it names.
 //!
 //! It is only a cache, and is kept in memory alone. A peer that finds nothing here asks the node.
 //!
 //! When a node restarts, its new ticket travels ahead of the next message for each peer. So it
-//! arrives before the map that brings the node back, and no request waits for a monitor.
+//! arrives before the map that brings the node back, and no request waits for a monitor. Only nodes that
+//! start together are not told of each other, or a cold start would be news to everyone about everyone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +20,7 @@ use crate::cipher::ticket_key;
 use crate::packet::Name;
 
 /// The most nodes that one question may name.
-pub(crate) const MAX_WANTED: usize = 16;
+pub(crate) const MAX_WANTED: usize = 1024;
 
 /// A question costs more to answer than to ask. So a credential pays this for each, from its savings.
 const PRICE: Duration = Duration::from_millis(1);
@@ -38,6 +42,8 @@ struct Deposit {
     secret: Secret,
     node_serial: u64,
     version: u64,
+    /// It took the place of an earlier one.
+    is_restart: bool,
 }
 
 /// A node or a lane that has a link to this monitor.
@@ -48,12 +54,14 @@ struct Holder {
     answered: u64,
     /// And the news up to this one.
     told: u64,
+    /// A node that had only just started when it made this link, and so had no tickets.
+    is_new_node: bool,
 }
 
 impl Holder {
     fn tickets<'a>(
         &self,
-        is_answer: bool,
+        unknown: Vec<NodeId>,
         deposits: impl Iterator<Item = (&'a NodeId, &'a Deposit)>,
     ) -> KeyMessage {
         let issue = |(&node, &Deposit { secret, node_serial, .. }): (_, &Deposit)| {
@@ -61,7 +69,7 @@ impl Holder {
             Ticket { node, node_serial, secret: secret.id, key }
         };
         let tickets = deposits.map(issue).collect();
-        KeyMessage::Tickets { is_answer, holder_serial: self.serial, tickets }
+        KeyMessage::Tickets { unknown, holder_serial: self.serial, tickets }
     }
 }
 
@@ -69,7 +77,7 @@ impl Directory {
     /// Some message has come from `peer`, which showed the certificate `serial`.
     pub fn hear(&mut self, peer: Peer, serial: u64) {
         if let Some(name) = Name::of(peer) {
-            let new = Holder { name, serial, answered: 0, told: self.version };
+            let new = Holder { name, serial, answered: 0, told: self.version, is_new_node: false };
             self.holders.entry(peer).or_insert(new).serial = serial;
         }
     }
@@ -80,25 +88,35 @@ impl Directory {
         match (from, message) {
             (Peer::Node(node), KeyMessage::Deposit { secret, is_new }) => {
                 self.version += 1;
-                let deposit = Deposit { secret, node_serial: holder.serial, version: self.version };
+                holder.is_new_node = is_new;
+                let (node_serial, is_restart) = (holder.serial, self.deposits.contains_key(&node));
+                let deposit = Deposit { secret, node_serial, version: self.version, is_restart };
                 if let Some(old) = self.deposits.insert(node, deposit) {
                     self.news.remove(&old.version);
                 }
                 self.news.extend(is_new.then_some((self.version, node)));
                 None
             }
-            (_, KeyMessage::Want(nodes)) if nodes.len() <= MAX_WANTED => {
+            (_, KeyMessage::Want(mut nodes)) if nodes.len() <= MAX_WANTED => {
                 let paid_at = self.paid_at.entry(from.credential()).or_default();
                 if *paid_at - now >= MAX_SAVINGS {
                     return None;
                 }
                 *paid_at = now.max(*paid_at) + PRICE;
+                nodes.sort_unstable();
+                nodes.dedup();
+                let unknown = nodes.iter().filter(|node| !self.deposits.contains_key(node));
+                let unknown = unknown.copied().collect();
+                if let Peer::Node(_) = from {
+                    let named = nodes.iter().filter_map(|node| self.deposits.get_key_value(node));
+                    return Some(holder.tickets(unknown, named));
+                }
                 let known = holder.answered;
                 (holder.answered, holder.told) = (self.version, self.version);
                 let is_due = |(node, deposit): &(&NodeId, &Deposit)| {
-                    deposit.version > known || nodes.contains(node)
+                    deposit.version > known || nodes.binary_search(node).is_ok()
                 };
-                Some(holder.tickets(true, self.deposits.iter().filter(is_due)))
+                Some(holder.tickets(unknown, self.deposits.iter().filter(is_due)))
             }
             _ => None,
         }
@@ -108,9 +126,11 @@ impl Directory {
     pub fn take_news(&mut self, peer: Peer) -> Option<KeyMessage> {
         let holder = self.holders.get_mut(&peer)?;
         let told = std::mem::replace(&mut holder.told, self.version);
-        let mut nodes = self.news.range(told + 1..).map(|(_, node)| node).peekable();
-        nodes.peek()?;
-        Some(holder.tickets(false, nodes.filter_map(|node| self.deposits.get_key_value(node))))
+        let nodes = self.news.range(told + 1..).map(|(_, node)| node);
+        let deposits = nodes.filter_map(|node| self.deposits.get_key_value(node));
+        let mut news = deposits.filter(|(_, it)| it.is_restart || !holder.is_new_node).peekable();
+        news.peek()?;
+        Some(holder.tickets(Vec::new(), news))
     }
 
     pub fn handle_link_loss(&mut self, peer: Peer) {
@@ -128,8 +148,38 @@ impl Directory {
 #[cfg(test)]
 mod tests {
     use ballast_map::GatewayId;
+    use ballast_wire::keys::Key;
 
     use super::*;
+
+    /// The node starts, and makes a link.
+    fn start(directory: &mut Directory, node: u32) {
+        let (from, secret) = (Peer::Node(NodeId(node)), Secret { id: 1, key: Key([0; 16]) });
+        directory.handle_link_loss(from);
+        directory.hear(from, 1);
+        directory.handle(Time(0), from, KeyMessage::Deposit { secret, is_new: true });
+    }
+
+    fn named(message: Option<KeyMessage>) -> Vec<u32> {
+        let Some(KeyMessage::Tickets { tickets, .. }) = message else { return Vec::new() };
+        tickets.iter().map(|ticket| ticket.node.0).collect()
+    }
+
+    #[test]
+    fn in_a_cold_start_a_node_gets_only_the_tickets_that_it_names_and_later_those_of_restarts() {
+        let (mut directory, node) = (Directory::default(), Peer::Node(NodeId(0)));
+        (0..1500).for_each(|node| start(&mut directory, node));
+        assert_eq!(named(directory.take_news(node)), []);
+        let want = KeyMessage::Want((100..400).map(NodeId).collect());
+        assert_eq!(named(directory.handle(Time(0), node, want)), Vec::from_iter(100..400));
+        start(&mut directory, 200);
+        assert_eq!(named(directory.take_news(node)), [200]);
+
+        let lane = Peer::Gateway(GatewayId { number: 1, lane: 0 });
+        directory.hear(lane, 1);
+        let want = KeyMessage::Want(vec![NodeId(7)]);
+        assert_eq!(named(directory.handle(Time(0), lane, want)).len(), 1500);
+    }
 
     #[test]
     fn a_gateway_s_lanes_share_one_ration_of_questions() {

@@ -1,7 +1,7 @@
 //! The keys of a node or a lane: its own secret, its tickets for nodes, and how it gets more.
 //!
-//! A missing ticket is asked of a monitor, whose one answer brings every node's. Only if that fails
-//! is it asked of the node itself, so the monitors stay off the data path. That takes a TLS
+//! A missing ticket is asked of a monitor, whose one answer brings a lane every node's. Only if that
+//! fails is it asked of the node itself, so the monitors stay off the data path. That takes a TLS
 //! handshake, so it is done for a few nodes at a time.
 //!
 //! In a cold start every node wants hundreds at once, and the leader takes seconds to answer them all.
@@ -185,11 +185,17 @@ impl Keys {
         match message {
             KeyMessage::Want(_) => self.issue(from, serial),
             KeyMessage::Deposit { .. } => {}
-            KeyMessage::Tickets { is_answer, holder_serial, tickets } => {
+            KeyMessage::Tickets { unknown: mut answered, holder_serial, tickets } => {
+                answered.extend(tickets.iter().map(|ticket| ticket.node));
                 let accept = |ticket| self.accept(from, serial, holder_serial, ticket);
                 let arrived = tickets.into_iter().filter_map(accept).collect();
-                if is_answer && matches!(from, Peer::Monitor(_)) {
-                    self.stop_waiting_for_monitor(Stage::AwaitingStep);
+                // The monitor has no better ticket for these. Others may be in its next answer.
+                for node in answered.iter().filter(|_| matches!(from, Peer::Monitor(_))) {
+                    if let Some(want) = self.wanted.get_mut(node)
+                        && let Stage::AskedMonitor(_) = want.stage
+                    {
+                        (want.stage, self.due) = (Stage::AwaitingStep, Time(0));
+                    }
                 }
                 return arrived;
             }
@@ -203,7 +209,7 @@ impl Keys {
             let key = ticket_key(&secret, holder, holder_serial);
             // The holder takes our serial from the link.
             let tickets = vec![Ticket { node, node_serial: 0, secret: secret.id, key }];
-            self.send(to, KeyMessage::Tickets { is_answer: true, holder_serial, tickets });
+            self.send(to, KeyMessage::Tickets { unknown: Vec::new(), holder_serial, tickets });
         }
     }
 

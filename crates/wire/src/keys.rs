@@ -15,16 +15,16 @@ pub enum KeyMessage {
         /// It was drawn moments ago, so nobody has a ticket from it yet.
         is_new: bool,
     },
-    /// Asks a node for its ticket. A monitor answers with the tickets of these nodes, and of all
-    /// whose secrets it has been given since it last answered on this link.
+    /// Asks a node for its ticket. A monitor answers with the tickets of these nodes, and for a
+    /// lane, of all whose secrets it has been given since it last answered on this link.
     Want(Vec<NodeId>),
     /// Answers [`KeyMessage::Want`], or brings news from a monitor of nodes that have restarted.
     Tickets {
-        /// Which of the two it is.
-        is_answer: bool,
+        /// The nodes that were asked about, and whose secrets the monitor lacks.
+        unknown: Vec<NodeId>,
         /// The certificate that the asker showed. The tickets end when it is revoked.
         holder_serial: u64,
-        /// A node whose secret the sender lacks is left out.
+        /// For the others.
         tickets: Vec<Ticket>,
     },
 }

@@ -154,3 +154,15 @@ fn a_gateway_s_stuck_lanes_cost_only_that_gateway_its_queues() {
     rig.run_for(millis(1000));
     assert_eq!(rig.received(LANE).len(), 12);
 }
+
+#[test]
+fn a_node_that_meets_its_neighbours_one_after_another_shakes_hands_with_none() {
+    let others: Vec<_> = (2..102).map(node).collect();
+    let mut rig = Rig::new(1, &[&others[..], &[A]].concat());
+    for peer in &others {
+        rig.send(A, *peer, Message::Ping { token: 1 });
+        rig.take_turn(A);
+    }
+    rig.run_for(millis(1000));
+    assert_eq!((rig.received(A).len(), rig.counters(A).handshakes), (100, 0));
+}
