@@ -123,7 +123,10 @@ impl Monitor {
             Self::Restore(restore) => {
                 let renamed = restore.run()?;
                 let mut advice =
-                    "Restored. Start every monitor, the others with empty state.".to_owned();
+                    "Restored. Start every monitor, the others with empty state.\n\
+                    Any gateway may have lost clients since the backup, so a volume's next change bars \
+                    the others from its bare name. Run `ballast volume forget-guests NAME` for each \
+                    volume that you know has no old VM.".to_owned();
                 if !renamed.is_empty() {
                     advice += &format!(
                         "\nThese volumes were renamed after the backup, and their last names are \

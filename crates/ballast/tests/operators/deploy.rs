@@ -194,6 +194,8 @@ fn nor_does_one_from_a_fast_clock() {
     let mut header = String::new();
     for number in [1, 2] {
         assert_eq!(roll_back(number, &header).0, 200);
+        // Restored monitors cannot know that it had no guest.
+        cluster.run("volume forget-guests disk").unwrap();
         io(&uri, "read -P 0 0 1M");
         io(&uri, "write -P 1 0 1M");
         assert!(restore(&cluster, "backup").status().unwrap().success());
