@@ -38,6 +38,9 @@ A process's start time is not kept. If its number has been reused, the bar only 
 - *The peer of a vhost socket is QEMU.* After a restart it is the keeper, whose death proves nothing. The process is taken from the front end's own socket, which the keeper passes on.
 - *A reload is a crash.* It is to the monitors, so every reload would have barred its gateway at the next rollback. The new program now takes the loss back if as many clients have come through as the old one had.
 - *Any release by libvirt's hook lifts the bar.* libvirt also releases a domain that has failed to start, while the stale one may still run. Only the release of the domain that had the volume counts.
+- *A first write is soon enough.* It is between bare names. But an independent reading found that a lost VM could come back as a reader between a forced attach and its successor's first write.
+  It then kept the volume from the successor, or outstayed it and wrote. So an attachment bars the losers as soon as the volume is its own.
+- *Only a client that is on record can be stale.* The same reading found a restored domain that is evicted before its QEMU has connected. An evicted domain now bars its gateway in any case.
 - *A bar can be kept in the nodes' list of rewrites.* Each migration raises one, which would have made backups too old to restore. Bars share the attachments' limit instead.
 - *The seeds' faults would produce stale guests.* In 150 seeds none was barred. With a third of the hang-ups made into failures, a lost guest was barred in 65 of 400 seeds, and one was let back in 235.
 

@@ -185,6 +185,7 @@ impl State {
             attachments.saved = Saved::Outdated;
         }
         attachments.standing.insert(number, new);
+        self.bar_for_owner(id, number);
         self.note_attachment(id, number);
         number
     }
@@ -235,6 +236,7 @@ impl State {
             attachments.saved = Saved::Outdated;
         }
         self.revise_doors(id);
+        self.bar_for_owner(id, number);
         self.note_attachment(id, number);
         self.review_sides(id);
     }

@@ -138,6 +138,17 @@ impl State {
         }
     }
 
+    /// If the volume is now this attachment's, its lost clients have been replaced, whether or not it
+    /// writes. One that came back even as a reader would keep the volume from it, or outstay it.
+    pub(super) fn bar_for_owner(&mut self, id: VolumeId, number: u64) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        let attachment = &volume.attachments.standing[&number];
+        if attachment.is_owner() && !volume.is_shared() {
+            let own = attachment.gateway.filter(|_| attachment.is_domain);
+            self.bar_losers(&volume.name.clone(), own.map_or(Changer::Other, Changer::Bare));
+        }
+    }
+
     /// The volume's name and its snapshots' are about to lead elsewhere, or nowhere.
     pub(super) fn bar_family(&mut self, volume: &str) {
         for name in family(&self.bars.lost, volume).into_iter().chain([volume.to_owned()]) {
@@ -160,7 +171,11 @@ impl State {
         let name = self.catalogue.get(id).expect("it is in the catalogue").name.clone();
         let lane = |lane| (id, GatewayId { number: gateway, lane });
         let present = self.bars.present.range(lane(0)..=lane(u8::MAX));
-        let present: Origins = present.flat_map(|(_, (_, origins))| origins).copied().collect();
+        let present = present.flat_map(|(_, (_, origins))| origins).copied();
+        // A domain may have old memory, and be yet to connect.
+        let boot = self.lanes_of(gateway).find_map(|(lane, _)| self.gateways[&lane].machine_boot);
+        let present: Origins =
+            present.chain(domain.map(|_| Origin { boot, identity: None })).collect();
         let gateway = self.name_of_gateway(gateway);
         let mut is_new = false;
         self.bars.edit(&name, &gateway, |lost| {

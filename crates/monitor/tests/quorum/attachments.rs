@@ -5,7 +5,6 @@ use ballast_monitor::admin::{AttachMode, Error, Query, Reply, Request, VolumeOrd
 use ballast_wire::control::{
     AttachError, DomainStep, DoorRequest, FromGateway, Grant, ToGateway, Writer,
 };
-use ballast_wire::origin::{ClientReport, Origin};
 
 use crate::harness::Quorum;
 use crate::leases::{Gateway, cluster, order};
@@ -257,9 +256,8 @@ fn a_replaced_domain_bars_its_gateway_until_it_is_released_or_a_domain_starts_th
         [("other", Release, false), ("vm", Release, true), ("vm", Start, true)]
     {
         let quorum = &mut cluster();
-        let (old, Grant { volume, .. }) = Gateway::start_domain(quorum, 1);
-        let report = ClientReport { present: [Origin::default()].into(), ..Default::default() };
-        old.say(quorum, FromGateway::Clients { incarnation: old.1, token: 3, volume, report });
+        // Its QEMU is yet to connect.
+        assert_eq!(Gateway::boot(quorum, 1).step(quorum, 1, Start), Some(Ok(())));
         quorum.run(seconds(6));
         let new = Gateway::boot(quorum, 2);
         new.step(quorum, 1, Start);

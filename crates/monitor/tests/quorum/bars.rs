@@ -2,7 +2,7 @@
 
 use ballast_map::{GatewayId, Incarnation};
 use ballast_monitor::admin::{
-    Answer, EventKind, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+    Answer, AttachMode, EventKind, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
 use ballast_wire::control::{AttachError, FromGateway, Grant};
 use ballast_wire::origin::{ClientReport, Identity, Origin, Origins};
@@ -211,6 +211,16 @@ fn proof_lifts_a_bar_only_for_the_clients_that_it_names_and_on_its_own_gateway()
         let proof = FromGateway::ClientsEnded { token: 1, name: "v".into(), ended: [ended].into() };
         Gateway::boot(quorum, number).say(quorum, proof);
         assert_eq!(bar_on(quorum, "v").len(), left);
+    }
+}
+
+#[test]
+fn an_attachment_bars_the_lost_clients_that_it_replaces_before_it_has_written() {
+    for mode in [AttachMode::Plain, AttachMode::Force, AttachMode::Migrating] {
+        let quorum = &mut cluster();
+        Lane::serving(quorum, "v", REMOTE).close(quorum, &[REMOTE]);
+        order(quorum, VolumeOrder::Attach { holder: "new".into(), mode }).unwrap();
+        assert_eq!(bar_on(quorum, "v").is_empty(), mode == AttachMode::Migrating);
     }
 }
 
