@@ -31,6 +31,9 @@ That uses two of the five retries, whatever the backlog's size. The host is neve
 | the same writes, in the script that reported the bug | 24 failed | none failed, and they took 50 s |
 | Linux 6.12, 80 reads of 4 KiB at 2 a second | 39 failed | none failed, and the whole test took 47 s |
 
+Under a lasting load of 48 writers, 144 MiB at 2 MiB/s should take 72 s. It took 78 s under Linux 6.1, 99 s under 6.12 with multipath, and 141 s under 6.12 with a reload of the gateway during the hold.
+No write failed. Five emulated guests shared four cores in those runs, and we did not trace where the time went.
+
 **Cost.** Once a request has timed out behind a limit, all of that host's requests to the volume pause until the backlog is paid for, and then go as one burst. The gateway cannot tell which hosts have multipath, so those pause too.
 About 3 s of the limit go unused at each count. A queue that is counting may hold one command, of up to 1 MiB, beyond its volume's allowance of memory.
 What has been counted and paid is in the gateway's memory, so a restart or a reload during the hold costs the host two more retries. Two of those in one backlog can still fail it.

@@ -24,8 +24,12 @@ So some holder has the socket at every moment, no old program stays running, and
 With it none did, in 12 kills under each of 6.1 and 6.12. The script that had seen 113 failures saw none in the same 65 kills.
 The holder keeps 5 MiB resident. Its system calls were traced, and the package's unit allows them all, but it has not been run under systemd itself.
 
+**A wrong guess.** At first a controller that was replaced or out of keep-alives still had its sockets shut both ways, because we took that to be the fence. But the host may only have been paused.
+In ten pauses of 11 s, 17 readers died of SIGPIPE and 12 had an error. The fence is really that the lane closes the old queue before it opens a new one, and the lobby can simply order that. In ten more pauses none failed.
+
 **Cost.** One more process for each gateway that serves NVMe, one more descriptor for each queue in the gateway, and two in the holder. No request passes through it.
 `linger.rs` went, with its 75 lines and its bound of 1,024 sockets. The holder and its tethers have about 260 lines. The code that starts a process which outlives the gateway is now shared with the keeper.
 
 **What is left.** If the gateway and its holder are killed together, as when their container is, the resets come back. Only Linux can mend that. A gateway that stops in good order still waits
-up to 2 s for its holder, for the sake of containers. A controller that is replaced, disallowed or out of keep-alives has its sockets shut both ways, as before, since that is what fences its writes.
+up to 2 s for its holder, for the sake of containers.
+A host that is itself paused for over a minute can still meet resets when it wakes.

@@ -12,7 +12,7 @@ Only the last was built.
 | NBD's probe | It needs bytes that can be sent early, and a PDU's first byte already says which kind it is. It is also blind behind a proxy. |
 | The specification's rule: the host waits out its keep-alive time before it retries | With `--reconnect-delay 1` Linux retries sooner than that. |
 | One controller for each path | A failover to a path that is already open is no newcomer, so nothing tells the gateway. |
-| **One controller for each host and volume. A new one shuts the old one's sockets down** | |
+| **One controller for each host and volume. A new one closes the old one's queues** | |
 
 The price is multipath. To keep Linux from building it across two gateways of a shared volume, every controller has the same number, and
 Linux rejects a duplicate. Saying that the subsystem has only one controller would do that too. But Linux then counts each broken

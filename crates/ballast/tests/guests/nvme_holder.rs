@@ -66,6 +66,19 @@ fn a_gateway_that_is_killed_fails_no_send_of_its_host_and_writes_none_of_them() 
     outlives_a_kill(&cluster, &host, queue);
 }
 
+/// It may only have been paused, and goes on sending when it wakes.
+#[test]
+fn a_host_that_has_missed_its_keep_alives_or_been_replaced_has_no_send_fail_and_none_written() {
+    let cluster = start();
+    let host = export(&cluster, MIB);
+    let (_admin, mut silent) = Host { keep_alive: 1000, ..host.clone() }.open().unwrap();
+    send_past_the_end(&mut silent);
+    let (_admin, mut replaced) = host.open().unwrap();
+    let (_admin, mut queue) = host.open().unwrap();
+    send_past_the_end(&mut replaced);
+    assert_holds(&mut queue, 0, &[0; 4096]);
+}
+
 #[test]
 fn a_reload_moves_the_sockets_to_a_holder_of_the_new_program() {
     let cluster = start();
@@ -111,7 +124,8 @@ fn a_holder_keeps_no_queue_that_has_ended_and_ends_after_its_gateway_and_hosts()
     let cluster = start();
     let host = export(&cluster, MIB);
     await_holder(None, 0);
-    let (_replaced, current) = (host.open().unwrap(), host.open().unwrap());
+    let (replaced, current) = (host.open().unwrap(), host.open().unwrap());
+    drop(replaced);
     let extra = host.connect(2).unwrap();
     await_holder(None, 3);
     drop(extra);

@@ -364,6 +364,11 @@ impl Claim {
         self.place.has_left = has_left;
     }
 
+    /// For the guest that is given this place. Its lane closes that before any later opening.
+    pub fn closer(&self) -> Closer {
+        Closer { lane_handle: self.place.lane_handle.clone(), client: self.place.client }
+    }
+
     /// Moves the guest to the volume's lane.
     pub fn seat(self, guest: impl Guest + 'static) {
         let Self { mut place, standing, .. } = self;
@@ -371,6 +376,21 @@ impl Claim {
             place
                 .lane_handle
                 .tell(move |lane, now| lane.seat(now, client, standing, Box::new(guest)));
+        }
+    }
+}
+
+/// Closes a guest on its lane, from the lobby.
+pub struct Closer {
+    lane_handle: LaneHandle,
+    client: Option<ClientId>,
+}
+
+impl Closer {
+    /// It does nothing if the guest has gone.
+    pub fn close(&self) {
+        if let Some(client) = self.client {
+            self.lane_handle.tell(move |lane, now| lane.close(now, client));
         }
     }
 }

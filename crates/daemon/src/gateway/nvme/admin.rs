@@ -77,7 +77,7 @@ pub async fn serve(
             }
         }
     }
-    // The I/O queues stay open meanwhile, so that no send fails. A successor still shuts them down at once.
+    // The I/O queues may finish what they have taken meanwhile. A successor still ends them at once.
     tokio::select! {
         () = see_out(&mut link.socket, HANG_UP_WAIT) => {}
         _ = &mut registration.reload => {}

@@ -1,11 +1,12 @@
 //! Keeps a host that has reconnected clear of the writes of its former self.
 //!
-//! A host has one controller for each volume, and a new one ends the old. Ending it shuts its
-//! sockets down from this side, whatever is still in them or on its way. Before a lane opens the
-//! volume for a new queue it closes the queues that have been shut down, and keeps the new one
-//! behind the writes that they had started.
+//! A host has one controller for each volume, and a new one ends the old. Ending it has its lane
+//! close its queues, whatever is still in their sockets or on its way. The lane does that before it opens
+//! the volume for a new queue, and keeps the new one behind the writes that they had started.
+//!
+//! The sockets are left to the [holder](super::holder). To shut them down here would fail the sends
+//! of a host that has only been paused.
 
-use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use ballast_nvme::{Connect, Status};
@@ -13,6 +14,7 @@ use rustc_hash::FxHashMap;
 use socket2::Socket;
 use tokio::sync::{mpsc, oneshot};
 
+use super::super::lanes::Closer;
 use super::super::reload::Kept;
 use super::super::stream::{FarEnd, far_end};
 use super::backlog::Terms;
@@ -42,7 +44,7 @@ struct Entry {
     /// Tells it from its successor.
     serial: u64,
     reload: oneshot::Sender<Saving>,
-    io: Sockets,
+    io: Queues,
     shared: Shared,
     is_ready: bool,
 }
@@ -55,9 +57,9 @@ pub struct Shared {
     pub terms: Arc<Terms>,
 }
 
-/// By their queues' numbers. They are shut down when this is dropped. Their lane owns them.
+/// By their queues' numbers. They are closed when this is dropped. Their lane owns them.
 #[derive(Default)]
-struct Sockets(FxHashMap<u16, Weak<Socket>>);
+struct Queues(FxHashMap<u16, (Weak<Socket>, Closer)>);
 
 /// A controller's place among the others, until it is dropped or the controller is replaced.
 pub struct Registration {
@@ -83,7 +85,7 @@ impl Controllers {
         table.last_serial += 1;
         let (serial, (sender, reload)) = (table.last_serial, oneshot::channel());
         let shared = Shared { pings: Arc::default(), waits: Arc::default(), terms: terms.into() };
-        let io = Sockets::default();
+        let io = Queues::default();
         let entry = Entry { serial, reload: sender, io, shared: shared.clone(), is_ready: false };
         if table.entries.insert(names(&connect), entry).is_some() {
             tracing::info!(connect.host, connect.subsystem, "a host has replaced its controller");
@@ -99,14 +101,19 @@ impl Controllers {
     /// Ties an I/O queue's fate to its controller's. Its host must not yet have been told that the
     /// queue is open, so that it cannot hold a write that was meant for an earlier controller. A number
     /// that is in use is refused.
-    pub fn adopt(&self, connect: &Connect, socket: &Arc<Socket>) -> Result<Shared, Status> {
-        self.with_ready(connect, |Entry { io: Sockets(all), shared, .. }| {
-            let former = all.get(&connect.queue).and_then(Weak::upgrade);
+    pub fn adopt(
+        &self,
+        connect: &Connect,
+        socket: &Arc<Socket>,
+        closer: Closer,
+    ) -> Result<Shared, Status> {
+        self.with_ready(connect, |Entry { io: Queues(all), shared, .. }| {
+            let former = all.get(&connect.queue).and_then(|(socket, _)| socket.upgrade());
             if former.is_some_and(|former| far_end(&*former) == FarEnd::Open) {
                 return Err(Status::InvalidQueue);
             }
-            let former = all.insert(connect.queue, Arc::downgrade(socket));
-            former.iter().for_each(shut_down);
+            let former = all.insert(connect.queue, (Arc::downgrade(socket), closer));
+            former.iter().for_each(|(_, closer)| closer.close());
             Ok(shared.clone())
         })?
     }
@@ -144,7 +151,7 @@ impl Registration {
         {
             entry.is_ready = is_ready;
             if !is_ready {
-                entry.io = Sockets::default();
+                entry.io = Queues::default();
             }
         }
     }
@@ -163,15 +170,10 @@ impl Drop for Registration {
     }
 }
 
-impl Drop for Sockets {
+impl Drop for Queues {
     fn drop(&mut self) {
-        self.0.values().for_each(shut_down);
+        self.0.values().for_each(|(_, closer)| closer.close());
     }
-}
-
-fn shut_down(socket: &Weak<Socket>) {
-    // It fails only for a connection that has been reset, which the lane sees as well.
-    _ = socket.upgrade().map(|it| it.shutdown(Shutdown::Both));
 }
 
 pub fn names(connect: &Connect) -> Names {

@@ -166,7 +166,8 @@ impl Target {
         }
         self.controllers.check(connect)?;
         let claim = open(volume, resumed, None, lanes).await?;
-        let Shared { pings, waits, terms } = self.controllers.adopt(connect, socket)?;
+        let Shared { pings, waits, terms } =
+            self.controllers.adopt(connect, socket, claim.closer())?;
         let (waiter, stalls) = (Waiter::new(waits), self.stalls.clone());
         Ok(Place::Io(claim, Ties { pings, waiter, terms, stalls }))
     }
