@@ -43,6 +43,7 @@ A process's start time is not kept. If its number has been reused, the bar only 
 - *Only a client that is on record can be stale.* The same reading found a restored domain that is evicted before its QEMU has connected. An evicted domain now bars its gateway in any case.
 - *A bar can be kept in the nodes' list of rewrites.* Each migration raises one, which would have made backups too old to restore. Bars share the attachments' limit instead.
 - *The seeds' faults would produce stale guests.* In 150 seeds none was barred. With a third of the hang-ups made into failures, a lost guest was barred in 65 of 400 seeds, and one was let back in 235.
+  With the first write's bar taken out, 15 of 150 seeds then failed.
 
 ## A restore of the monitors
 

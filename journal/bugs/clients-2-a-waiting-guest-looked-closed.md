@@ -34,3 +34,5 @@ rolls back a volume after its client has died with a gateway would never succeed
 A tool that opens the volume and leaves no longer ends the wait, since it says nothing of the client that was lost.
 
 **Tests.** `bars.rs` among the guests' tests and among the monitor's, which replace those above. `an_nbd_guest_that_is_idle_for_long…` was expected to fail until then.
+
+**Afterwards.** An idle QEMU got an I/O error after its volume had been rolled back. Linux 6.1's NVMe host was disallowed, and allowed again after a rollback: it stayed in `connecting`, and its old write, which had landed before, did not.

@@ -31,3 +31,5 @@ not give, so it was dropped. It remains the likeliest cure, and a grant has the 
 It holds for all three transports, and replaces the keeper's revision.
 
 **Tests.** `a_replaced_nbd_guest_is_kept_out_too` was expected to fail until then. In the simulator's seeds, lost guests now come back.
+
+**Afterwards.** A real QEMU that had been replaced got an I/O error, and its successor's data stayed, also after the volume had been granted away and back. `status` named it.
