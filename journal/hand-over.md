@@ -45,10 +45,21 @@ If it has been killed, or the record is not where libvirt usually keeps it, the 
 Under a system daemon that ran as root, two post-copy migrations of 16 s each passed the volume to the target 6 s and 8 s before the source ended, with no error. Two mirrors failed within 2.5 s, and the guest went on.
 The suite's daemons run in user namespaces, which have no post-copy, so there a test plays libvirt's part for that case.
 
+## A replaced domain that migrates
+
+Our first version had a hole, which a review found. A hypervisor is cut off, its domain is started elsewhere, and the hypervisor comes back and is emptied by migration. The stale guest has the right UUID,
+and the witness rightly says that the write is a guest's, so it took the volume from its successor. No hook is told where a guest comes from.
+
+Refusing every arrival while some gateway is barred would tie the successor to its host for as long as the old one is dead. So such a target stands, but takes the volume from nobody. It gets it when the rightful holder is
+released in the phase `confirm3` of a migration, which only a source that has succeeded reaches. Only one target may stand meanwhile, so that is its own. The price is that the successor's first write waits for its source's release.
+
+That departure also shows that no mirror is under way, so the target becomes an ordinary writer. Before, a disk that the guest had yet to write needed the monitors for its first write, however much later.
+The review also found that a domain's start lifted the bar on *another* domain that had been shut out on that hypervisor. Such a start is now refused.
+
 ## Saved domains
 
 libvirt calls `release` alike for a shutdown and a save. If every release vouched for a saved image, then one could save, boot afresh, shut down and restore the old image onto a changed disk.
-The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. What is left is an older image of a domain that has been saved again:
+The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. A new or renamed volume fits no saved domain. What is left is an older image of a domain that has been saved again:
 nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then.
 
 ## What went

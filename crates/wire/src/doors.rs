@@ -60,12 +60,17 @@ pub enum DomainStep {
         /// It had not if its disk was plugged in while it ran, or if it started with no hook.
         was_attached: bool,
     },
+    /// It has ended there because its live migration has succeeded.
+    Depart {
+        /// As for [`DomainStep::Save`].
+        was_attached: bool,
+    },
 }
 
 impl DomainStep {
     /// Whether the domain has ended on the gateway's machine.
     pub fn is_end(self) -> bool {
-        matches!(self, Self::Release | Self::Save { .. })
+        matches!(self, Self::Release | Self::Save { .. } | Self::Depart { .. })
     }
 }
 

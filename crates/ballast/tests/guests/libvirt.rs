@@ -1,14 +1,15 @@
 //! The hook attaches and detaches the disks of domains that start, stop and are saved.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
-use ballast_verify::cluster::{Cluster, output_of};
+use ballast_verify::cluster::{Cluster, Options, output_of};
 use serde_json::Value;
 
 use crate::hypervisor::*;
 use crate::machine::AWAIT_REQUEST;
 use crate::raw::Raw;
-use crate::{LIMIT, MIB, command, eventually, refused, sh};
+use crate::{LIMIT, MIB, command, eventually, options, refused, sh};
 
 const CHANGED: &str = "since this domain was saved";
 
@@ -153,6 +154,52 @@ fn a_domain_on_nbd_that_was_started_elsewhere_never_writes_again() {
 }
 
 #[test]
+fn another_domain_does_not_open_the_way_for_one_that_was_shut_out_on_its_hypervisor() {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let hook = hook_without_libvirt(&cluster, "gateway-0", example("protocol='nbd'"));
+    sh(&cluster, &format!("sed s/{UUID}/other/ xml >other; {} <xml", hook("prepare")));
+    cluster.run(&format!("volume detach vm1 --holder {UUID}")).unwrap();
+    let other = |step| command(&cluster, &format!("{} <other", hook(step)));
+    refused(&mut other("prepare"), "may still be running");
+    output_of(&mut other("release")).unwrap();
+    assert!(Raw::open(&cluster.uri(0, "vm1")).is_err());
+    sh(&cluster, &format!("{} <xml", hook("release")));
+    output_of(&mut other("prepare")).unwrap();
+}
+
+/// The operator empties a hypervisor that has come back, and does not notice what runs there.
+#[test]
+fn a_domain_that_was_started_elsewhere_does_not_get_its_volume_back_by_migrating() {
+    let cluster = Options { gateways: 3, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let [first, second, third] =
+        [0, 1, 2].map(|it| Hypervisor::start(&cluster, &format!("gateway-{it}")));
+    let disk = example("vhostuser");
+    let mut old = first.boot(&cluster, disk);
+    cluster.pause("gateway-0").unwrap();
+    old.run(&format!("{} & {AWAIT_REQUEST}", write("old")));
+    second.boot(&cluster, disk).run(&write("one"));
+    cluster.resume("gateway-0").unwrap();
+
+    // Its successor can still move.
+    output_of(&mut second.migrate(&cluster, &third, disk)).unwrap();
+    let mut new = third.console();
+    new.run(&write("two"));
+
+    output_of(&mut first.migrate(&cluster, &second, disk)).unwrap();
+    let time_for_its_write = || thread::sleep(Duration::from_secs(3));
+    time_for_its_write();
+    assert_eq!(attachments(&cluster), ["gateway-2 writer", "gateway-1 migrating"]);
+    new.run(&write("new"));
+    refused(&mut second.migrate(&cluster, &first, disk), "is attached to domain");
+    third.run("destroy vm1");
+    time_for_its_write();
+    second.run("destroy vm1");
+    Raw::open(&cluster.uri(2, "vm1")).unwrap().assert_holds(0, b"new");
+}
+
+#[test]
 fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() {
     let (cluster, [here, there]) = two_hypervisors();
     let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());
@@ -169,13 +216,18 @@ fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() 
     there.console().run(&write("two"));
     there.run(&save);
 
-    let changes: [&dyn Fn(); 3] = [
+    let remake = || {
+        cluster.run("volume delete vm1 --yes").unwrap();
+        cluster.create_volume("vm1", 64 * MIB).unwrap();
+    };
+    let changes: [&dyn Fn(); 4] = [
         &|| assert_eq!(Raw::open(&cluster.uri(1, "vm1")).unwrap().write(0, b"tool"), 0),
         &|| drop(cluster.run("snapshot rollback vm1@early --yes").unwrap()),
         &|| {
             there.boot(&cluster, disk).run(&write("afresh"));
             there.run("destroy vm1");
         },
+        &remake,
     ];
     for change in changes {
         change();

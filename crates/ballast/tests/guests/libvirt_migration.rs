@@ -65,6 +65,18 @@ fn a_guest_migrates_away_from_a_dead_gateway_and_back_once_that_has_returned() {
     arrive(&cluster, &here, "gateway-0", AWAIT_PASSES);
 }
 
+#[test]
+fn a_guest_that_has_migrated_needs_no_monitors_for_its_first_write() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("protocol='nbd'");
+    let _machine = here.boot(&cluster, disk);
+    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    let mut machine = arrive(&cluster, &there, "gateway-1", "dd if=/dev/vda of=/block count=1");
+    cluster.names("monitor").iter().for_each(|name| cluster.kill(name).unwrap());
+    machine.run("(dd if=/block of=/dev/vda oflag=direct && touch /written) &");
+    machine.run("for i in $(seq 30); do [ -e /written ] || sleep 1; done; [ -e /written ]");
+}
+
 /// It starts as one did before the hook made attachments. Any I/O error would pause it for good.
 #[test]
 fn a_domain_on_nbd_migrates_with_the_hook_too() {

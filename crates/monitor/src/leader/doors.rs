@@ -177,6 +177,7 @@ impl Turn<'_, '_> {
                 self.commands.push(Command::Doors(id, DoorCommand::Refuse(door)));
                 false
             }
+            Some(_) if volume.attachments.standing[&door].may_be_stale => false,
             Some((Role::Target, _)) if write.writer == Writer::Guest => true,
             // Zeroes wait until the source is detached, or shows that it runs.
             Some((Role::Target, since)) => {

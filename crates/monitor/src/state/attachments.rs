@@ -52,6 +52,8 @@ pub struct Attachment {
     pub since: u64,
     /// The number of the gateway that had the volume open for writing then, if one did.
     pub source: Option<u32>,
+    /// It is a target whose source may be a domain that has been replaced. See [`super::domains`].
+    pub may_be_stale: bool,
     /// A restore cannot tell whether it has ended. See [`super::recall`].
     pub is_suspended: bool,
 }
@@ -178,6 +180,7 @@ impl State {
             is_domain,
             since,
             source,
+            may_be_stale: false,
             is_suspended: false,
         };
         let attachments = &mut self.volume_mut(id).attachments;
@@ -219,8 +222,13 @@ impl State {
     pub(super) fn pass_to_target(&mut self, id: VolumeId) {
         let attachments = &self.volume_mut(id).attachments;
         if let [only] = attachments.numbers(|it| it.role != Role::Refused)[..]
-            && let Attachment { role: Role::Target, is_suspended: false, is_domain, .. } =
-                attachments.standing[&only]
+            && let Attachment {
+                role: Role::Target,
+                is_suspended: false,
+                may_be_stale: false,
+                is_domain,
+                ..
+            } = attachments.standing[&only]
         {
             self.set_role(id, only, if is_domain { Role::Heir } else { Role::Writer });
         }

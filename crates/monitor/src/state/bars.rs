@@ -188,6 +188,36 @@ impl State {
         }
     }
 
+    /// Whether a client that is barred from the name may be running on some other gateway.
+    pub(super) fn is_barred_elsewhere(&self, name: &str, gateway: u32) -> bool {
+        let (own, Bars { lost, recalled, doubted, .. }) =
+            (self.name_of_gateway(gateway), &self.bars);
+        lost.get(name).into_iter().flatten().any(|(it, lost)| lost.is_barred && *it != own)
+            || recalled.range((hash(name), 0)..=(hash(name), u32::MAX)).next().is_some()
+            || doubted.get(name).is_some_and(|it| it.has_changed)
+    }
+
+    /// Refuses a domain that would lift the bar on another, which may still be running on that gateway.
+    pub(super) fn check_no_other_shut_out(
+        &self,
+        name: &str,
+        gateway: u32,
+        domain: &str,
+    ) -> Result<(), AttachError> {
+        let lost = self.bars.lost.get(name).and_then(|it| it.get(&self.name_of_gateway(gateway)));
+        match lost.and_then(|it| it.domain.as_deref()) {
+            Some(other) if other != domain => self.check_unbarred(name, gateway),
+            _ => Ok(()),
+        }
+    }
+
+    /// No domain that was shut out on this gateway runs any more.
+    pub(super) fn forget_shut_out(&mut self, gateway: u32) {
+        let gateway = self.name_of_gateway(gateway);
+        let all = self.bars.lost.values_mut().filter_map(|it| it.get_mut(&gateway));
+        all.for_each(|lost| lost.domain = None);
+    }
+
     /// Whether this is the domain for whose sake the gateway is barred.
     pub(super) fn has_shut_out(&self, name: &str, gateway: u32, domain: &str) -> bool {
         let lost = self.bars.lost.get(name).and_then(|it| it.get(&self.name_of_gateway(gateway)));

@@ -174,8 +174,9 @@ impl Catalogue {
             self.last_id.0 += 1;
             self.ids.insert(name.clone(), self.last_id);
             let shared_since = shared.then_some(0);
-            self.volumes
-                .insert(self.last_id, Volume { name, size, shared_since, ..Volume::default() });
+            let mut volume = Volume { name, size, shared_since, ..Volume::default() };
+            volume.attachments.saved.outdate();
+            self.volumes.insert(self.last_id, volume);
         }
         Ok(())
     }
@@ -197,6 +198,7 @@ impl Catalogue {
             ids.insert(renamed.clone(), id);
             let volume = self.volumes.get_mut(&id).expect("it is listed");
             volume.has_cut_serial &= Serial::cut(&renamed) == Serial::cut(&name);
+            volume.attachments.saved.outdate();
             volume.name = renamed;
         }
         Ok(())

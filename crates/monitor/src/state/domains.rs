@@ -4,6 +4,10 @@
 //! the attachment. That is safe because libvirt runs one instance of a domain on a host: when it
 //! prepares one, the last has ended. A gateway needs no admin credential for this, since it could open
 //! the volume anyway. It never ends an attachment that an operator has made.
+//!
+//! A migration's target is not told where its guest comes from. While some other gateway is barred from the
+//! name, that may be an instance of the domain that has been replaced. Such a target takes the volume from
+//! nobody. It gets it only when the instance that rightly has it departs, and no other target stands meanwhile.
 
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
@@ -17,7 +21,7 @@ type Life = (GatewayId, Incarnation);
 /// Whose saved memory still fits the volume.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Saved {
-    /// It has never had an attachment, or an operator has vouched for it since.
+    /// Format 7 stored it, or an operator has vouched for it.
     #[default]
     Unknown,
     /// Nothing has changed it since this domain was saved.
@@ -39,9 +43,7 @@ impl Saved {
     }
 
     pub(super) fn outdate(&mut self) {
-        if self.is_current() {
-            *self = Self::Outdated;
-        }
+        *self = Self::Outdated;
     }
 }
 
@@ -58,6 +60,9 @@ impl State {
         holder: &str,
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
+        if !step.is_end() {
+            self.check_no_other_shut_out(&volume.name, gateway, holder)?;
+        }
         if step.is_end() || volume.is_shared() {
             return Ok(Hindrances::default());
         }
@@ -66,7 +71,12 @@ impl State {
         if step == DomainStep::Arrive {
             let is_full = all.standing.len() >= MAX_ATTACHMENTS;
             let is_other = |it: &Attachment| !it.is_domain || !it.is_held_by(holder);
-            let attachments = all.numbers(|it| is_other(it) || is_full && !it.is_owner());
+            let is_in_doubt = self.is_barred_elsewhere(&volume.name, gateway);
+            let is_rival = |it: &Attachment| {
+                !it.is_owner() && !is_own(it, gateway, holder) && (is_in_doubt || it.may_be_stale)
+            };
+            let attachments =
+                all.numbers(|it| is_other(it) || is_rival(it) || is_full && !it.is_owner());
             return Ok(Hindrances { attachments, holders: Vec::new() });
         }
         let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
@@ -108,19 +118,24 @@ impl State {
         let own = volume.attachments.numbers(|it| is_own(it, gateway, &holder)).pop();
         let is_shared = volume.is_shared();
         let name = volume.name.clone();
+        let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
         // A domain is also released when it has failed to start, which says nothing of any other.
         if !step.is_end() || own.is_some() || self.has_shut_out(&name, gateway, &holder) {
             self.lift_bar(&name, gateway);
         }
         match (step, own) {
+            (_, None) if step.is_end() && was_barred => {}
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
             (_, own) => {
                 own.into_iter().for_each(|own| _ = self.end_attachment(id, own));
                 let role = if step == DomainStep::Arrive { Role::Target } else { Role::Writer };
-                self.add_attachment(id, holder, role, Some(gateway));
+                let may_be_stale = role == Role::Target && self.is_barred_elsewhere(&name, gateway);
+                let number = self.add_attachment(id, holder, role, Some(gateway));
+                let standing = &mut self.volume_mut(id).attachments.standing;
+                standing.entry(number).and_modify(|it| it.may_be_stale = may_be_stale);
             }
         }
     }
@@ -135,20 +150,30 @@ impl State {
     ) {
         let ended = own.and_then(|number| self.end_attachment(id, number));
         let was_owner = ended.as_ref().is_some_and(Attachment::is_owner);
-        let name = self.volume_mut(id).name.clone();
-        let is_barred = self.check_unbarred(&name, gateway).is_err();
         let volume = self.volume_mut(id);
-        let is_alone = volume.holders.keys().all(|lane| lane.number == gateway);
-        let was_the_writer = match step {
+        let is_free = volume.attachments.owner().is_none() && !volume.is_shared();
+        let is_alone =
+            volume.holders.iter().all(|(lane, it)| lane.number == gateway || it.is_beside);
+        let was_the_writer = |was_attached: bool| match &ended {
+            Some(ended) => is_free && (was_owner || is_alone && !ended.may_be_stale),
             // One that has lost its attachment has been replaced.
-            DomainStep::Save { was_attached: true } => was_owner || ended.is_some() && is_alone,
-            DomainStep::Save { was_attached: false } => is_alone && !is_barred,
-            _ => false,
+            None => is_free && is_alone && !was_attached,
         };
-        if was_the_writer && volume.attachments.owner().is_none() && !volume.is_shared() {
-            volume.attachments.saved = Saved::Current(holder);
-            // A lane that has it open must ask before it writes again.
-            self.revise_doors(id);
+        match step {
+            DomainStep::Save { was_attached } if was_the_writer(was_attached) => {
+                volume.attachments.saved = Saved::Current(holder);
+                // A lane that has it open must ask before it writes again.
+                self.revise_doors(id);
+            }
+            DomainStep::Depart { was_attached } if was_the_writer(was_attached) => {
+                let targets = volume.attachments.standing.values_mut();
+                targets.filter(|it| it.is_held_by(&holder)).for_each(|it| it.may_be_stale = false);
+                self.pass_to_target(id);
+                // The migration is over, so no copy of the disk can be under way.
+                let heirs = self.volume_mut(id).attachments.numbers(|it| it.role == Role::Heir);
+                return heirs.into_iter().for_each(|it| self.set_role(id, it, Role::Writer));
+            }
+            _ => {}
         }
         if was_owner {
             self.pass_to_target(id);
@@ -157,6 +182,7 @@ impl State {
 
     /// The gateway's machine has booted, so its domains have ended with no word from the hook.
     pub(super) fn end_domains_of(&mut self, gateway: u32) {
+        self.forget_shut_out(gateway);
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
             let attachments = &self.volume_mut(id).attachments;
             for number in attachments.numbers(|it| it.is_domain && it.gateway == Some(gateway)) {

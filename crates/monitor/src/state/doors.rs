@@ -201,6 +201,7 @@ impl State {
         }
         match volume.attachments.standing.get(&door).map(|it| it.role) {
             Some(Role::Refused) => return,
+            _ if volume.attachments.standing.get(&door).is_some_and(|it| it.may_be_stale) => return,
             Some(Role::Target) => {
                 let sources = volume.attachments.numbers(Attachment::is_owner);
                 if sources.is_empty() {

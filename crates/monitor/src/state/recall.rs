@@ -89,6 +89,7 @@ impl State {
         let known = all.standing.remove(&number);
         let Some(Standing { holder, gateway, is_domain, is_owner }) = standing else { return };
         let source = known.as_ref().and_then(|it| it.source);
+        let may_be_stale = !is_owner && known.as_ref().map_or(is_domain, |it| it.may_be_stale);
         let holder = known.map_or(unknown_holder(holder), |it| it.holder);
         let role = if is_owner { Role::Writer } else { Role::Target };
         let recalled = Attachment {
@@ -99,6 +100,7 @@ impl State {
             is_domain,
             since,
             source,
+            may_be_stale,
             is_suspended: false,
         };
         all.standing.insert(number, recalled);

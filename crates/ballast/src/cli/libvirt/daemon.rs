@@ -32,10 +32,12 @@ pub struct Record {
 }
 
 /// Why a domain has stopped.
-#[derive(Clone, Copy, PartialEq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Deserialize, Serialize)]
 pub enum Ending {
     /// Its memory is in a file, from which it may go on.
     Saved,
+    /// Its guest has gone on to another host.
+    Migrated,
     /// Its guest has run, and cannot go on here.
     Final,
 }
@@ -53,10 +55,16 @@ impl Record {
 
     /// To be asked as the domain stops. Nothing if it has failed to start.
     pub fn ending(&self) -> Option<Ending> {
-        read(&self.path, |status| match child(status, "job").and_then(|it| it.attribute("async")) {
-            Some("start") => None,
-            Some("save" | "snapshot") => Some(Ending::Saved),
-            _ => Some(Ending::Final),
+        read(&self.path, |status| {
+            let job = |name| child(status, "job").and_then(|it| it.attribute(name));
+            match (job("async"), job("phase")) {
+                (Some("start"), _) => None,
+                (Some("save" | "snapshot"), _) => Some(Ending::Saved),
+                (Some("migration out"), Some("confirm3" | "confirm_resume")) => {
+                    Some(Ending::Migrated)
+                }
+                _ => Some(Ending::Final),
+            }
         })
     }
 

@@ -165,11 +165,14 @@ impl Domain<'_> {
         let named = BTreeSet::from_iter(writable.map(|it| (&*it.directory, self.use_of(it))));
         let end = |it: &(&Path, Use)| {
             let was_attached = held.contains(it);
-            // A restore that has failed may be tried again.
-            let may_go_on = ending.map_or(was_attached, |it| it == Ending::Saved);
-            let is_saved = may_go_on && named.contains(it);
-            let step =
-                if is_saved { DomainStep::Save { was_attached } } else { DomainStep::Release };
+            let step = match ending {
+                _ if !named.contains(it) => DomainStep::Release,
+                Some(Ending::Migrated) => DomainStep::Depart { was_attached },
+                Some(Ending::Saved) => DomainStep::Save { was_attached },
+                // A restore that has failed may be tried again.
+                None if was_attached => DomainStep::Save { was_attached },
+                None | Some(Ending::Final) => DomainStep::Release,
+            };
             it.1.clone().end(it.0, step)
         };
         // One volume's trouble must not leave the others attached.
