@@ -11,6 +11,7 @@ use std::panic;
 use std::sync::Once;
 
 use ballast_cast::Cast;
+use ballast_map::Format;
 use ballast_map::Peer;
 use ballast_sim::seed::run_forged;
 use ballast_sim::world::kind_of;
@@ -84,11 +85,11 @@ impl Liar {
 
 fn spoil(message: &Message, choices: &mut Choices) -> Option<Message> {
     let mut head = Vec::new();
-    let mut payload = frame::encode(message.clone(), &mut head);
+    let mut payload = frame::encode(Format::NEWEST, message.clone(), &mut head);
     head.drain(..frame::PREFIX_LEN);
     choices.spoil(&mut head);
     if choices.rarely() {
         payload.truncate(choices.number().exact::<usize>());
     }
-    frame::decode(&head, payload).ok()
+    frame::decode(Format::NEWEST, &head, payload).ok()
 }

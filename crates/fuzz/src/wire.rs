@@ -1,6 +1,6 @@
 //! A frame from a peer, as plain bytes.
 
-use ballast_map::{ChunkKey, Map};
+use ballast_map::{ChunkKey, Format, Map};
 use ballast_wire::client::{Action, Outcome, Write};
 use ballast_wire::{ChecksumKey, MapMessage, Message, frame};
 use bytes::Bytes;
@@ -13,8 +13,8 @@ pub fn run(input: &[u8]) {
     // Most inputs would be refused for their surplus, so try each length until one is a message.
     let payload = Bytes::from_static(&[0; 4096]);
     for head in (0..=input.len().min(64)).chain([input.len()]).map(|len| &input[..len]) {
-        let decoded =
-            frame::decode(head, payload.clone()).or_else(|_| frame::decode(head, Bytes::new()));
+        let decoded = frame::decode(Format::NEWEST, head, payload.clone())
+            .or_else(|_| frame::decode(Format::NEWEST, head, Bytes::new()));
         if let Ok(message) = decoded {
             return examine(&message);
         }
@@ -23,8 +23,8 @@ pub fn run(input: &[u8]) {
 
 fn examine(message: &Message) {
     let mut encoded = Vec::new();
-    let payload = frame::encode(message.clone(), &mut encoded);
-    frame::decode(&encoded[frame::PREFIX_LEN..], payload)
+    let payload = frame::encode(Format::NEWEST, message.clone(), &mut encoded);
+    frame::decode(Format::NEWEST, &encoded[frame::PREFIX_LEN..], payload)
         .expect("what was decoded can be passed on");
     match message {
         Message::Request(request) => {

@@ -464,6 +464,10 @@ impl Machine for Gateway {
         self.lane.out.pop_front()
     }
 
+    fn format(&self) -> ballast_map::Format {
+        self.map().settings.format
+    }
+
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         self.lane.feed.address_of(peer)
     }

@@ -31,6 +31,12 @@ impl Format {
         Version::THIS.knows(self)
     }
 
+    /// The format to write where the map names this one. A program that does not know that is about
+    /// to stop, and until then must not pass its bytes off as what they are not.
+    pub fn or_newest(self) -> Self {
+        self.min(Self::NEWEST)
+    }
+
     /// Whether this program can start on a disk, a state or a backup that is in this format.
     pub fn can_be_opened(self) -> bool {
         self == Self::FROZEN || self.is_known()

@@ -8,6 +8,7 @@
 
 use ballast_format7 as format7;
 use ballast_map::{Delta, Format};
+use ballast_wire::frame::Encoded;
 use bytes::Bytes;
 
 use crate::StoredError;
@@ -28,6 +29,15 @@ pub enum Applied {
     Conversion,
     /// It may have changed the map.
     Step(Option<Delta>),
+}
+
+impl Encoded for State {}
+
+impl Encoded for Proposal {}
+
+/// A snapshot or a backup, in the format that the state itself names.
+pub fn encode_state(state: &State) -> Bytes {
+    encode_record(state.map.settings.format, state)
 }
 
 /// A backup of any format that can be read.
@@ -76,7 +86,7 @@ impl Applier {
 
     /// The snapshot of all that has been applied.
     pub fn encode(&self, state: &State) -> Bytes {
-        self.old.as_ref().map_or_else(|| encode_record(state), |old| encode_as(Format::FROZEN, old))
+        self.old.as_ref().map_or_else(|| encode_state(state), |old| encode_as(Format::FROZEN, old))
     }
 }
 
@@ -114,7 +124,8 @@ mod tests {
             applier.apply(&mut state, &encode_as(Format::FROZEN, entry));
         }
         assert!(!applier.is_converted());
-        let outcome = applier.apply(&mut state, &encode_record(&Proposal::default()));
+        let outcome =
+            applier.apply(&mut state, &encode_record(Format::OLDEST, &Proposal::default()));
         assert!(matches!(outcome, Applied::Conversion) && applier.is_converted());
         state
     }
@@ -124,7 +135,7 @@ mod tests {
     fn a_log_converts_to_one_state_wherever_it_was_folded() {
         for (mut old, entries) in recorded_logs() {
             let snapshot = encode_as(Format::FROZEN, &old);
-            let expected = encode_record(&converted(&snapshot, &entries));
+            let expected = encode_state(&converted(&snapshot, &entries));
             let (mut applier, mut view) = (Applier::default(), State::default());
             applier.load(&mut view, &snapshot);
             for (at, entry) in entries.iter().enumerate() {
@@ -134,10 +145,10 @@ mod tests {
                 let folded = applier.encode(&view);
                 assert!(folded == encode_as(Format::FROZEN, &old));
                 if at % 16 == 0 {
-                    assert!(encode_record(&converted(&folded, &entries[at + 1..])) == expected);
+                    assert!(encode_state(&converted(&folded, &entries[at + 1..])) == expected);
                 }
             }
-            applier.apply(&mut view, &encode_record(&Proposal::default()));
+            applier.apply(&mut view, &encode_record(Format::OLDEST, &Proposal::default()));
             assert!(applier.encode(&view) == expected);
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::Format;
+use ballast_wire::frame::{self, Encoded};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
@@ -75,17 +76,28 @@ impl Stored {
 }
 
 /// A record: its format, a checksum of the rest, and the value. Messages between monitors are records
-/// too. Each is marked with the oldest format that can hold it.
-pub(crate) fn encode_record(value: &impl Serialize) -> Bytes {
-    encode_as(Format::OLDEST, value)
+/// too. The format is the one that the writer's state names.
+pub(crate) fn encode_record(format: Format, value: &impl Encoded) -> Bytes {
+    let format = format.or_newest();
+    seal(format, |out| value.write(format, out))
 }
 
-/// The value's type must be the one that `format` has.
+/// For a type that is the same in every format, or is frozen in this one.
 pub(crate) fn encode_as(format: Format, value: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_extend(value, vec![format.0; HEADER]).expect("records serialize");
+    seal(format, |out| frame::serialize(value, out))
+}
+
+fn seal(format: Format, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let mut bytes = vec![format.0; HEADER];
+    write(&mut bytes);
     let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
     bytes[1..HEADER].copy_from_slice(&sum.to_le_bytes());
     bytes.into()
+}
+
+/// The format that the record says it is in. Any program can read an empty one.
+pub(crate) fn format_of(record: &[u8]) -> Format {
+    record.first().map_or(Format::FROZEN, |first| Format(*first))
 }
 
 /// Whether the record says that it is of [`Format::FROZEN`].
@@ -93,12 +105,23 @@ pub(crate) fn is_frozen(record: &[u8]) -> bool {
     record.first() == Some(&Format::FROZEN.0)
 }
 
-pub(crate) fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
-    if is_frozen(record) { Err(StoredError::Version(Format::FROZEN.0)) } else { decode_any(record) }
+/// Reads the record in the format that it names, whatever the reader's state does.
+pub(crate) fn decode_record<T: Encoded>(record: &[u8]) -> Result<T, StoredError> {
+    if is_frozen(record) {
+        return Err(StoredError::Version(Format::FROZEN.0));
+    }
+    match T::read(format_of(record), unseal(record)?) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(StoredError::Damaged),
+    }
 }
 
 /// Also reads [`Format::FROZEN`], so the type must be frozen or pinned.
 pub(crate) fn decode_any<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
+    postcard::from_bytes(unseal(record)?).map_err(|_| StoredError::Damaged)
+}
+
+fn unseal(record: &[u8]) -> Result<&[u8], StoredError> {
     let (header, body) = record.split_at_checked(HEADER).ok_or(StoredError::Damaged)?;
     if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
         return Err(StoredError::Damaged);
@@ -106,5 +129,5 @@ pub(crate) fn decode_any<T: DeserializeOwned>(record: &[u8]) -> Result<T, Stored
     if !Format(header[0]).can_be_opened() {
         return Err(StoredError::Version(header[0]));
     }
-    postcard::from_bytes(body).map_err(|_| StoredError::Damaged)
+    Ok(body)
 }

@@ -17,6 +17,8 @@ mod health;
 mod history;
 mod leader;
 mod monitor;
+#[cfg(test)]
+mod pinned;
 mod seekers;
 mod shadow;
 mod share;

@@ -10,7 +10,7 @@ use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
-use crate::applier::{Applied, Applier, decode_backup};
+use crate::applier::{Applied, Applier, decode_backup, encode_state};
 use crate::archive::Archive;
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::encode_record;
@@ -72,7 +72,7 @@ impl Stored {
         options: crate::RestoreOptions,
     ) -> Result<Restored, crate::RestoreError> {
         let (state, renamed) = decode_backup(backup)?.restored(config, inventories, options)?;
-        let disk = consensus::restored_disk(config, state.map.epoch, encode_record(&state));
+        let disk = consensus::restored_disk(config, state.map.epoch, encode_state(&state));
         Ok(Restored { disk, renamed })
     }
 }
@@ -88,7 +88,7 @@ impl Monitor {
             consensus: Consensus::new(
                 &config,
                 stored,
-                encode_record(&State::genesis(&config)),
+                encode_state(&State::genesis(&config)),
                 now,
             )?,
             state: State::default(),
@@ -126,7 +126,7 @@ impl Monitor {
     /// [`Monitor::handle_finished`].
     pub fn poll_job(&mut self) -> Option<Job> {
         self.shadow.retain_backups(|key| self.forwarder.awaits(key));
-        self.shadow.poll_job(&self.consensus)
+        self.may_fold().then(|| self.shadow.poll_job(&self.consensus))?
     }
 
     /// The last job has been run.
@@ -252,8 +252,17 @@ impl Monitor {
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.note_outdated(self.state.outdated_by.is_some(), &self.state.stops);
-        self.consensus.compact_if_small(|| self.applier.encode(&self.state));
+        self.consensus.use_format(self.format());
+        if self.may_fold() {
+            self.consensus.compact_if_small(|| self.applier.encode(&self.state));
+        }
         self.follow_role(now);
+    }
+
+    /// Not once the log has raised the format beyond this program, whose rules may then have given
+    /// another state. The daemon stops, and the next release applies those entries again.
+    fn may_fold(&self) -> bool {
+        self.format().is_known()
     }
 
     fn follow_role(&mut self, now: Time) {
@@ -305,9 +314,9 @@ impl Monitor {
         let is_elected = is_idle && self.consensus.leading_term().is_some();
         if is_elected && !self.applier.is_converted() {
             proposal.unix_ms = self.unix_ms(now);
-            self.consensus.propose(encode_record(&proposal));
+            self.consensus.propose(encode_record(self.format(), &proposal));
         } else if !proposal.commands.is_empty() {
-            self.consensus.propose(encode_record(&proposal));
+            self.consensus.propose(encode_record(self.format(), &proposal));
         }
         if let Some(round) = round {
             self.consensus.confirm(round);
@@ -486,6 +495,10 @@ impl Machine for Monitor {
         let consensus = self.consensus.poll_transmit();
         let consensus = consensus.map(|(to, bytes)| (Peer::Monitor(to), Message::Consensus(bytes)));
         consensus.or_else(|| self.outbox.pop_front())
+    }
+
+    fn format(&self) -> ballast_map::Format {
+        self.map().settings.format
     }
 
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {

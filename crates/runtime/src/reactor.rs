@@ -253,7 +253,7 @@ impl Reactor {
     pub fn transmit(&mut self, machine: &mut impl Machine) {
         let now = now();
         while let Some((peer, message)) = self.endpoint.poll_link_message(now, machine) {
-            self.links.queue(peer, message);
+            self.links.queue(peer, machine.format(), message);
         }
         if let Some(udp) = &mut self.udp {
             self.endpoint.transmit(now, &mut udp.sender);

@@ -3,6 +3,7 @@
 //! Our encodings go by position, so a changed type misreads old bytes in silence. A sample of those
 //! bytes guards only the variants that happen to be in it. A [`Shape`] names every part of every one.
 
+mod pins;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::fmt;
 
 use serde::de::DeserializeOwned;
 
+pub use pins::{note_release, pin, pin_bytes, pin_text, releases};
 pub use trace::samples;
 
 /// Every part of a type, by its path.
@@ -31,7 +33,7 @@ const ENUM: &str = "enum";
 impl Shape {
     /// The type must not contain itself.
     pub fn of<T: DeserializeOwned>() -> Self {
-        trace::trace::<T>().0
+        trace::trace::<T>(trace::Values::Ones).0
     }
 
     /// Reads what [`Display`](fmt::Display) has written.

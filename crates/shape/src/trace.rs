@@ -12,15 +12,25 @@ const LONGEST_TUPLE: usize = 7;
 
 /// Values in which every option and collection holds something. Between them they have every variant.
 pub fn samples<T: DeserializeOwned>() -> Vec<T> {
-    trace().1
+    trace(Values::Ones).1.into_iter().map(|(_, sample)| sample).collect()
 }
 
-pub fn trace<T: DeserializeOwned>() -> (Shape, Vec<T>) {
-    let (mut notes, mut samples) = (Notes::default(), Vec::new());
+/// What the numbers in a sample are.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Values {
+    #[default]
+    Ones,
+    /// Each follows from its path, so that two that change places give other bytes.
+    Varied,
+}
+
+/// Each sample comes with the path of the last variant that it was the first to have.
+pub fn trace<T: DeserializeOwned>(values: Values) -> (Shape, Vec<(String, T)>) {
+    let (mut notes, mut samples) = (Notes { values, ..Notes::default() }, Vec::new());
     loop {
         let before = (notes.unfinished, notes.steps);
         match T::deserialize(Tracer { notes: &mut notes, path: ".".into(), position: 0 }) {
-            Ok(sample) => samples.push(sample),
+            Ok(sample) => samples.push((notes.newest.take().unwrap_or(".".into()), sample)),
             // It has met a variant that has no values, and will now try the next.
             Err(_) if notes.steps > before.1 => continue,
             Err(error) => panic!("cannot make up a value: {error}"),
@@ -34,6 +44,9 @@ pub fn trace<T: DeserializeOwned>() -> (Shape, Vec<T>) {
 #[derive(Default)]
 struct Notes {
     shape: Shape,
+    values: Values,
+    /// The last variant that has been met for the first time.
+    newest: Option<String>,
     /// By each enum's path: the variant to try next, and the last that gave a value.
     enums: BTreeMap<String, (usize, usize)>,
     /// How often an enum has been left with more to try.
@@ -56,6 +69,13 @@ impl<'a> Tracer<'a> {
         self.notes.shape.0.insert(self.path.clone(), part);
     }
 
+    /// One of the hundred numbers from `least` on.
+    fn number<N: From<u8> + std::ops::Add<Output = N>>(&self, least: N) -> N {
+        let stir = |sum: u8, byte: u8| sum.wrapping_mul(31).wrapping_add(byte);
+        let hash = self.path.bytes().fold(self.position.to_le_bytes()[0], stir);
+        if self.notes.values == Values::Ones { N::from(1) } else { least + N::from(hash % 100) }
+    }
+
     fn inner(&mut self, name: &str, position: usize) -> Tracer<'_> {
         Tracer { notes: self.notes, path: format!("{}/{name}", self.path), position }
     }
@@ -75,15 +95,27 @@ macro_rules! plain {
     )*};
 }
 
+macro_rules! numbers {
+    ($($asked:ident $given:ident $least:expr;)*) => {$(
+        fn $asked<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+            self.note(stringify!($given).trim_start_matches("visit_"));
+            visitor.$given(self.number($least))
+        }
+    )*};
+}
+
 impl<'de> de::Deserializer<'de> for Tracer<'_> {
     type Error = Error;
 
+    numbers! {
+        deserialize_u8 visit_u8 1;
+        deserialize_u16 visit_u16 200;
+        deserialize_u32 visit_u32 400;
+        deserialize_u64 visit_u64 600;
+    }
+
     plain! {
         deserialize_bool visit_bool true;
-        deserialize_u8 visit_u8 1;
-        deserialize_u16 visit_u16 1;
-        deserialize_u32 visit_u32 1;
-        deserialize_u64 visit_u64 1;
         deserialize_u128 visit_u128 u128::MAX;
         deserialize_i8 visit_i8 1;
         deserialize_i16 visit_i16 1;
@@ -103,8 +135,9 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         false
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
-        panic!("{} cannot be encoded by position", self.path)
+    fn deserialize_any<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+        self.note("any");
+        visitor.visit_unit()
     }
 
     fn deserialize_unit<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
@@ -179,6 +212,10 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
             return Err(Error::custom(format!("{} has no variants", self.path)));
         };
         self.note(ENUM);
+        let path = format!("{}/{name}", self.path);
+        if !self.notes.shape.0.contains_key(&path) {
+            self.notes.newest = Some(path);
+        }
         let value = visitor.visit_enum(self.inner(name, at));
         let is_done = value.is_ok() && self.notes.unfinished == unfinished;
         if (std::mem::take(&mut self.notes.is_empty) || is_done) && next < variants.len() {

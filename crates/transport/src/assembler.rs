@@ -44,10 +44,11 @@ impl Assembler {
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
         let skipped = self.to_skip.min(input.len());
         (*input, self.to_skip) = (&input[skipped..], self.to_skip - skipped);
+        let frame = *input;
         if self.front.is_empty()
             && let Some((head, payload)) = split_whole_frame(input, self.max_len)?
         {
-            return frame::decode(head, Buffer::copy(payload)).map(Some);
+            return frame::decode(frame::format_of(frame), head, Buffer::copy(payload)).map(Some);
         }
         fill(&mut self.front, PREFIX_LEN, input);
         let Some(&prefix) = self.front.first_chunk() else { return Ok(None) };
@@ -59,7 +60,8 @@ impl Assembler {
         let Some(payload) = self.payload.take_if(|buffer| buffer.missing() == 0) else {
             return Ok(None);
         };
-        frame::decode(&take(&mut self.front)[PREFIX_LEN..], payload.freeze()).map(Some)
+        let front = take(&mut self.front);
+        frame::decode(frame::format_of(&front), &front[PREFIX_LEN..], payload.freeze()).map(Some)
     }
 }
 
@@ -117,7 +119,7 @@ mod tests {
         ];
         let mut stream = Vec::new();
         for message in messages.clone() {
-            let payload = frame::encode(message, &mut stream);
+            let payload = frame::encode(ballast_map::Format::NEWEST, message, &mut stream);
             stream.extend_from_slice(&payload);
         }
         for piece in 1..=stream.len() {

@@ -205,3 +205,34 @@ pub(crate) fn distance(len: usize) -> u64 {
 pub(crate) fn length(distance: u64) -> usize {
     usize::try_from(distance).expect("it is held in memory")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_is_pinned() {
+        let (node, lane) = (NodeId(1).into(), GatewayId { number: 2, lane: 3 }.into());
+        let cases = [
+            (Kind::FromHolder, lane, AckWanted::No),
+            (Kind::FromIssuer, node, AckWanted::WithAnswer),
+            (Kind::UnknownKey, node, AckWanted::Soon),
+            (Kind::OldStream, node, AckWanted::Now),
+        ];
+        let datagrams = cases.map(|(kind, sender, ack_wanted)| {
+            let key = KeyId { secret: 5.into(), holder_serial: 6.into() };
+            let (sender, session) = (Name::of(sender).unwrap(), 4.into());
+            let header = Header { kind, sender, session, key, stream: 7.into(), number: 8.into() };
+            let control =
+                Control { ack_wanted, has_sequel: true, offset: 10.into(), floor: 9.into() };
+            let ranges = [14..15, 16..17].into_iter().collect();
+            let ack = Ack { stream: 11, latest: 12, received: 13, ranges };
+            let mut datagram = vec![0xee; overhead(&ack) + 4];
+            begin(&mut datagram, &header, &control, &ack).copy_from_slice(b"data");
+            (format!("{kind:?}"), datagram)
+        });
+        let correction = Correction { known: 1.into(), tag: [2; TAG_LEN] }.as_bytes().to_vec();
+        let samples = datagrams.into_iter().chain([("Correction".into(), correction)]);
+        ballast_shape::pin_bytes("datagram", samples);
+    }
+}

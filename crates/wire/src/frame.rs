@@ -1,17 +1,43 @@
-//! Messages as bytes: two lengths, a serialized head, and a payload that is carried as it is.
+//! Messages as bytes: a prefix, a serialized head, and a payload that is carried as it is.
+//!
+//! The prefix has the lengths of the other two, and the [`Format`] that the head is written in. A
+//! reader goes by that and never by its own map, which may be ahead of the sender's or behind it.
 
 use ballast_cast::Cast;
-use ballast_map::Peer;
+use ballast_map::{Format, Peer, UnknownFormat};
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::Message;
 
-/// The length of the two lengths that begin a frame.
+/// The length of the prefix, which is laid out alike in every format.
 pub const PREFIX_LEN: usize = 8;
 /// Room for the whole map, or a monitor's snapshot.
 pub const MAX_BYTES: usize = 64 << 20;
+/// The payload's length has the low bits of its word, and the format has the rest.
+const LENGTH_BITS: u32 = MAX_BYTES.ilog2() + 1;
+const LONGEST: u32 = (1 << LENGTH_BITS) - 1;
+/// The prefix counts formats from this one.
+const FIRST: Format = Format(8);
+const _: () = assert!(Format::NEWEST.0 - FIRST.0 < 1 << (u32::BITS - LENGTH_BITS));
+
+/// A type that one release writes and its neighbour reads. Where formats differ in how they lay it out,
+/// these two functions say how. See "Changing a format" in `docs/operating/upgrades.md`.
+pub trait Encoded: Serialize + DeserializeOwned {
+    /// Appends it to `out`, in a format that this program knows.
+    fn write(&self, _format: Format, out: &mut Vec<u8>) {
+        serialize(self, out);
+    }
+
+    /// Reads what was written in a format that this program knows, and returns the bytes that follow.
+    fn read(_format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        postcard::take_from_bytes(bytes)
+    }
+}
+
+impl Encoded for Message {}
 
 /// Why some bytes are not a frame.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +45,9 @@ pub enum FrameError {
     /// It claims to have so many bytes.
     #[error("a frame of {0} bytes is over the limit")]
     TooLong(usize),
+    /// A later release has written it.
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
     /// Its head is not a message.
     #[error("malformed message: {0}")]
     Malformed(#[from] postcard::Error),
@@ -38,9 +67,14 @@ pub fn max_len(sender: Peer) -> usize {
 }
 
 /// Like [`encode`], but a message that is too long for `sender` leaves `out` as it was.
-pub fn encode_as(sender: Peer, message: Message, out: &mut Vec<u8>) -> Result<Bytes, FrameError> {
+pub fn encode_as(
+    sender: Peer,
+    format: Format,
+    message: Message,
+    out: &mut Vec<u8>,
+) -> Result<Bytes, FrameError> {
     let start = out.len();
-    let payload = encode(message, out);
+    let payload = encode(format, message, out);
     let len = out.len() - start - PREFIX_LEN + payload.len();
     if len > max_len(sender) {
         out.truncate(start);
@@ -50,14 +84,17 @@ pub fn encode_as(sender: Peer, message: Message, out: &mut Vec<u8>) -> Result<By
 }
 
 /// Appends the prefix and head to `out`, and returns the payload that must follow them.
-pub fn encode(mut message: Message, out: &mut Vec<u8>) -> Bytes {
+/// The format is the one that the sender's map names.
+pub fn encode(format: Format, mut message: Message, out: &mut Vec<u8>) -> Bytes {
+    let format = format.or_newest();
     let payload = message.payload_mut().map(std::mem::take).unwrap_or_default();
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_LEN]);
-    serialize(&message, out);
+    message.write(format, out);
     let head_len = out.len() - start - PREFIX_LEN;
-    let lengths = [head_len, payload.len()].map(|len| u32::try_from(len).unwrap_or(u32::MAX));
-    out[start..start + PREFIX_LEN].copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
+    let mut words = [head_len, payload.len()].map(|len| len.min(LONGEST as usize).wrapped::<u32>());
+    words[1] |= u32::from(format.0 - FIRST.0) << LENGTH_BITS;
+    out[start..start + PREFIX_LEN].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     payload
 }
 
@@ -96,16 +133,23 @@ impl Flavor for Appender<'_> {
 /// The lengths of the head and the payload that follow `prefix`.
 pub fn lengths(prefix: [u8; PREFIX_LEN]) -> Result<(usize, usize), FrameError> {
     let both = u64::from_le_bytes(prefix);
-    let (head, payload) = (both.wrapped::<u32>() as usize, (both >> 32) as usize);
+    let (head, payload) =
+        (both.wrapped::<u32>() as usize, ((both >> 32).wrapped::<u32>() & LONGEST) as usize);
     if head + payload > MAX_BYTES {
         return Err(FrameError::TooLong(head + payload));
     }
     Ok((head, payload))
 }
 
-/// Makes a message of a frame's head and payload.
-pub fn decode(head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
-    let (mut message, rest) = postcard::take_from_bytes::<Message>(head)?;
+/// The format of the frame that begins with these bytes, which must hold its prefix.
+pub fn format_of(frame: &[u8]) -> Format {
+    Format(FIRST.0 + (frame[PREFIX_LEN - 1] >> (LENGTH_BITS % u8::BITS)))
+}
+
+/// Makes a message of a frame's head and payload, in the format that its prefix names.
+pub fn decode(format: Format, head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
+    format.check()?;
+    let (mut message, rest) = Message::read(format, head)?;
     match message.payload_mut() {
         _ if !rest.is_empty() => return Err(FrameError::Surplus),
         Some(place) => *place = payload,
@@ -113,4 +157,35 @@ pub fn decode(head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
         None => {}
     }
     Ok(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_of_the_next_format_has_its_lengths_read_and_is_refused_by_name() {
+        let (mut frame, next) = (Vec::new(), Format(Format::NEWEST.0 + 1));
+        let payload = encode(next, Message::Consensus("abc".into()), &mut frame);
+        assert_eq!(format_of(&frame), Format::NEWEST, "a program writes only what it knows");
+        frame[PREFIX_LEN - 1] += 1 << (LENGTH_BITS % u8::BITS);
+        assert_eq!(lengths(*frame.first_chunk().unwrap()).unwrap(), (1, 3));
+        let refusal = decode(format_of(&frame), &frame[PREFIX_LEN..], payload).unwrap_err();
+        assert!(matches!(refusal, FrameError::Format(UnknownFormat(it)) if it == next));
+    }
+
+    #[test]
+    fn every_message_is_pinned() {
+        let write = |format, mut message: Message| {
+            message.payload_mut().into_iter().for_each(|payload| *payload = "payload".into());
+            let mut frame = Vec::new();
+            let payload = encode(format, message, &mut frame);
+            [&frame[..], &payload].concat()
+        };
+        ballast_shape::pin("message", write, |_, frame| {
+            let (head_len, _) = lengths(*frame.first_chunk().unwrap()).unwrap();
+            let (head, payload) = frame[PREFIX_LEN..].split_at(head_len);
+            decode(format_of(frame), head, Bytes::copy_from_slice(payload)).unwrap()
+        });
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Peer, Time};
+use ballast_map::{Format, Peer, Time};
 
 use crate::Message;
 
@@ -60,6 +60,11 @@ pub trait Machine {
 
     /// Takes the next message to be sent, with its receiver.
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
+
+    /// The format to write its messages in. One that follows the map gives the format that that names.
+    fn format(&self) -> Format {
+        Format::OLDEST
+    }
 
     /// Where to dial `peer`. Without an address, messages reach it only over a link that it opened.
     fn address_of(&self, peer: Peer) -> Option<SocketAddr>;

@@ -46,9 +46,12 @@ fn run(verb: &str, record: &Path) {
 fn this_build_opens_its_own_record() {
     let dir = tempfile::tempdir().unwrap();
     let kept = std::env::var_os("RECORD_RELEASE").map(Into::into);
-    let record = kept.unwrap_or(dir.path().join("record.tar.xz"));
+    let record = kept.clone().unwrap_or(dir.path().join("record.tar.xz"));
     run("record", &record);
     run("open", &record);
+    if kept.is_some() {
+        ballast_shape::note_release(env!("CARGO_PKG_VERSION"));
+    }
 }
 
 #[test]
@@ -58,6 +61,8 @@ fn this_build_opens_what_every_release_wrote() {
     {
         let path = entry.unwrap().path();
         if path.extension().is_some_and(|it| it == "xz") {
+            let is_noted = |(release, _): &(String, _)| path.ends_with(format!("{release}.tar.xz"));
+            assert!(ballast_shape::releases().iter().any(is_noted), "{path:?} freezes no pins");
             run("open", &path);
         }
     }

@@ -293,3 +293,13 @@ fn failure(error: CommandError) -> Failure {
         CommandError::ReadOnly => Failure::ReadOnly,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_nbd_guest_is_pinned() {
+        crate::gateway::reload::pin_json::<Saved>("reload-nbd");
+    }
+}

@@ -400,3 +400,19 @@ async fn restore_one(
     }
     Ok(())
 }
+
+#[cfg(test)]
+pub fn pin_json<T: Serialize + serde::de::DeserializeOwned>(name: &str) {
+    ballast_shape::pin_text::<T, _>(name, serde_json::to_string, |it| serde_json::from_str(it));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_reload_hands_over_is_pinned() {
+        pin_json::<Manifest>("reload");
+        pin_json::<Running>("reload-trial");
+    }
+}

@@ -232,3 +232,13 @@ impl Guest for Connection {
         sockets.any(|socket| far_end(socket) != FarEnd::Open)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_vhost_guest_is_pinned() {
+        crate::gateway::reload::pin_json::<Vec<SavedStep>>("reload-vhost");
+    }
+}

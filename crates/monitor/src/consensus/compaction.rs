@@ -38,8 +38,8 @@ impl Consensus {
     }
 
     /// The snapshot that is due, of the state that is settled. A change of members calls for one,
-    /// because a new monitor accepts only one that names it. So does a conversion, after which the
-    /// disk has nothing of format 7.
+    /// because a new monitor accepts only one that names it. So does a new format, after which the
+    /// disk has nothing of the last.
     pub fn due_fold(&self) -> Option<Fold> {
         let log = self.raft.store();
         let index = self.settled().filter(|it| *it > log.base())?;

@@ -11,7 +11,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::Origin;
-use crate::durable::{decode_any, encode_as, encode_record, is_frozen};
+use crate::durable::{decode_any, encode_as, format_of};
 use crate::{Save, Stored, StoredError};
 
 /// The log is folded into a snapshot once it is twice the size of the last, and at least this.
@@ -58,36 +58,35 @@ pub struct Log {
     form: Form,
 }
 
-/// How the log's records are marked.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Form {
-    /// It has never held anything that format 7's program could not read, so that may still run on it.
-    #[default]
-    Frozen,
-    /// That program refuses it. Every write has the promises, which is where it looks.
-    Current,
+/// How the log's records are marked: with the latest format of anything that it has ever held. A
+/// program that does not know that refuses it. Every write has the promises, which is where it looks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Form(Format);
+
+impl Default for Form {
+    fn default() -> Self {
+        Self(Format::FROZEN)
+    }
 }
 
 impl Form {
-    /// Of a record, or of what an entry or a snapshot holds.
+    /// Of a record, or of what a snapshot holds.
     fn of(record: &[u8]) -> Self {
-        if record.is_empty() || is_frozen(record) { Self::Frozen } else { Self::Current }
+        Self(format_of(record))
+    }
+
+    fn of_entry(entry: &Entry) -> Self {
+        let is_ours = entry.entry_type == EntryType::EntryNormal;
+        if is_ours { Self::of(&entry.data) } else { Self::default() }
     }
 
     fn encode(self, value: &impl Serialize) -> Bytes {
-        match self {
-            Self::Frozen => encode_as(Format::FROZEN, value),
-            Self::Current => encode_record(value),
-        }
+        encode_as(self.0, value)
     }
 
     fn to_record(self, message: &impl protobuf::Message) -> Bytes {
         self.encode(&Bytes::from(message.write_to_bytes().expect("Raft's types serialize")))
     }
-}
-
-fn is_current(entry: &Entry) -> bool {
-    entry.entry_type == EntryType::EntryNormal && Form::of(&entry.data) == Form::Current
 }
 
 #[derive(Default, PartialEq)]
@@ -201,9 +200,7 @@ impl Log {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         self.entries.truncate(self.offset_of(first));
         self.bytes += entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD).sum::<usize>();
-        if entries.iter().any(is_current) {
-            self.form = Form::Current;
-        }
+        self.form = entries.iter().map(Form::of_entry).fold(self.form, Ord::max);
         self.entries.extend(entries);
         self.unsaved.entries_from =
             Some(self.unsaved.entries_from.map_or(first, |at| at.min(first)));
@@ -211,9 +208,7 @@ impl Log {
 
     pub fn install(&mut self, snapshot: Snapshot) {
         self.promises.term = self.promises.term.max(snapshot.get_metadata().term);
-        if Form::of(&snapshot.data) == Form::Current {
-            self.form = Form::Current;
-        }
+        self.form = self.form.max(Form::of(&snapshot.data));
         (self.snapshot, self.bytes) = (snapshot, 0);
         self.entries.clear();
         self.unsaved = Unsaved { promises: true, snapshot: true, ..Unsaved::default() };
@@ -223,11 +218,11 @@ impl Log {
         self.bytes > self.max_bytes()
     }
 
-    /// Whether the snapshot is of format 7, and the entries up to `index` have converted it.
+    /// Whether some entry up to `index` is of a later format than the snapshot.
     pub fn is_converted_by(&self, index: u64) -> bool {
-        self.form == Form::Current
-            && is_frozen(self.state())
-            && self.entries.iter().rev().any(|entry| entry.index <= index && is_current(entry))
+        let base = Form::of(self.state());
+        let converts = |entry: &Entry| entry.index <= index && Form::of_entry(entry) > base;
+        self.form > base && self.entries.iter().rev().any(converts)
     }
 
     /// Whether a snapshot can be put off no longer.

@@ -21,7 +21,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Lineage, MonitorId, Time, Version, mix};
+use ballast_map::{Epoch, Format, Lineage, MonitorId, Time, Version, mix};
+use ballast_wire::frame::Encoded;
 use ballast_wire::{Mark, Marker};
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -53,6 +54,8 @@ struct Envelope {
     body: Body,
 }
 
+impl Encoded for Envelope {}
+
 #[derive(Serialize, Deserialize)]
 enum Body {
     Raft(Bytes),
@@ -83,6 +86,8 @@ pub enum Committed {
 pub struct Consensus {
     id: MonitorId,
     raft: RawNode<Log>,
+    /// Of the messages that it sends.
+    format: Format,
     /// The last entry that has been given out. A leader may be ahead of Raft's own count.
     applied: u64,
     disk: disk::Disk,
@@ -179,6 +184,7 @@ impl Consensus {
             id: config.id,
             applied: log.base(),
             raft: start_raft(config.id, log),
+            format: Format::default(),
             disk: disk::Disk::default(),
             meter: delay::Meter::default(),
             handover: handover::Handover::default(),
@@ -242,6 +248,11 @@ impl Consensus {
 
     pub fn address_of(&self, id: MonitorId) -> Option<SocketAddr> {
         self.addresses.get(&id).copied()
+    }
+
+    /// The state names this format.
+    pub fn use_format(&mut self, format: Format) {
+        self.format = format;
     }
 
     pub fn learn_addresses(&mut self, addresses: &BTreeMap<MonitorId, SocketAddr>) {
@@ -531,14 +542,17 @@ impl Consensus {
 
     fn envelop(&self, body: Body) -> Bytes {
         let (lives, address) = (self.lives().clone(), self.address_of(self.id));
-        encode_record(&Envelope {
-            origin: self.origin(),
-            lives,
-            address,
-            fitness: self.handover.fitness,
-            version: Version::THIS,
-            body,
-        })
+        encode_record(
+            self.format,
+            &Envelope {
+                origin: self.origin(),
+                lives,
+                address,
+                fitness: self.handover.fitness,
+                version: Version::THIS,
+                body,
+            },
+        )
     }
 
     fn last_entry(&self) -> (u64, u64) {
@@ -549,5 +563,16 @@ impl Consensus {
     fn random(&mut self) -> u64 {
         self.seed = mix(self.seed.wrapping_add(1));
         self.seed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It also carries the admin API's requests and replies.
+    #[test]
+    fn what_monitors_tell_each_other_is_pinned() {
+        crate::pinned::pin_record::<Envelope>("envelope");
     }
 }

@@ -11,7 +11,7 @@ use crate::admin::{
     Answer, Error, Flattening, Location, MonitorState, Query, Reply, Settings, SnapshotSummary,
     StopAdvice, VolumeDetail, VolumeSummary,
 };
-use crate::durable::encode_record;
+use crate::applier::encode_state;
 use crate::state::{State, Volume};
 
 impl Leader {
@@ -65,7 +65,7 @@ impl Leader {
             Query::Backup { .. } if world.consensus.is_large() => {
                 Reply::BackupDue { index: world.consensus.applied() }
             }
-            Query::Backup { .. } => Reply::Backup(encode_record(state)),
+            Query::Backup { .. } => Reply::Backup(encode_state(state)),
         })
     }
 

@@ -98,19 +98,20 @@ impl Transfers {
         let will_do = |it: &&Pack| it.is_whole && world.history.after(it.epoch).is_some();
         let epoch = self.packs.iter().rfind(will_do).map_or(map.epoch, |it| it.epoch);
         let news = MapMessage::Whole(map.clone(), world.history.signature(map.epoch));
-        self.pack(world.now, epoch, news)
+        self.pack(world, epoch, news)
     }
 
     pub fn pack_delta(&mut self, world: &World, delta: &Arc<Delta>) -> &Pack {
         let news = MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch));
-        self.pack(world.now, delta.epoch, news)
+        self.pack(world, delta.epoch, news)
     }
 
-    fn pack(&mut self, now: Time, epoch: Epoch, news: MapMessage) -> &Pack {
+    fn pack(&mut self, world: &World, epoch: Epoch, news: MapMessage) -> &Pack {
         let is_whole = matches!(news, MapMessage::Whole(..));
         let found = self.packs.iter().position(|it| (it.epoch, it.is_whole) == (epoch, is_whole));
         let at = found.unwrap_or_else(|| {
-            self.packs.push(Pack { epoch, bytes: Packed::of(&news), is_whole, made: now });
+            let bytes = Packed::of(world.state.map.settings.format, news);
+            self.packs.push(Pack { epoch, bytes, is_whole, made: world.now });
             self.packs.len() - 1
         });
         &self.packs[at]

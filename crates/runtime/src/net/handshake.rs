@@ -197,4 +197,11 @@ mod tests {
         assert!(refusal(hello(ours, ours), next).contains(&format!("from {next}")));
         assert!(matches!(Hello::decode(b"GET / H", ours), Err(HandshakeError::NotBallast)));
     }
+
+    #[test]
+    fn the_hello_is_pinned() {
+        let hello = Hello { newest: Format(9), in_use: Format(8), lane: 3 }.encode();
+        let samples = [("hello", hello), ("dismissal", *Hello::DISMISSAL)];
+        ballast_shape::pin_bytes("hello", samples.map(|(label, it)| (label.into(), it.into())));
+    }
 }

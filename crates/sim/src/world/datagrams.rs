@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use ballast_map::{Peer, Time};
+use ballast_map::{Format, Peer, Time};
 use ballast_transport::{Config, Counters, Endpoint, Sink};
 use ballast_wire::{Machine, Message};
 
@@ -52,6 +52,7 @@ struct Tap {
     inputs: Vec<Input>,
     output: Option<(Peer, Message)>,
     address: Option<SocketAddr>,
+    format: Format,
 }
 
 impl Machine for Tap {
@@ -73,6 +74,10 @@ impl Machine for Tap {
         self.output.take()
     }
 
+    fn format(&self) -> Format {
+        self.format
+    }
+
     fn address_of(&self, _: Peer) -> Option<SocketAddr> {
         self.address
     }
@@ -89,8 +94,9 @@ impl Transport {
         now: Time,
         output: Option<(Peer, Message)>,
         address: Option<SocketAddr>,
+        format: Format,
     ) -> Vec<(Peer, Message)> {
-        let mut tap = Tap { inputs: Vec::new(), output, address };
+        let mut tap = Tap { inputs: Vec::new(), output, address, format };
         std::iter::from_fn(|| self.endpoint.poll_link_message(now, &mut tap)).collect()
     }
 }
@@ -151,7 +157,7 @@ impl Cluster {
     /// Sends what the transport has to say at the end of a turn.
     pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
         let Some(transport) = self.process(me).transport.as_deref_mut() else { return };
-        let linked = transport.send(local, None, None);
+        let linked = transport.send(local, None, None, Format::default());
         let Transport { endpoint, sealed, .. } = transport;
         endpoint.transmit(local, sealed);
         for (to, bytes) in std::mem::take(&mut sealed.datagrams) {

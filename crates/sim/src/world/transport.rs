@@ -1,6 +1,6 @@
 //! Carries messages from one process's outputs to another's inputs, through the real framing.
 
-use ballast_map::{Peer, Time};
+use ballast_map::{Format, Peer, Time};
 use ballast_transport::Endpoint;
 use ballast_wire::{Message, frame};
 
@@ -74,7 +74,7 @@ impl Cluster {
         loop {
             let machine = self.process(from).role.machine().expect("it is up");
             let Some((to, message)) = machine.poll_transmit() else { break };
-            let address = machine.address_of(to);
+            let (address, format) = (machine.address_of(to), machine.format());
             let is_datagram = self.travels_in_datagrams(from, to, &message);
             if !is_datagram && address.is_none() && !self.network.is_linked(from, to) {
                 continue;
@@ -82,13 +82,17 @@ impl Cluster {
             let message = if is_datagram { self.observe(from, to, message).0 } else { message };
             match self.process(from).transport.as_mut() {
                 Some(transport) if is_datagram || !Endpoint::uses_datagrams(from, to) => {
-                    let linked = transport.send(local, Some((to, message)), address);
+                    let linked = transport.send(local, Some((to, message)), address, format);
                     linked.into_iter().for_each(|(to, message)| self.send(from, to, message));
                 }
                 _ => self.send(from, to, message),
             }
         }
         self.send_datagrams(from, local);
+    }
+
+    fn format_of(&mut self, peer: Peer) -> Format {
+        self.process(peer).role.machine().expect("it is up").format()
     }
 
     /// A sealed packet hides its messages, so one that a cut picks by its kind travels whole.
@@ -108,7 +112,8 @@ impl Cluster {
         message: Message,
     ) -> (Message, &'static str, usize) {
         let kind = kind_of(&message);
-        let (message, bytes) = reframe(message, &mut self.frame);
+        let format = self.format_of(from);
+        let (message, bytes) = reframe(format, message, &mut self.frame);
         self.traffic.count_sent(from, kind, bytes);
         check::message(self, from, to, &message);
         if self.watched.take_if(|route| route.matches(from, to, kind)).is_some() {
@@ -178,11 +183,12 @@ impl Cluster {
 }
 
 /// The message as it would come out of a socket, and its size. Maps stay shared, to save memory.
-fn reframe(message: Message, head: &mut Vec<u8>) -> (Message, usize) {
+fn reframe(format: Format, message: Message, head: &mut Vec<u8>) -> (Message, usize) {
     let shared = matches!(message, Message::Map(_)).then(|| message.clone());
     head.clear();
-    let payload = frame::encode(message, head);
+    let payload = frame::encode(format, message, head);
     let bytes = head.len() + payload.len();
-    let decode = || frame::decode(&head[frame::PREFIX_LEN..], payload).expect("it was encoded");
+    let (format, head) = (frame::format_of(head), &head[frame::PREFIX_LEN..]);
+    let decode = || frame::decode(format, head, payload).expect("it was encoded");
     (shared.unwrap_or_else(decode), bytes)
 }

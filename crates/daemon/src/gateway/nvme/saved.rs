@@ -64,3 +64,13 @@ impl Saved {
         Ok((Self { queue, ..saved }, socket, contents_of(input)?[..].into(), pipe))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_nvme_queue_is_pinned() {
+        crate::gateway::reload::pin_json::<Saved>("reload-nvme");
+    }
+}

@@ -11,7 +11,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Peer, Time};
+use ballast_map::{Format, Peer, Time};
 use ballast_transport::{Endpoint, budget};
 use ballast_wire::{Message, frame};
 use mio::event::Event;
@@ -262,7 +262,7 @@ impl Links {
         }
     }
 
-    pub fn queue(&mut self, peer: Peer, message: Message) {
+    pub fn queue(&mut self, peer: Peer, format: Format, message: Message) {
         let waiting = self.recount(peer);
         let route = self.routes.entry(peer).or_default();
         if route.is_dialling && now() - mem::replace(&mut route.wanted, now()) >= FRESH_INTEREST {
@@ -275,7 +275,7 @@ impl Links {
         if route.unsent.is_empty() {
             self.addressed.push(peer);
         }
-        match frame::encode_as(self.me, message, &mut route.unsent) {
+        match frame::encode_as(self.me, format, message, &mut route.unsent) {
             Ok(payload) => route.unsent.extend_from_slice(&payload),
             Err(error) => tracing::error!(%peer, %error, "a message was not sent"),
         }
