@@ -1,7 +1,7 @@
 //! A cluster under checked load goes to the next release, back, and forward again, a host at a time.
 //!
-//! The next release is this tree with `next-release.patch`, which changes every message, the disks and
-//! the monitors' records once its format is in use.
+//! The next release is this tree with `next-release.patch`, which changes a message, the monitors' state
+//! and rules, and the disks once its format is in use. The simulator does the same among faults.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -80,8 +80,43 @@ fn release_of(program: &Path) -> Value {
 
 /// `BALLAST_NEXT` names one that has been built already.
 fn next_release() -> PathBuf {
-    let build = || output_of(&mut Command::new(format!("{REPOSITORY}/scripts/build-next-release")));
-    std::env::var_os("BALLAST_NEXT").map_or_else(|| build().unwrap().trim().into(), PathBuf::from)
+    std::env::var_os("BALLAST_NEXT").map_or_else(|| build_next("ballast"), PathBuf::from)
+}
+
+fn build_next(program: &str) -> PathBuf {
+    let mut script = Command::new(format!("{REPOSITORY}/scripts/build-next-release"));
+    output_of(script.arg(program)).unwrap().trim().into()
+}
+
+/// What the simulator prints after so many upgrades, from the plain seed `first` on.
+fn simulate(simulator: &Path, sabotage: &str, first: u64, count: u64) -> String {
+    const FIRST_UPGRADE_SEED: u64 = 1_000_000_000_000_000;
+    let line = format!("search --reached --from {} --count {count}", FIRST_UPGRADE_SEED + first);
+    let outcome = Command::new(simulator).args(line.split(' ')).env("SABOTAGE", sabotage).output();
+    String::from_utf8(outcome.unwrap().stdout).unwrap()
+}
+
+#[test]
+fn simulated_upgrades_pass_among_faults_and_fail_if_the_new_format_is_misused() {
+    let simulator = build_next("ballast-sim");
+    // Plain, with snapshots, over the real transport, and with both.
+    for first in [0, 500_000_000_000, 1_000_000_000_000, 1_500_000_000_000] {
+        let summary = simulate(&simulator, "", first, 50);
+        for wanted in ["50 seeds passed and 0 failed", "RefusedToFinish", "FinishedAmongFaults"] {
+            assert!(summary.contains(wanted), "{summary}");
+        }
+    }
+    for (sabotage, complaint) in [
+        ("early message", "the previous release cannot read a frame"),
+        ("early entry", "an entry is checked as it arrives"),
+        ("early state", "a snapshot is checked as it arrives"),
+        ("early rule", "has a map of its own"),
+        // It shows that the field does travel from a node to the state, and changes the map.
+        ("never state", "has a map of its own"),
+    ] {
+        let summary = simulate(&simulator, sabotage, 0, 40);
+        assert!(summary.contains(complaint), "{sabotage}: {summary}");
+    }
 }
 
 /// The format in the first root of a node's disk.

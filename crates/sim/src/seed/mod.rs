@@ -17,6 +17,7 @@ mod outage;
 mod padding;
 mod search;
 mod shipped;
+mod upgrade;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -25,11 +26,12 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_monitor::admin::{Order, Setting};
 
-use crate::world::{Cluster, Dice, Forger, Notice, Trace};
+use crate::world::{Cluster, Dice, Forger, Notice, Program, Trace};
 use floods::Flood;
 pub use mix::{Mix, Room};
 use nemesis::Nemesis;
 pub use search::{Failure, Summary, search};
+use upgrade::Upgrade;
 use workload::Workload;
 
 /// The share of seeds in which a neighbour floods.
@@ -67,15 +69,22 @@ pub const FIRST_SHIPPED_SEED: u64 = FIRST_SNAPSHOT_SEED / 2;
 /// or tiny, and keeps its reserve for second copies.
 pub const FIRST_RESERVE_SEED: u64 = FIRST_SHIPPED_SEED / 2;
 
+/// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
+pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
+    let mut upgrade = (seed >= FIRST_UPGRADE_SEED).then(|| Upgrade::new(Dice::new(seed)));
+    let seed = seed % FIRST_UPGRADE_SEED;
     let mut dice = Dice::new(seed);
     if (FIRST_SHIPPED_SEED..FIRST_SNAPSHOT_SEED).contains(&seed) {
         return report(&shipped::run(dice, trace), std::iter::empty());
     }
     let keeps_room =
         (FIRST_RESERVE_SEED..FIRST_SHIPPED_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
-    let mut mix = if keeps_room {
+    let mut mix = if upgrade.is_some() {
+        Mix { rounds: upgrade::ROUNDS, ..Mix::with_room(&mut dice, Room::Ample) }
+    } else if keeps_room {
         let room = dice.pick(&[Room::Full, Room::Full, Room::Tiny]);
         Mix::with_room(&mut dice, room)
     } else {
@@ -88,7 +97,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         mix.add_snapshots(&mut dice);
     }
     trace.note(Time(0), format_args!("{mix:?}"));
-    let mut cluster = Cluster::new(mix.spec.clone(), trace);
+    let program = if upgrade.is_some() { Program::Previous } else { Program::This };
+    let mut cluster = Cluster::running(program, mix.spec.clone(), trace);
     cluster.settle();
     if mix.room == Room::Ample && mix.spec.max_retained_bytes == mix::ROOMY {
         cluster.expect_cheap_returns();
@@ -110,9 +120,11 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     }
     for round in 0..mix.rounds {
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
-        storm(&mut cluster, &mut workload, &mut nemesis, flood, mix.round);
+        upgrade.iter_mut().for_each(|it| it.begin_round(&cluster, round, mix.round));
+        storm(&mut cluster, &mut workload, &mut nemesis, flood, upgrade.as_mut(), mix.round);
         let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };
         heal(&mut cluster, &mut workload, &mut nemesis);
+        upgrade.iter_mut().for_each(|it| it.end_round(&mut cluster, round));
     }
     cluster.history.check();
     if mix.room != Room::Tiny && dice.chance(0.2) {
@@ -126,7 +138,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
     let moves = cluster.has_renumbered().then(|| ("fault NewAddress".to_owned(), 1));
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
-    report(&cluster, faults.chain(deeds).chain(lags).chain(floods).chain(moves))
+    let steps = upgrade.iter().flat_map(|it| &it.reached).map(|it| (format!("upgrade {it}"), 1));
+    report(&cluster, faults.chain(deeds).chain(steps).chain(lags).chain(floods).chain(moves))
 }
 
 fn report(cluster: &Cluster, reached: impl Iterator<Item = (String, u64)>) -> Report {
@@ -152,7 +165,7 @@ pub fn run_forged(seed: u64, forger: Forger) {
     let mut workload = Workload::new(&mut cluster, &mix, dice.fork());
     let mut nemesis = Nemesis::new(&mut cluster, &mix, dice.fork());
     cluster.forger = Some(forger);
-    storm(&mut cluster, &mut workload, &mut nemesis, None, mix.round);
+    storm(&mut cluster, &mut workload, &mut nemesis, None, None, mix.round);
 }
 
 fn storm(
@@ -160,18 +173,21 @@ fn storm(
     workload: &mut Workload,
     nemesis: &mut Nemesis,
     mut flood: Option<Flood>,
+    mut upgrade: Option<&mut Upgrade>,
     length: Duration,
 ) {
     let end = cluster.now() + length;
     nemesis.begin_round(cluster);
     while cluster.now() < end {
         let due = flood.as_ref().map_or(end, |flood| flood.next_due().min(end));
+        let due = upgrade.as_ref().map_or(due, |upgrade| upgrade.next_due().min(due));
         match cluster.step(workload.next_due().min(nemesis.next_due()).min(due)) {
             Some(Notice::Sent { from, to }) => nemesis.spring(cluster, workload, from, to),
             Some(Notice::Answered(number)) => workload.answered(cluster, number),
             Some(Notice::Connection(connection)) => workload.changed(cluster, connection),
             None => {
                 nemesis.act(cluster, workload);
+                upgrade.iter_mut().for_each(|upgrade| upgrade.act(cluster));
                 workload.act(cluster);
                 flood.iter_mut().for_each(|flood| flood.act(cluster));
             }

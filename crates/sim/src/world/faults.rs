@@ -5,14 +5,15 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{ClusterId, DiskId, MonitorId, NodeId, Peer, Time};
-use ballast_monitor::{Monitor, Stored};
+use ballast_monitor::Stored;
 use ballast_node::Node;
 use ballast_store::testing::SimDisk;
 use ballast_store::{Contents, Label, OpenError, Store};
 
 use super::clock::Clock;
+use super::monitor::Monitor;
 use super::process::{Input, Role};
-use super::{Cluster, Cpu, DiskFault, Due, Spec, seconds};
+use super::{Cluster, Cpu, DiskFault, Due, PREVIOUS_FORMAT, Program, Spec, seconds};
 use crate::check;
 
 /// A copy of everything that a node or monitor stores.
@@ -46,6 +47,7 @@ impl Cluster {
         self.trace.note(self.now, format_args!("start {peer}"));
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
         let monitors = self.spec.monitors.max(self.monitors().count().exact::<u32>());
+        let program = self.program_of(peer);
         let (spec, dice) = (&self.spec, &mut self.dice);
         let process = &mut self.processes[peer];
         let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2).exact::<u32>();
@@ -53,6 +55,8 @@ impl Cluster {
         let marker = process.marker;
         match (&mut process.role, peer, store) {
             (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
+                let is_known = program == Program::This || store.format_in_use() <= PREVIOUS_FORMAT;
+                assert!(is_known, "the previous release cannot open the disk of {peer}");
                 let is_behind = marker.is_some_and(|it| store.mark_found() < it.mark);
                 assert!(
                     !is_behind || self.ledger.is_excused(id),
@@ -65,8 +69,7 @@ impl Cluster {
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
                 let config = spec.monitor_config(id, monitors, dice);
                 let config = ballast_monitor::Config { marker, ..config };
-                let monitor = Monitor::new(config, stored.clone(), local);
-                *machine = Some(Box::new(monitor.expect("the monitor's state is sound")));
+                *machine = Some(Monitor::new(program, config, stored.clone(), local));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
                 let config = Spec::gateway_config(id, monitors, dice);
@@ -81,6 +84,22 @@ impl Cluster {
         if let Peer::Node(id) = peer {
             check::recovered(self, id);
         }
+    }
+
+    /// The process runs this release from its next start on, which is now if it is up.
+    pub fn install(&mut self, peer: Peer, program: Program) {
+        self.trace.note(self.now, format_args!("install {program:?} on {peer}"));
+        let was_up = self.is_up(peer);
+        self.kill(peer);
+        self.on_previous.remove(&peer);
+        self.on_previous.extend((program == Program::Previous).then_some(peer));
+        if was_up {
+            self.start(peer);
+        }
+    }
+
+    pub(super) fn program_of(&self, peer: Peer) -> Program {
+        if self.on_previous.contains(&peer) { Program::Previous } else { Program::This }
     }
 
     /// The process dies. Its host closes its links, and its disk keeps what was in the cache.

@@ -13,8 +13,10 @@ mod faults;
 mod guests;
 mod kind;
 mod lost;
+mod monitor;
 mod network;
 mod pipe;
+mod previous;
 mod process;
 mod processes;
 mod seats;
@@ -23,13 +25,12 @@ mod trace;
 mod traffic;
 mod transport;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{GatewayId, Map, MonitorId, NodeId, Peer, Time};
-use ballast_monitor::Monitor;
 use ballast_monitor::admin::{Answer, Key, MonitorState, Order};
 use ballast_node::Node;
 use ballast_store::device::IoId;
@@ -41,6 +42,7 @@ pub use faults::Image;
 pub use guests::{Connection, ConnectionState};
 pub use kind::kind_of;
 pub use network::{Conditions, Cut, Network, Port, Route};
+pub(crate) use previous::PREVIOUS_FORMAT;
 pub use seats::Seat;
 pub use spec::{Cpu, Spec, gateway, name_of};
 pub(crate) use trace::terse;
@@ -50,6 +52,7 @@ pub use transport::Forger;
 
 use crate::check::{History, Ledger, RequestNumber};
 use guests::Guests;
+use monitor::Monitor;
 use process::{Process, Role};
 use processes::Processes;
 use transport::Parcel;
@@ -74,6 +77,8 @@ pub struct Cluster {
     renumbering: Option<Dice>,
     agenda: Agenda<Due>,
     processes: Processes,
+    /// Those that have the previous release installed.
+    on_previous: BTreeSet<Peer>,
     guests: Guests,
     /// Stopped by a cut that [holds](Cut::Holds).
     #[expect(clippy::vec_box, reason = "they come from the agenda, and go back to it")]
@@ -83,6 +88,15 @@ pub struct Cluster {
     frame: Vec<u8>,
     answers: BTreeMap<Key, Answer>,
     notices: VecDeque<Notice>,
+}
+
+/// Which release a process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Program {
+    /// The one that the simulator was built from.
+    This,
+    /// The one before, which is the same except in a stand-in for the next release.
+    Previous,
 }
 
 /// Something that whoever drives the cluster may want to act on.
@@ -114,6 +128,11 @@ enum Due {
 impl Cluster {
     /// Starts every process on an empty disk. See also [`Cluster::serving`].
     pub fn new(spec: Spec, trace: Trace) -> Self {
+        Self::running(Program::This, spec, trace)
+    }
+
+    /// Like [`Cluster::new`], with that release. Processes that are added later have this one.
+    pub fn running(program: Program, spec: Spec, trace: Trace) -> Self {
         let mut cluster = Self {
             network: Network::new(spec.link),
             traffic: Traffic::default(),
@@ -126,6 +145,7 @@ impl Cluster {
             renumbering: None,
             agenda: Agenda::default(),
             processes: Processes::default(),
+            on_previous: BTreeSet::new(),
             guests: Guests::default(),
             held: Vec::new(),
             watched: None,
@@ -134,9 +154,12 @@ impl Cluster {
             notices: VecDeque::new(),
             spec: spec.clone(),
         };
-        (1..=spec.monitors).for_each(|id| cluster.add(MonitorId(id.into()).into()));
-        (0..spec.nodes).for_each(|id| cluster.add(NodeId(id).into()));
-        (0..spec.gateways).for_each(|number| cluster.add(gateway(number).into()));
+        let monitors = (1..=spec.monitors).map(|id| Peer::from(MonitorId(id.into())));
+        let nodes = (0..spec.nodes).map(|id| NodeId(id).into());
+        for peer in monitors.chain(nodes).chain((0..spec.gateways).map(|it| gateway(it).into())) {
+            cluster.on_previous.extend((program == Program::Previous).then_some(peer));
+            cluster.add(peer);
+        }
         cluster
     }
 
@@ -232,9 +255,9 @@ impl Cluster {
     }
 
     /// A monitor's state machine, if its process is up.
-    pub fn monitor(&self, id: MonitorId) -> Option<&Monitor> {
+    pub(crate) fn monitor(&self, id: MonitorId) -> Option<&Monitor> {
         match &self.processes.get(id.into())?.role {
-            Role::Monitor { machine, .. } => machine.as_deref(),
+            Role::Monitor { machine, .. } => machine.as_ref(),
             _ => None,
         }
     }

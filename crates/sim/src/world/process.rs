@@ -4,7 +4,7 @@ use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{MonitorId, NodeId, Peer, Time};
 use ballast_monitor::admin::{Key, Request};
-use ballast_monitor::{Monitor, Save, Stored};
+use ballast_monitor::{Save, Stored};
 use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
@@ -13,6 +13,7 @@ use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
 use super::datagrams::{Packet, Transport};
+use super::monitor::Monitor;
 use super::{Cluster, Cpu, Disk, DiskFault, Due, Seat, Spec};
 use crate::check;
 
@@ -49,7 +50,7 @@ pub(super) enum Role {
         disk: Box<Disk>,
     },
     Monitor {
-        machine: Option<Box<Monitor>>,
+        machine: Option<Monitor>,
         stored: Stored,
         saving: Option<Save>,
         health: Box<SaveHealth>,
@@ -121,7 +122,7 @@ impl Process {
     pub fn keep_marker(&mut self) {
         self.marker = match &self.role {
             Role::Node { machine, .. } => machine.as_deref().map(Node::marker),
-            Role::Monitor { machine, .. } => machine.as_deref().map(Monitor::marker),
+            Role::Monitor { machine, .. } => machine.as_ref().map(Monitor::marker),
             Role::Gateway { .. } => None,
         };
     }
@@ -147,7 +148,7 @@ impl Role {
     pub fn machine(&mut self) -> Option<&mut dyn Machine> {
         match self {
             Self::Node { machine, .. } => Some(machine.as_deref_mut()?),
-            Self::Monitor { machine, .. } => Some(machine.as_deref_mut()?),
+            Self::Monitor { machine, .. } => Some(machine.as_mut()?.machine()),
             Self::Gateway { machine } => Some(machine.as_deref_mut()?),
         }
     }
@@ -293,9 +294,7 @@ impl Cluster {
     fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {
         let Process { role, life, .. } = &mut self.processes[monitor.into()];
         let Role::Monitor { machine: Some(machine), saving, health, .. } = role else { return };
-        if let Some(job) = machine.poll_job() {
-            machine.handle_finished(job.run());
-        }
+        machine.run_job();
         if let Some(save) = machine.poll_save(local) {
             assert!(saving.replace(save).is_none(), "one save at a time");
             let done = self.now + self.spec.save.draw(&mut self.dice);

@@ -5,7 +5,7 @@ use ballast_transport::Endpoint;
 use ballast_wire::{Message, frame};
 
 use super::process::Input;
-use super::{Cluster, Cut, Due, Notice, Route, kind_of};
+use super::{Cluster, Cut, Due, Notice, Program, Route, kind_of, previous};
 use crate::check;
 
 /// Sees each message as it leaves, with its sender and receiver, and may put a lie ahead of it.
@@ -109,11 +109,18 @@ impl Cluster {
         &mut self,
         from: Peer,
         to: Peer,
-        message: Message,
+        mut message: Message,
     ) -> (Message, &'static str, usize) {
+        if self.program_of(from) == Program::Previous {
+            previous::backdate(&mut message);
+        }
         let kind = kind_of(&message);
         let format = self.format_of(from);
         let (message, bytes) = reframe(format, message, &mut self.frame);
+        // Its receiver may go back to the previous release before it arrives.
+        if !self.on_previous.is_empty() {
+            previous::read_frame(&self.frame, bytes::Bytes::new());
+        }
         self.traffic.count_sent(from, kind, bytes);
         check::message(self, from, to, &message);
         if self.watched.take_if(|route| route.matches(from, to, kind)).is_some() {
