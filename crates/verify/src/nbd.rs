@@ -24,7 +24,6 @@ const DISCONNECT: u32 = 2;
 const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_HEADER: usize = 16;
-const COMMAND_DISCONNECT: u32 = 2;
 const FLAG_MULTI_CONN: u64 = 1 << 8;
 
 /// Long enough for a gateway to take a volume over from one that has died.
@@ -209,14 +208,6 @@ impl<T> Connection<T> {
         self.received = left;
         self.input.resize(self.input.len().max(wanted), 0);
         Ok(())
-    }
-
-    /// Tells the server that this client has finished, and closes the connection.
-    pub fn disconnect(mut self) -> Result<(), Error> {
-        self.output.extend(REQUEST_MAGIC.to_be_bytes());
-        self.output.extend(COMMAND_DISCONNECT.to_be_bytes());
-        self.output.extend([0; 20]);
-        self.send()
     }
 
     /// Closes the connection, and returns the requests that were never answered.

@@ -200,7 +200,7 @@ fn one_side(trial: &Trial) -> Result {
     });
     exchange(&mut link, Command::Write, 0, &mut block)?;
     leaving.finish()?;
-    link.disconnect()?;
+    drop(link);
     let byte = overwrite_all(trial, target)?;
     require_refusal(trial, &source, "after the hand-over")?;
     require_all(trial, target, byte, "after the hand-over")

@@ -157,7 +157,7 @@ fn older(trial: &Trial) -> Result {
     let uri = &trial.cluster.create_volume("left", VOLUME_SIZE)?;
     let (mut old, mut new) = (open_from_afar(uri)?, open_from_afar(uri)?);
     write(&mut new, 0, 2)?;
-    new.disconnect()?;
+    drop(new);
     sleep(1.0);
     _ = write(&mut old, 0, 3);
     let has_landed = first_byte(&mut open_from_afar(uri)?)? != 2;

@@ -95,7 +95,7 @@ impl Cold {
             )?;
             trial.count((command == Command::Read).into(), (command == Command::Write).into());
         }
-        Ok(link.disconnect()?)
+        Ok(())
     }
 
     /// The nodes on which the big group with this number belongs.

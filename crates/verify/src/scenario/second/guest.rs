@@ -10,7 +10,7 @@ use super::trial::{Background, Trial, USUAL_LIMIT, is_raised, sleep, wait_for};
 use super::trust::exchange;
 use crate::nbd::{self, Command, Connection};
 use crate::pattern::BLOCK;
-use crate::scenario::{Result, require};
+use crate::scenario::{Error, Result, require};
 
 /// Guests write one block at each multiple of this, so that several groups take part.
 const STRIDE: u64 = 1 << 20;
@@ -137,7 +137,7 @@ impl Seen {
                 }
             })?;
         }
-        link.disconnect()
+        Ok(())
     }
 }
 
@@ -148,15 +148,9 @@ pub fn open_soon(uri: &str) -> Result<Connection<()>> {
 
 /// Does `work` on a connection of its own, and again if that breaks.
 fn visit<T>(uri: &str, work: impl Fn(&mut Connection<()>) -> Result<T>) -> Result<T> {
-    wait_for(&format!("{uri} to serve"), USUAL_LIMIT, || {
-        let mut link = open_soon(uri)?;
-        match work(&mut link) {
-            Err(crate::scenario::Error::Nbd(_)) => Ok(None),
-            done => {
-                _ = link.disconnect();
-                done.map(Some)
-            }
-        }
+    wait_for(&format!("{uri} to serve"), USUAL_LIMIT, || match work(&mut open_soon(uri)?) {
+        Err(Error::Nbd(_)) => Ok(None),
+        done => done.map(Some),
     })
 }
 
