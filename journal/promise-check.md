@@ -5,6 +5,55 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The twelfth check: one command, kept in the repository
+
+**The problem.** The eleventh check's 109 plays were never committed, so nobody could repeat it. And every check so far had passed `7c67ab9b`, in which the repair of a last copy stops for minutes, a twin ends the real node,
+and a replaced VM writes again. Their groups held a few MiB, their loads were light or flat out, and their clients never came back after being replaced.
+
+**What was chosen.** `scripts/check-promises` reads the last column of [promises.md](../docs/reference/promises.md), plays every scenario named there, and gives each row a verdict. So there is one list, and a test fails if it names a scenario that does not exist.
+A rig of its own would have been more independent of the harness, but that is how the last one was lost. A table in the code would have drifted from the page. The price is that a failed scenario counts against every row that names it.
+Each scenario gets four processors of its own, since a peak that is measured beside other scenarios means nothing a minute later.
+
+There are 24 new scenarios. Those for attachments and bare names were written from the interface alone, before the code existed.
+
+| scenarios | what they add | on `7c67ab9b` |
+| --- | --- | --- |
+| `busy-nodes`, `busy-disks`, `busy-monitors`, `busy-storm` | each kind of fault at 70% of the measured peak, with stalls of 5 to 320 ms beneath it | all passed, with 3.3 million answers |
+| `big-last-copy`, `big-groups` | groups of several GiB, at the same load | **the first failed** with a group of 2 GiB: after 261 s there was still one copy, and nothing had been copied for 15 s. The second was not played |
+| `twin`, `twin-takes-over` | a stolen credential, and a node at a new address | **both failed:** the real node was ended, and 96 of 128 groups stayed degraded |
+| `stale-guest`, `stale-guest-after-orders`, `older-connection`, `guest-returns` | guests that try for ever under a bare name | **the first three got wrong answers** within 6 s. The fourth is their control, and passed |
+| five named `attachment…`, and `one-side-writes` | tokens through faults, orders, restores and migrations | it has no attachments |
+| `refusals`, `space`, `stalled-group`, `slow-disk`, `backups`, `reload-and-grow` | about twenty rows that only tests had covered | not played |
+
+Of these only `refusals` and `stale-guest-after-orders` are among the tests.
+
+**What it found in the new code.** `one-side-writes` failed on the first attachments. A source that wrote every 3 ms lost its attachment to the target's first write, because it was asked once, between two volleys. It is now asked twice.
+`attachment-in-tunnel` showed a late write through a token, until the rule for older connections arrived.
+
+**A wrong guess.** `big-groups` at first demanded that a rebuild end within 180 s, under load and stalls. With groups of only 256 MiB it had not ended after 120 s, when that run was stopped. No speed is promised, and a rebuild of 3 GiB would not fit in the check.
+So it now demands progress for 45 s, and an end once the load has gone. **That a big rebuild ends while the load goes on is therefore not shown.** `busy-disks` shows it for a small one.
+
+**Results so far.** The check was played in parts, with seed 1, on debug builds and four cores, and up to eight clusters shared those. The machine's load was 30 to 110. The whole has not yet been played in one run, nor with groups of 3 GiB.
+
+| build | what was played | result |
+| --- | --- | --- |
+| `2bdb0e4c` | the 95 older scenarios that the rows name | 88 passed, with 13.0 million answers, and six had not ended when this was written. `snapshots-in-storm` failed, since its roaming tenant was barred, as it now must be, and did not yet give `forget-guests` |
+| `c7cac4c9` | the twins; `big-last-copy` with 2 GiB, and `big-groups` with 256 MiB | all passed, with 1.7 million answers |
+| `e40a5695` | the ten for attachments and bare names, `refusals`, `backups`, and `snapshots-in-storm` with its new tenant | all passed, with 241,000 answers |
+| `091809e1` | `space`, `stalled-group`, `slow-disk`, `reload-and-grow` | all passed |
+
+The four `busy` scenarios have been played only on `7c67ab9b`.
+
+The 98 reproducers of older bugs were run on `af586a11`, and the 22 for lost writes again on `2bdb0e4c`. No mended bug was back. **promises-6 showed,** with a wait of 45 s at a load of about 60.
+So did guests-8b, whose script uses a bare name through a tunnel on loopback (X32). Three were skipped, and store-4, vms-2 and operator-11 no longer fit the program. Those of quorum-2 and layers-4 ran out of their own time, and gave no verdict.
+
+**What "held" leaves out.** No scenario uses NVMe, QEMU, libvirt or Cinder, so P34 is tried only over vhost-user-blk. P24, P33, P64, P66, P71, P76, P82, P86, P90, P94, P97 and P119 are tried in part.
+No scenario aims at the [known issues](../docs/known-issues.md), so the rows that those break are broken still, and the report names them beside the verdict.
+These rows have only tests: P8, P10, P25, P51, P65, P73, P77, P81, P83, P84, P87, P89, P95, P96, P98, P101 to P111, P120, P122 to P126, and P128. The eleventh check had plays for about half of them.
+
+**The change to seed 120005374's check** was read and tried by someone who had not written it. It adds a wait, and removes no assertion. 400 other seeds ran alike with and without it, and with the scrub's checkpoint removed the same number, one, failed either way.
+Three faults were planted inside the new wait: no checkpoint, a node that claims a scrub which it skipped, and one that never scrubs. That seed caught each. The 400 did not catch the second, with either check.
+
 ## The eleventh check: `50a30b71` and `49ff2a2e`
 
 A tester who wrote none of the code made a new check of 109 plays, with a judge that is itself checked by planted faults, and ran it on release builds with fresh seeds. The first reproducers of 47 known bugs are among the plays.
