@@ -114,6 +114,11 @@ impl Device {
         self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
     }
 
+    /// The revision of its volume at which release 0.2 first served the front end, if that was the last to.
+    pub fn bound_at(&self) -> Option<u64> {
+        self.served_at
+    }
+
     /// The volume to which an earlier device has bound the front end, which must get no other.
     pub fn bound_to(&self) -> Option<u64> {
         self.served
@@ -237,6 +242,7 @@ impl Device {
             kind::KEEP if self.holder.kept.is_none() && self.queues.is_empty() => {
                 self.holder = Arc::new(Holder::keeping(file()?));
                 self.served = body.try_get_u64_ne().ok();
+                self.served_at = body.try_get_u64_ne().ok();
             }
             kind::SET_OWNER => self.slots = Slots::Offered,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,

@@ -35,6 +35,8 @@ pub struct Device {
     pub(crate) holder: Arc<Holder>,
     /// What a keeper's front end was served before. Its socket has stayed open, so its running rings are a live guest's.
     pub(crate) served: Option<u64>,
+    /// See [`Device::bound_at`].
+    pub(crate) served_at: Option<u64>,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
     pub(crate) back_channel: Option<OwnedFd>,
@@ -114,6 +116,7 @@ impl Device {
             socket,
             holder: Arc::default(),
             served: None,
+            served_at: None,
             inbox: Inbox::default(),
             back_channel: None,
             features: None,

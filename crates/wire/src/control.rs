@@ -815,6 +815,9 @@ pub struct Grant {
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
+    /// For a volume of format 7, the revision at which another gateway last took it, or zero. A guest
+    /// that release 0.2 began to serve before that has been replaced.
+    pub taken_at: u64,
     /// What the gateway must hold the volume to.
     pub limits: Limits,
     /// The NVMe hosts that may use it.

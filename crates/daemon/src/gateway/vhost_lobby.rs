@@ -95,7 +95,7 @@ async fn open(
 ) -> anyhow::Result<Claim> {
     let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
     let origin = origin::of(&device.kept_socket().unwrap_or(socket.as_fd()), Route::Direct);
-    loop {
+    let loss = loop {
         if is_in_doubt {
             await_life(socket, device, volume).await?;
         }
@@ -105,7 +105,10 @@ async fn open(
         };
         place.take_if(|_| opened.is_ok());
         let refusal = match opened {
-            Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => break,
+            Ok(claim) if device.bound_to().is_some_and(|it| it != number(&claim)) => {
+                break "has gone, and another has its name";
+            }
+            Ok(claim) if was_replaced(device, &claim) => break "was taken over by another gateway",
             Ok(claim) if may_have_left(socket, device, &claim, is_in_doubt).await? => {
                 is_in_doubt = true;
                 continue;
@@ -124,9 +127,8 @@ async fn open(
         if std::mem::replace(&mut logged, refusal.to_string()) != logged {
             log_wait(volume, &refusal);
         }
-    }
+    };
     // If it were dropped, QEMU would connect afresh and get that volume.
-    let loss = "has gone, and another has its name";
     tracing::error!(volume, "a vhost-user-blk guest's volume {loss}: end the VM");
     while !rest(socket, device).await? {}
     bail!("its volume {loss}")
@@ -142,6 +144,12 @@ fn log_wait(volume: &str, refusal: &OpenError) {
         }
         _ => tracing::warn!(volume, "a vhost-user-blk guest is waiting for its volume: {refusal}"),
     }
+}
+
+/// Whether it has been without its volume since release 0.2, and another gateway has taken that.
+fn was_replaced(device: &Device, claim: &Claim) -> bool {
+    let taken_at = claim.grant.borrow().as_ref().map_or(0, |grant| grant.taken_at);
+    device.bound_at().is_some_and(|revision| revision < taken_at)
 }
 
 /// Whether the front end has writes waiting that another gateway may have done.

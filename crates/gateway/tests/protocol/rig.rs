@@ -38,6 +38,7 @@ pub fn grant() -> Grant {
         exclusive: true,
         doors: vec![ballast_wire::control::Door::plain()],
         fence: Epoch(0),
+        taken_at: 0,
         limits: Default::default(),
     }
 }

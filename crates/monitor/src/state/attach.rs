@@ -158,6 +158,7 @@ impl State {
             exclusive: !volume.is_shared() && !volume.is_beside(gateway),
             doors: self.doors(volume, gateway),
             fence: volume.fence,
+            taken_at: volume.takers.taken_from(gateway.number),
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),
             view,

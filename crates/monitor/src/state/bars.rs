@@ -94,6 +94,12 @@ impl Bars {
         self.present.insert((volume, lane), (0, [Origin::default()].into()));
     }
 
+    /// For a gateway that may have had a guest replaced before there were bars.
+    pub(super) fn bar_unknown(&mut self, name: &str, gateway: &str) {
+        self.note_unknown_loss(name, gateway);
+        self.edit(name, gateway, |lost| lost.is_barred = true);
+    }
+
     /// For a name that had been deleted before there were bars.
     pub(super) fn bar_deleted(&mut self, name: &str) {
         let gateways = self.lost.get_mut(name).into_iter().flat_map(BTreeMap::values_mut);

@@ -49,6 +49,7 @@ pub struct Volume {
     pub holders: BTreeMap<GatewayId, Holder>,
     #[serde(default)]
     pub attachments: Attachments,
+    pub takers: super::takers::Takers,
     /// The lanes that have been given a pass for it which may still be good.
     pub passes: BTreeMap<GatewayId, Incarnation>,
     /// Set if this is no volume, but the export of a snapshot of that one, or of its flattening.

@@ -164,12 +164,16 @@ impl State {
     fn must_ask(&self, volume: &Volume, lane: GatewayId, door: u64) -> bool {
         volume.attachments.saved.is_current()
             || volume.changer(lane, door).is_some_and(|it| self.would_bar(&volume.name, it))
+            || !volume.is_shared() && volume.takers.would_take(lane.number)
     }
 
     /// Puts them on record, after which [`State::must_ask`] is false.
     fn note_first_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
         let volume = self.volume_mut(id);
         volume.attachments.saved.outdate();
+        if !volume.is_shared() && volume.takers.would_take(lane.number) {
+            volume.takers.note(lane.number, volume.revision + 1);
+        }
         if let (name, Some(changer)) = (volume.name.clone(), volume.changer(lane, door)) {
             self.bar_losers(&name, changer);
         }

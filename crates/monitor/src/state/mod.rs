@@ -38,6 +38,7 @@ mod restore;
 mod settle;
 mod snapshots;
 mod stamps;
+mod takers;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -1,5 +1,7 @@
 //! Format 7 knew which gateways had lost a name's clients or still had them, but not who those were.
 
+use std::collections::BTreeSet;
+
 use ballast_format7 as format7;
 use ballast_map::{GatewayId, Peer, VolumeId};
 
@@ -27,6 +29,25 @@ pub fn carry(old: &format7::State, new: &mut State) {
             new.bars.note_unknown_clients(id, lane);
         }
     }
+    carry_takeovers(old, new);
+}
+
+fn carry_takeovers(old: &format7::State, new: &mut State) {
+    for (id, volume) in old.catalogue.volumes.iter().filter(|(_, it)| it.owner.is_none()) {
+        let id = VolumeId(id.0);
+        let present = volume.holders.iter().filter_map(|(lane, it)| Some((lane, it.took_at?)));
+        present.for_each(|(lane, at)| new.volume_mut(id).takers.note(lane.number, at));
+        // All that has kept a replaced NBD or NVMe guest out is that its successor has the volume
+        // open, and the upgrade's stop ends that.
+        let awaited = old.awaited.names.get(&volume.name).into_iter().flat_map(|it| it.keys());
+        let users: BTreeSet<_> = volume.holders.keys().chain(awaited).map(|it| it.number).collect();
+        if !users.is_empty() && volume.shared_since.is_none() {
+            for &former in volume.takers.keys().filter(|it| !users.contains(it)) {
+                let gateway = new.name_of_gateway(former);
+                new.bars.bar_unknown(&volume.name, &gateway);
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -38,7 +59,9 @@ mod tests {
 
     use super::super::convert;
     use super::*;
+    use crate::state::GatewayCommand;
     use crate::state::bars::Changer;
+    use crate::state::doors::DoorCommand;
 
     #[test]
     fn awaited_names_and_open_volumes_have_clients_that_can_be_lost() {
@@ -79,5 +102,51 @@ mod tests {
         new.lose_clients(lane, VolumeId(2));
         names.iter().for_each(|name| new.bar_losers(name, Changer::Bare(2)));
         assert_eq!(barred(&new), [true, true, false, true]);
+    }
+
+    /// A volume that was written on the first of three gateways, and later on the second.
+    fn moved_volume(is_in_use: bool) -> State {
+        let mut old = ballast_shape::samples::<format7::State>().remove(0);
+        (old.gateways, old.catalogue, old.awaited, old.forest) = Default::default();
+        let lane = |number| by_name(&GatewayId { number, lane: 0 }).unwrap();
+        for number in 1..=3 {
+            old.gateways.entry(lane(number)).or_default().name = format!("g{number}");
+        }
+        let id = by_name(&VolumeId(1)).unwrap();
+        old.catalogue.ids.insert("disk".into(), id);
+        let volume = old.catalogue.volumes.entry(id).or_default();
+        (volume.name, volume.revision, volume.takers) = ("disk".into(), 7, [(1, 3), (2, 7)].into());
+        if is_in_use {
+            old.awaited.names.insert("disk".into(), [(lane(2), 0)].into());
+        }
+        convert(&old)
+    }
+
+    #[test]
+    fn a_former_writer_is_barred_only_from_a_volume_that_is_in_use_elsewhere() {
+        let barred = |state: State| [1, 2, 3].map(|it| state.check_unbarred("disk", it).is_err());
+        assert_eq!(barred(moved_volume(true)), [true, false, false]);
+        assert_eq!(barred(moved_volume(false)), [false; 3]);
+    }
+
+    #[test]
+    fn a_grant_says_when_another_gateway_last_wrote_whether_before_the_conversion_or_after() {
+        let (mut state, volume) = (moved_volume(false), VolumeId(1));
+        let grant = |state: &State, lane, life| {
+            state.grant(lane, life, volume, state.catalogue.get(volume).unwrap())
+        };
+        let lanes = [1, 2, 3].map(|number| GatewayId { number, lane: 0 });
+        let taken_at = |state: &State| lanes.map(|it| grant(state, it, Incarnation(1)).taken_at);
+        assert_eq!(taken_at(&state), [7, 3, 7]);
+
+        let (lane, life) = (lanes[2], Incarnation(1));
+        Arc::make_mut(&mut state.map).gateways.insert(lane, life);
+        let attach = GatewayCommand::Attach { volume, token: 1, resumes: None, attachment: None };
+        state.command_gateway(lane, life, attach);
+        assert_eq!(taken_at(&state), [7, 3, 7], "a reader replaces nobody");
+        assert!(!grant(&state, lane, life).doors[0].may_write);
+        state.command_doors(volume, DoorCommand::Write { lane, life, door: 0 });
+        assert!(grant(&state, lane, life).doors[0].may_write);
+        assert_eq!(taken_at(&state), [9, 9, 7]);
     }
 }
