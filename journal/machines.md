@@ -10,9 +10,10 @@ clones and the nodes of `ballast up` apart, outlast a reboot, and work on a stat
 | the firmware's UUID | Only root can read it, and containers share it |
 | the kernel's boot id, with the network namespace | It was the first choice. But after a reboot each node has the new id before its neighbours do, so the machine splits unless old ids are carried over. And VMs that are cloned with their memory share it |
 | the address that a node listens on | It misses a machine whose nodes listen on different addresses |
-| **that, and the address from which the machine reaches the monitors** | Chosen. Clones cannot share either, both outlast a reboot, and format 7 stored the first |
+| that, and the address from which the machine reaches the monitors | Chosen at first. We thought that clones could share neither, but [behind NAT they share the second](bugs/identity-4-machines-behind-nat-were-one.md) |
+| **the same, with all the machine's addresses, of which only those count on which a node listens** | Chosen. Clones cannot share those, they outlast a reboot, and format 7 stored them |
 
-`up` gives each node its own loopback address, and the second address is left out if it is a loopback one.
+`up` gives each node its own loopback address, and such a node lists no other.
 
 **An address can pass to another machine.** A dead machine would then be united with its replacement, and draining the one would drain the other. So if all the nodes at an
 address are down when a new one arrives, their address counts for nothing until they are back.

@@ -195,6 +195,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [identity-1](identity-1-peers-kept-a-dead-address.md): a node stayed unreachable after its address had changed
 - [identity-2](identity-2-a-twin-ended-the-node.md): a second process with a node's credential ended the one that served
 - [identity-3](identity-3-a-renamed-machine-counted-twice.md): a renamed machine held two copies of a group
+- [identity-4](identity-4-machines-behind-nat-were-one.md): machines with one address behind NAT were taken for one
 - [upgrade-1](upgrade-1-a-replaced-guest-was-let-in.md): the step from release 0.2 let replaced guests in
 - [hosts-1](hosts-1-a-healed-node-among-slower-disks.md): a healed node was kept out when every disk had become slower
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open

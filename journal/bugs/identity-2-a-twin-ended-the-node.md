@@ -15,3 +15,5 @@ load of 10,793 requests had no error and waited 34 ms at the longest.
 `a_twin_is_rejected_and_named_and_ends_no_node_even_during_a_pause_or_an_election` in the simulator. Both fail without the fix.
 
 **Cost.** A node that crashed, and comes back at another address without its marker, waits until 5 s after its last heartbeat, or after the leader's election.
+
+**An attempt to break it,** by reading only, found nothing new. A twin at the very address of the node, as a clone in another network has, is still taken for a restart.

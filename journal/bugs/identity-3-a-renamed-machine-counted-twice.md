@@ -16,3 +16,6 @@ A cluster that release 0.2 had left with those 32 chunks was also stopped, and s
 meanwhile, and it still had none after that machine's nodes had restarted without their markers.
 
 **Cost.** A trial cluster whose nodes all listen on one address is now one host, whatever `--host` says. One that exists goes on serving, and a new one is not founded.
+
+**An attempt to break it** found [identity-4](identity-4-machines-behind-nat-were-one.md). By reading, it also found that a dead machine was united with one that had gained its address
+but listened on another. That has a test now too.

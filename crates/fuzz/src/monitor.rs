@@ -157,7 +157,7 @@ impl Rig {
             was_clean: false,
             latest_interval: Default::default(),
             damaged: false,
-            outward_address: None,
+            machine_addresses: Vec::new(),
         };
         for _ in 0..2 {
             let boot = Boot { inquiry: self.inquiry, ..boot.clone() };

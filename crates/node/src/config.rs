@@ -19,8 +19,8 @@ pub struct Config {
     pub drive: ballast_wire::control::Drive,
     /// Where it listens.
     pub address: SocketAddr,
-    /// See [`Boot::outward_address`](ballast_wire::control::Boot::outward_address).
-    pub outward_address: Option<IpAddr>,
+    /// See [`Boot::machine_addresses`](ballast_wire::control::Boot::machine_addresses).
+    pub machine_addresses: Vec<IpAddr>,
     /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Drawn at random at each start.

@@ -301,7 +301,7 @@ impl Session {
             damaged: cx.store.was_damaged(),
             version: Version::THIS,
             drive: drive.into(),
-            outward_address: self.config.outward_address,
+            machine_addresses: self.config.machine_addresses.clone(),
         }
     }
 

@@ -108,11 +108,14 @@ pub struct Boot {
     pub version: Version,
     /// Which drive to pull.
     pub drive: Box<Drive>,
-    /// The address from which its machine reaches the monitors unless told otherwise, which is the same
-    /// for nodes that listen on different ones. Nothing if that is a loopback address.
+    /// Its machine's addresses, of which at most [`MAX_MACHINE_ADDRESSES`] count. Other machines may
+    /// have some of them too, as behind NAT, but none on which a node listens.
     #[serde(default)]
-    pub outward_address: Option<IpAddr>,
+    pub machine_addresses: Vec<IpAddr>,
 }
+
+/// See [`Boot::machine_addresses`].
+pub const MAX_MACHINE_ADDRESSES: usize = 32;
 
 /// A node's disk, as its machine describes it. What the machine does not say is left empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,12 +37,21 @@ fn a_twin_is_rejected_before_it_writes_to_its_disk_and_the_node_can_still_move()
 
 #[test]
 fn a_renamed_machine_is_one_failure_domain_and_keeps_its_one_gateway() {
+    run_on_machines(include_str!("renamed.sh"));
+}
+
+#[test]
+fn machines_with_one_address_behind_nat_stay_apart_and_one_with_two_addresses_stays_one() {
+    run_on_machines(include_str!("addresses.sh"));
+}
+
+fn run_on_machines(text: &str) {
     if !is_root() {
         return skip("making network namespaces needs root");
     }
     let dir = tempfile::tempdir().unwrap();
     let mut script = Command::new("unshare");
     script.args("--net --pid --mount-proc --fork --kill-child bash -exc".split(' '));
-    script.arg(include_str!("renamed.sh")).env("PROGRAM", PROGRAM).current_dir(&dir);
+    script.arg(text).env("PROGRAM", PROGRAM).current_dir(&dir);
     assert!(script.status().unwrap().success());
 }

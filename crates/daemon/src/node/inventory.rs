@@ -50,7 +50,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         damaged: store.was_damaged(),
         version: Version::THIS,
         drive: crate::drive::describe(&config.disk).into(),
-        outward_address: super::outward_address(&config.monitors),
+        machine_addresses: super::machine_addresses(config.listen.ip()),
     };
     let copies = sound.into_iter().map(|(group, log)| (group, log.last())).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());

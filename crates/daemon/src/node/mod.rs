@@ -8,6 +8,7 @@ mod revival;
 mod signature;
 
 use std::io;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -23,7 +24,9 @@ use ballast_runtime::{
 use ballast_store::Recovered;
 use ballast_store::device::Device;
 use ballast_wire::Machine;
-use ballast_wire::control::Rejection;
+use ballast_wire::control::{MAX_MACHINE_ADDRESSES, Rejection};
+use nix::ifaddrs::getifaddrs;
+use nix::sys::socket::SockaddrStorage;
 use tokio::sync::oneshot;
 
 use self::claim::Claim;
@@ -121,7 +124,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         rack: config.rack.clone(),
         drive: crate::drive::describe(&config.disk),
         address,
-        outward_address: outward_address(&monitors),
+        machine_addresses: machine_addresses(address.ip()),
         monitors,
         nonce: rand::random(),
         marker,
@@ -160,9 +163,24 @@ pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
 }
 
 /// Nodes on loopback addresses only play at being machines, as under `ballast up`, and are left to it.
-fn outward_address(monitors: &Monitors) -> Option<std::net::IpAddr> {
-    let address = monitors.values().find_map(|monitor| crate::source_towards(*monitor).ok());
-    address.filter(|it| !it.is_loopback())
+fn machine_addresses(own: IpAddr) -> Vec<IpAddr> {
+    let ip = |it: SockaddrStorage| {
+        let v4 = it.as_sockaddr_in().map(|it| IpAddr::V4(it.ip()));
+        v4.or(it.as_sockaddr_in6().map(|it| IpAddr::V6(it.ip())))
+    };
+    let bits = |it: IpAddr| match it {
+        IpAddr::V4(it) => it.to_ipv6_mapped().to_bits(),
+        IpAddr::V6(it) => it.to_bits(),
+    };
+    let found = getifaddrs().inspect_err(|error| {
+        tracing::warn!("this machine is known only by its name and by `listen`, since its addresses cannot be listed: {error}");
+    });
+    let found = found.into_iter().flatten().filter_map(|it| ip(it.address?));
+    let mut all: Vec<_> = found.filter(|it| !it.is_loopback() && !own.is_loopback()).collect();
+    // Of too many, those that are most like its own are the likeliest to have nodes.
+    all.sort_unstable_by_key(|it| bits(*it) ^ bits(own));
+    all.truncate(MAX_MACHINE_ADDRESSES);
+    all
 }
 
 fn may_format(config: &NodeConfig, disk: &mut Disk) -> MayFormat {

@@ -1,15 +1,16 @@
 //! Which nodes are on one machine, whatever their files call it.
 //!
-//! Nodes that have an address in common are on one machine. Unlike a name or an id in a file, an address
-//! is not copied with an image; and unlike the kernel's boot id, it outlasts a reboot. A machine has the
-//! host and the rack that its oldest node gives. Machines that share a name are one host, as the operator
-//! has said, but may still be in different racks.
+//! Two nodes are on one machine if the machine of either has the address on which the other listens.
+//! Others dial that address, so unlike a name, an id in a file or an address behind NAT, it is not copied
+//! with an image; and unlike the kernel's boot id, it outlasts a reboot. A machine has the host and the
+//! rack that its oldest node gives. Machines that share a name are one host, as the operator has said, but
+//! may still be in different racks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ballast_map::{FailureDomain, Members, NodeId};
-use ballast_wire::control::Boot;
+use ballast_wire::control::{Boot, MAX_MACHINE_ADDRESSES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,8 @@ use crate::admin::EventKind;
 pub struct Whereabouts {
     pub host: String,
     pub rack: String,
-    /// See [`Boot::outward_address`].
-    pub outward_address: Option<IpAddr>,
+    /// See [`Boot::machine_addresses`].
+    pub addresses: Vec<IpAddr>,
     /// Its address may be another machine's by now, and counts for nothing until the node is back.
     pub has_yielded: bool,
 }
@@ -36,18 +37,16 @@ enum Clue<'a> {
 impl State {
     /// To be called before the map has the boot's address.
     pub(super) fn note_whereabouts(&mut self, id: NodeId, boot: &Boot) {
-        let address = boot.address.ip();
-        if self.map.nodes.get(&id).is_none_or(|it| it.address.ip() != address) {
-            self.note_arrival(id, address);
-        }
+        let addresses: Vec<_> =
+            boot.machine_addresses.iter().copied().take(MAX_MACHINE_ADDRESSES).collect();
+        self.note_arrival(id, boot.address.ip(), &addresses);
         let (host, rack) = (boot.host.clone(), boot.rack.clone());
         let node = self.node_mut(id);
         let is_relabelled = (&node.whereabouts.host, &node.whereabouts.rack) != (&host, &rack);
         if is_relabelled {
             (node.host, node.rack) = (host.clone(), rack.clone());
         }
-        let outward_address = boot.outward_address;
-        node.whereabouts = Whereabouts { host, rack, outward_address, has_yielded: false };
+        node.whereabouts = Whereabouts { host, rack, addresses, has_yielded: false };
         self.step.homes_outdated |= is_relabelled;
     }
 
@@ -57,31 +56,44 @@ impl State {
             let (host, rack) = (node.host.clone(), node.rack.clone());
             // One that has been away for so long may have been replaced at its address.
             node.whereabouts =
-                Whereabouts { host, rack, outward_address: None, has_yielded: node.out };
+                Whereabouts { host, rack, addresses: Vec::new(), has_yielded: node.out };
         }
     }
 
     /// A dead machine's address is often given to its replacement.
-    fn note_arrival(&mut self, newcomer: NodeId, address: IpAddr) {
+    fn note_arrival(&mut self, newcomer: NodeId, listens: IpAddr, has: &[IpAddr]) {
+        let has_moved = self.map.nodes.get(&newcomer).is_none_or(|it| it.address.ip() != listens);
+        let had = &self.nodes[&newcomer].whereabouts.addresses;
+        let gained: Vec<_> = has.iter().filter(|it| !had.contains(it)).collect();
+        if !has_moved && gained.is_empty() {
+            return;
+        }
+        let is_holder = |id: &NodeId| {
+            let mut addresses = self.addresses_of(*id).peekable();
+            addresses.peek().is_some_and(|its_own| gained.contains(&its_own))
+                || has_moved && addresses.any(|it| it == listens)
+        };
         let others = self.map.nodes.keys().copied().filter(|id| *id != newcomer);
-        let holders: Vec<_> =
-            others.filter(|id| self.addresses_of(*id).any(|it| it == address)).collect();
+        let holders: Vec<_> = others.filter(is_holder).collect();
         if !holders.iter().any(|id| self.map.is_alive(*id)) {
             holders.into_iter().for_each(|id| self.node_mut(id).whereabouts.has_yielded = true);
         }
     }
 
-    /// Those that the node's machine is known to have.
-    pub fn addresses_of(&self, id: NodeId) -> impl Iterator<Item = IpAddr> + use<> {
+    /// Those that the node's machine is known to have, beginning with the one on which it listens.
+    pub fn addresses_of(&self, id: NodeId) -> impl Iterator<Item = IpAddr> + use<'_> {
         let said = self.nodes.get(&id).map(|node| &node.whereabouts).filter(|it| !it.has_yielded);
         let listed = said.and_then(|_| self.map.nodes.get(&id)).map(|info| info.address.ip());
-        listed.into_iter().chain(said.and_then(|it| it.outward_address))
+        listed.into_iter().chain(said.into_iter().flat_map(|it| &it.addresses).copied())
     }
 
     /// Gives every node the host and the rack of its machine.
     pub(super) fn unite_machines(&mut self) {
         let nodes: Vec<(&NodeId, &Node)> = self.nodes.iter().collect();
-        let addresses = |id| self.addresses_of(id).map(Clue::Address);
+        let dialled: BTreeSet<_> =
+            self.map.nodes.keys().filter_map(|id| self.addresses_of(*id).next()).collect();
+        let addresses =
+            |id| self.addresses_of(id).filter(|it| dialled.contains(it)).map(Clue::Address);
         let machines = first_linked(nodes.iter().map(|(id, _)| addresses(**id)));
         let hosts = first_linked(
             nodes.iter().map(|(id, it)| addresses(**id).chain([Clue::Name(&it.whereabouts.host)])),

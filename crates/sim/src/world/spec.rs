@@ -113,7 +113,7 @@ impl Spec {
             rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
             drive: Default::default(),
             address: address_of(id.into()),
-            outward_address: None,
+            machine_addresses: Vec::new(),
             monitors: monitor_addresses(monitors),
             nonce: dice.any(),
             marker: None,

@@ -49,7 +49,7 @@ impl Twin {
             damaged: false,
             version: Default::default(),
             drive: Default::default(),
-            outward_address: None,
+            machine_addresses: Vec::new(),
         };
         let twin = Self(Rc::new(RefCell::new((boot, None))));
         let heard = twin.0.clone();

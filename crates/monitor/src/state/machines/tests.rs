@@ -51,14 +51,14 @@ impl Fleet {
         self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
     }
 
-    fn boot(&mut self, node: u32, host: &str, rack: &str, [listens, outward]: [u8; 2]) {
+    fn boot(&mut self, node: u32, host: &str, rack: &str, [listens, other]: [u8; 2]) {
         self.nonce += 1;
         let incarnation = self.state.incarnation_of(NodeId(node)).unwrap_or_default();
         let boot = Boot {
             host: host.into(),
             rack: rack.into(),
             address: (address(listens), 1).into(),
-            outward_address: Some(address(outward)),
+            machine_addresses: vec![address(listens), address(other)],
             ..boot_of(NodeId(node), Mark { incarnation, records: 1 }, self.nonce)
         };
         self.apply(Command::Boot(NodeId(node), Box::new(boot)));
@@ -108,6 +108,21 @@ fn a_renamed_machine_stays_one_host_throughout_a_reboot() {
         fleet.boot(node, host, "r1", [listens, 1]);
     }
     assert_eq!(fleet.found_as("h1"), [1, 4]);
+}
+
+#[test]
+fn machines_that_share_only_an_address_on_which_no_node_listens_stay_apart() {
+    let mut fleet = Fleet::of_three(FailureDomain::Host);
+    (1..=3).for_each(|it| fleet.boot(it.into(), &format!("h{it}"), "r1", [it, 200]));
+    assert_eq!(["h1", "h2", "h3"].map(|host| fleet.found_as(host)), [[1], [2], [3]]);
+}
+
+#[test]
+fn nor_is_a_dead_machine_tied_to_one_that_has_gained_its_address_but_listens_elsewhere() {
+    let mut fleet = Fleet::of_three(FailureDomain::Host);
+    fleet.kill(1);
+    fleet.boot(4, "h4", "r1", [4, 1]);
+    assert_eq!((fleet.found_as("h1"), fleet.found_as("h4")), (vec![1], vec![4]));
 }
 
 #[test]
