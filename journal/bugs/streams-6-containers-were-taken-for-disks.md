@@ -24,3 +24,8 @@ The first version read 64 KiB before it looked at any input. A stream that came 
 file systems and `--as-is`. The signatures of DMG and VMA have not been tried on real files.
 
 **Cost.** A disk that begins with random bytes, as with plain dm-crypt, matches one of the short signatures about once in ten thousand, and then needs `--as-is`.
+
+**An attempt to break it** tried some 35 kinds of file. It still said "Imported" for the output of `pzstd`, a tar of the oldest kind, error messages in plain text or JSON, and made-up
+files with the signatures of `lz4 -l`, zlib, `age`, `openssl enc`, Partclone and Android's sparse images. No table will know them all. But a disk has whole sectors, and a compressed
+or encrypted file seldom has, so any other length now needs `--as-is`. The two codecs' signatures were added too. **What is left** is an unknown container
+that happens to have whole sectors, as that tar always does.

@@ -24,6 +24,9 @@ const IMAGES: &[(usize, &[u8], &str)] = &[
 const FOOTERS: &[(&[u8], &str)] =
     &[(b"conectix\0\0\0", "a VHD image"), (b"koly\0\0\0", "a DMG image")];
 const PROXMOX_BACKUP: &[u8] = b"VMA\0";
+/// The library knows only the usual frames of these, which `pzstd` and `lz4 -l` do not begin with.
+const CODECS: &[(&[u8], &str)] = &[(b"\x50\x2a\x4d\x18", "zstd"), (b"\x02\x21\x4c\x18", "LZ4")];
+const SECTOR: u64 = 512;
 
 /// What a file is instead of a disk, with what to do about it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +43,11 @@ pub enum Container {
     Image(String),
     #[error("this is text ({0}), and not a disk. If it was downloaded, that may have failed")]
     Text(String),
+    #[error(
+        "this has {0} bytes, but a disk has whole sectors of 512. It may be compressed, encrypted \
+         or cut short"
+    )]
+    Ragged(u64),
 }
 
 /// Fails if a file that begins with `head` is known not to be the bytes of a disk.
@@ -53,6 +61,9 @@ pub fn check_head(head: &[u8]) -> Result<(), Container> {
     }
     if has(0, PROXMOX_BACKUP) {
         return Err(Container::Archive("VMA".into()));
+    }
+    if let Some((_, name)) = CODECS.iter().find(|(magic, _)| has(0, magic)) {
+        return Err(Container::Compressed((*name).into()));
     }
     let format = FileFormat::from_bytes(head);
     let name = format.short_name().unwrap_or(format.name()).to_owned();
@@ -74,6 +85,11 @@ pub fn check_tail(bytes: &[u8]) -> Result<(), Container> {
     let footer = bytes.last_chunk::<TAIL>().map_or(&[][..], |it| it);
     let found = FOOTERS.iter().find(|(magic, _)| footer.starts_with(magic));
     found.map_or(Ok(()), |(_, name)| Err(Container::Image((*name).into())))
+}
+
+/// The same for a file of `length` bytes. This catches most formats that have no known signature.
+pub fn check_length(length: u64) -> Result<(), Container> {
+    if length.is_multiple_of(SECTOR) { Ok(()) } else { Err(Container::Ragged(length)) }
 }
 
 impl Container {

@@ -108,7 +108,7 @@ fn recognise<'a>(
     match format {
         Format::AsIs(size) => Ok(Box::new(Raw::new(input, size, |_| Ok(())))),
         Format::Raw(size) => {
-            looks.map_err(Container::refuse_as_raw)?;
+            looks.and(container::check_length(size)).map_err(Container::refuse_as_raw)?;
             Ok(Box::new(Raw::new(input, size, container::check_tail)))
         }
         Format::Stream => {

@@ -18,6 +18,8 @@ const CONTAINERS: &[(&str, &str)] = &[
     ("zstd <disk >file", DECOMPRESS),
     ("bzip2 <disk >file", DECOMPRESS),
     ("lz4 <disk >file", DECOMPRESS),
+    ("pzstd <disk >file", DECOMPRESS),
+    ("lz4 -l <disk >file", DECOMPRESS),
     ("tar cSJf file disk", DECOMPRESS),
     ("tar cf file disk", UNPACK),
     ("tar cf file --format ustar disk", UNPACK),
@@ -34,6 +36,8 @@ const CONTAINERS: &[(&str, &str)] = &[
     ("qemu-img convert -O vmdk -o subformat=streamOptimized disk file", CONVERT),
     ("qemu-img convert -O vmdk -o subformat=monolithicFlat disk file", CONVERT),
     ("echo '<!DOCTYPE html><title>404 Not Found</title>' >file", "may have failed"),
+    ("printf '404: Not Found' >file", "whole sectors"),
+    ("(printf Salted__ && cat disk) >file", "whole sectors"),
 ];
 
 fn ballast(cluster: &Cluster, line: &str) -> String {
