@@ -101,3 +101,15 @@ of orders. No recorded order's encoding has changed yet, so that test has nothin
 In `guest.sh` a Linux guest writes and checks files through NBD, vhost-user-blk and NVMe at once. One host goes forward and back, and
 then all take the step. The guest saw no error, after SIGTERM or after SIGKILL. On four nodes with disks in memory the cluster served
 again 0.5 s after the new daemons were started, in both runs.
+
+## An attempt to break it
+
+Somebody who had not written the step ran it with the real 0.2.0 under a checked writer, once for each of these cases. All kept every acknowledged write, and ended clean.
+
+- One monitor had an empty disk, or an old one with or without its marker, and another had missed a volume's creation. Those two started first, and never denied that volume.
+- A monitor had been added and never started, or had joined and was away, or the cluster was killed 30 ms into the command that removes one.
+- The leader, a node and the gateway went forward and back, twice.
+- A backup of format 7 was restored after the step, past a deletion and a rollback, with one disk that was never converted. The same was done on a cluster
+  that 0.2 had restored, and then again from a backup that was older than that restore.
+
+The API's description has lost no field or route, and no metric's name has gone. What did break was the refusal of replaced guests: see [upgrade-1](bugs/upgrade-1-a-replaced-guest-was-let-in.md).

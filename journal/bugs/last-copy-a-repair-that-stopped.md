@@ -23,3 +23,6 @@ quiet tenants' writes, and now has the same bound. The time that a learner waits
 `a_learner_that_is_stuck_or_dead_is_replaced_though_its_source_is_slow` passes before and after. It has a learner die, pause, hang its disk, or lose its questions, its answers or its acknowledgements.
 
 **Cost.** On simulated disks of 20 MiB/s, the p99 of reads during such a repair rose from 3.5 to 4.7 ms, and the longest from 4 to 20 ms. At 200 MiB/s nothing changed. An acknowledgement is one byte longer.
+
+**An attempt to break it,** by reading only, found no debt that is still unbounded. A learner is excused only for the time between two of its own acknowledgements,
+so one that falls silent gains nothing until it speaks again.

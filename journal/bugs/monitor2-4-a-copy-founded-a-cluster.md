@@ -37,3 +37,6 @@ The cost is that a script cannot make volumes before it has joined a node.
 The note was attacked with three monitors that had all lost their state, on real processes. A command with `founding = true` founded nothing, and after a restore the same directory worked.
 `nor_does_a_copy_…` was moved onto a shared fixture, and an independent check found the same steps and assertions.
 The test of monitor3-3 was later seen to fail with its fix taken out. Nothing checked that a real monitor names its format, which a refusal in `operators/commands.rs` now does.
+
+**An attempt to break it,** by reading only, found one limit. If the first node to join monitors that were installed afresh is a blank one, they answer
+"no such volume" until an old node reaches them.

@@ -36,3 +36,7 @@ the returning node's checksums of a segment that has not changed, but not for on
 **The operator's way out.** `volume accept-old` has such a block read as the absent node's copy, and says that the bytes may be old. A catch-up now keeps the checksum that it used to erase, so that the copy can be verified.
 [old-copies](../old-copies.md) has the design. The two open tests are now ordinary ones, named `once_accepted_…`: the block is lost until the order, and is then read rightly.
 The simulator's `old_copies` plays the order among writes, restarts, power cuts and lost messages, and `an_operator_accepts_old_copies_of_blocks_that_have_lost_their_checksums` spoils both twins on real disk files.
+
+**An attempt to break the order,** by reading only, found no way to replace a readable or a newer block. A write between the questions and the entry is either in the tail,
+or has cleared the block's mark as it was applied, and both are checked in the turn that proposes. But the copy that it takes need not be the newest of the old ones: a member's
+is preferred to that of an outsider with an earlier version of the chunk, though the outsider's block may be later.
