@@ -16,6 +16,8 @@ by which 0.2 refused a guest, had been deleted as redundant. An NBD client had o
 | **read the revision that an old keeper still shows** | Chosen for vhost-user-blk. It refuses just the guests that 0.2 would have. Converted volumes keep their takers, and a first write on another gateway is noted there |
 | **bar the former taker of a volume that is in use** | Chosen for the others, which show nothing. It costs one `forget-guests` if a VM goes back there with neither the hook nor an attachment |
 
+The first version compared gateways by number. A machine that had joined again has a new number and its old name, so its own guests would have been barred.
+
 **What is left.** An NBD or NVMe guest that 0.2 had replaced gets in if nobody was using its volume at the step, or if two other gateways have written since.
 Release 0.2 let it in too, whenever the volume was free.
 

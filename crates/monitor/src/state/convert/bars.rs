@@ -40,12 +40,13 @@ fn carry_takeovers(old: &format7::State, new: &mut State) {
         // All that has kept a replaced NBD or NVMe guest out is that its successor has the volume
         // open, and the upgrade's stop ends that.
         let awaited = old.awaited.names.get(&volume.name).into_iter().flat_map(|it| it.keys());
-        let users: BTreeSet<_> = volume.holders.keys().chain(awaited).map(|it| it.number).collect();
+        // A gateway that has joined again has a new number, but its bars go by its name.
+        let users = volume.holders.keys().chain(awaited);
+        let users: BTreeSet<_> = users.map(|it| new.name_of_gateway(it.number)).collect();
         if !users.is_empty() && volume.shared_since.is_none() {
-            for &former in volume.takers.keys().filter(|it| !users.contains(it)) {
-                let gateway = new.name_of_gateway(former);
-                new.bars.bar_unknown(&volume.name, &gateway);
-            }
+            let takers: BTreeSet<_> =
+                volume.takers.keys().map(|it| new.name_of_gateway(*it)).collect();
+            takers.difference(&users).for_each(|it| new.bars.bar_unknown(&volume.name, it));
         }
     }
 }
@@ -104,13 +105,15 @@ mod tests {
         assert_eq!(barred(&new), [true, true, false, true]);
     }
 
+    const NAMES: [&str; 3] = ["g1", "g2", "g3"];
+
     /// A volume that was written on the first of three gateways, and later on the second.
-    fn moved_volume(is_in_use: bool) -> State {
+    fn moved_volume(names: [&str; 3], is_in_use: bool) -> State {
         let mut old = ballast_shape::samples::<format7::State>().remove(0);
         (old.gateways, old.catalogue, old.awaited, old.forest) = Default::default();
         let lane = |number| by_name(&GatewayId { number, lane: 0 }).unwrap();
-        for number in 1..=3 {
-            old.gateways.entry(lane(number)).or_default().name = format!("g{number}");
+        for (number, name) in (1..).zip(names) {
+            old.gateways.entry(lane(number)).or_default().name = name.into();
         }
         let id = by_name(&VolumeId(1)).unwrap();
         old.catalogue.ids.insert("disk".into(), id);
@@ -125,13 +128,14 @@ mod tests {
     #[test]
     fn a_former_writer_is_barred_only_from_a_volume_that_is_in_use_elsewhere() {
         let barred = |state: State| [1, 2, 3].map(|it| state.check_unbarred("disk", it).is_err());
-        assert_eq!(barred(moved_volume(true)), [true, false, false]);
-        assert_eq!(barred(moved_volume(false)), [false; 3]);
+        assert_eq!(barred(moved_volume(NAMES, true)), [true, false, false]);
+        assert_eq!(barred(moved_volume(["rejoined", "rejoined", "g3"], true)), [false; 3]);
+        assert_eq!(barred(moved_volume(NAMES, false)), [false; 3]);
     }
 
     #[test]
     fn a_grant_says_when_another_gateway_last_wrote_whether_before_the_conversion_or_after() {
-        let (mut state, volume) = (moved_volume(false), VolumeId(1));
+        let (mut state, volume) = (moved_volume(NAMES, false), VolumeId(1));
         let grant = |state: &State, lane, life| {
             state.grant(lane, life, volume, state.catalogue.get(volume).unwrap())
         };
