@@ -37,7 +37,7 @@ So it now demands progress for 45 s, and an end once the load has gone. **That a
 
 | build | what was played | result |
 | --- | --- | --- |
-| `2bdb0e4c` | the 95 older scenarios that the rows name | 88 passed, with 13.0 million answers, and six had not ended when this was written. `snapshots-in-storm` failed, since its roaming tenant was barred, as it now must be, and did not yet give `forget-guests` |
+| `2bdb0e4c` | the 96 older scenarios that the rows name | 95 passed, with 16.1 million answers. `snapshots-in-storm` failed, since its roaming tenant was barred, as it now must be, and did not yet give `forget-guests` |
 | `c7cac4c9` | the twins; `big-last-copy` with 2 GiB, and `big-groups` with 256 MiB | all passed, with 1.7 million answers |
 | `e40a5695` | the ten for attachments and bare names, `refusals`, `backups`, and `snapshots-in-storm` with its new tenant | all passed, with 241,000 answers |
 | `091809e1` | `space`, `stalled-group`, `slow-disk`, `reload-and-grow` | all passed |
