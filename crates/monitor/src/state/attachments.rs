@@ -110,7 +110,8 @@ impl State {
         };
         if mode == AttachMode::Force {
             let others = volume.attachments.numbers(|it| !is_own(it));
-            if !volume.is_shared() && volume.attachments.owner().is_none() {
+            // Even one that can only read would keep the volume from every other gateway.
+            if !volume.is_shared() {
                 self.cut_off_plain_clients(id);
             }
             others

@@ -186,7 +186,7 @@ impl State {
         let mut is_new = false;
         self.bars.edit(&name, &gateway, |lost| {
             present.into_iter().for_each(|origin| lost.add(origin, None));
-            lost.domain = domain.map(str::to_owned);
+            lost.domain = domain.map(str::to_owned).or(lost.domain.take());
             is_new = !lost.is_barred && !lost.origins.is_empty();
         });
         if is_new {

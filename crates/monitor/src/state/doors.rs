@@ -232,7 +232,7 @@ impl State {
         self.set_role(id, number, Role::Refused);
     }
 
-    /// The volume's writers have had no attachment, and somebody who has one takes it from them.
+    /// Somebody who has an attachment takes the volume from the clients that have none.
     pub(super) fn cut_off_plain_clients(&mut self, id: VolumeId) {
         let volume = self.volume_mut(id);
         volume.attachments.plain = volume.attachments.next_number();

@@ -76,6 +76,24 @@ fn a_silent_holder_is_detached_only_once_every_member_would_refuse_its_writes() 
 }
 
 #[test]
+fn a_forced_attach_cuts_off_a_client_of_the_bare_name_though_the_volume_has_an_attachment() {
+    for holder in ["new", "old"] {
+        let mut s = Script::exclusive();
+        let plain = s.guest;
+        s.hang_up(plain);
+        attach(&mut s, "old", AttachMode::Plain).unwrap();
+        let reader = s.open(gateway(0), VOLUME);
+        let export = attach(&mut s, holder, AttachMode::Force).unwrap();
+        assert_eq!(*s.state_of(reader), ConnectionState::Closed);
+        s.reconnect(gateway(0), VOLUME);
+        s.run_for(millis(100));
+        s.guest = s.open(gateway(1), &export);
+        s.write(block(0, 0));
+        s.end();
+    }
+}
+
+#[test]
 fn a_target_may_not_write_while_its_source_has_a_write_under_way() {
     let (mut s, _) = attached(Script::exclusive());
     let export = attach(&mut s, "new", AttachMode::Migrating).unwrap();
