@@ -1,7 +1,8 @@
 //! Random runs. See `docs/internals/simulator.md`.
 
 use ballast_sim::seed::{
-    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED, run, search,
+    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED,
+    FIRST_VM_SEED, run, search,
 };
 use ballast_sim::world::Trace;
 
@@ -71,4 +72,18 @@ fn seeds_pass_on_full_clusters_that_keep_their_reserve() {
     let firsts = [FIRST_RESERVE_SEED, FIRST_RESERVE_SEED + FIRST_SNAPSHOT_SEED];
     let summary = search(firsts.into_iter().flat_map(|first| first..first + 150), cores(), 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+#[test]
+fn seeds_pass_in_which_replaced_vms_keep_coming_back_and_replay_exactly() {
+    let real = FIRST_VM_SEED + FIRST_DATAGRAM_SEED;
+    let summary = search((FIRST_VM_SEED..FIRST_VM_SEED + 300).chain(real..real + 50), cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    let deeds = "BootBare Read Attach Force StartDomain Detach ShutDown Migrate FailToMigrate Mirror \
+                 Save Restore RollBack Recreate StaleBare StaleToken StaleDomain ServedDomain";
+    for deed in deeds.split(' ') {
+        assert!(summary.reached.contains_key(&format!("vm {deed}")), "no seed reached {deed}");
+    }
+    let [once, again] = [(); 2].map(|()| run(FIRST_VM_SEED, Trace::default()));
+    assert_eq!(once, again);
 }

@@ -122,6 +122,15 @@ impl Mix {
         }
     }
 
+    /// Makes room for takeovers: several gateways, and rounds that outlast a few leases.
+    pub fn add_vms(&mut self, dice: &mut Dice) {
+        let longer = dice.any_scale(seconds(10), seconds(40));
+        (self.fault_gap, self.burst_gap) = (longer / dice.pick(&[6, 12, 25, 50]), longer / 20);
+        self.round = longer;
+        self.spec.gateways = self.spec.gateways.max(dice.pick(&[2, 3]));
+        self.faults.retain(|(fault, _)| *fault != Fault::RotEverywhere);
+    }
+
     /// Disks that are meant to have ample room are given enough for the layers too.
     pub fn add_snapshots(&mut self, dice: &mut Dice) {
         self.deeds = some_of(dice, &Deed::ALL);
@@ -192,7 +201,7 @@ fn draw_shapes(dice: &mut Dice) -> Vec<(Shape, u64)> {
     shapes
 }
 
-fn some_of<T: Clone>(dice: &mut Dice, all: &[(T, u64)]) -> Vec<(T, u64)> {
+pub(super) fn some_of<T: Clone>(dice: &mut Dice, all: &[(T, u64)]) -> Vec<(T, u64)> {
     let share = dice.pick(&[0.15, 0.3, 0.6, 1.0]);
     let mut chosen: Vec<_> = all.iter().filter(|_| dice.chance(share)).cloned().collect();
     chosen.iter_mut().for_each(|(_, weight)| *weight *= dice.among(1..=4));

@@ -18,9 +18,10 @@ mod padding;
 mod search;
 mod shipped;
 mod upgrade;
+mod vms;
 mod workload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::Time;
@@ -32,6 +33,7 @@ pub use mix::{Mix, Room};
 use nemesis::Nemesis;
 pub use search::{Failure, Summary, search};
 use upgrade::Upgrade;
+use vms::Vms;
 use workload::Workload;
 
 /// The share of seeds in which a neighbour floods.
@@ -69,6 +71,10 @@ pub const FIRST_SHIPPED_SEED: u64 = FIRST_SNAPSHOT_SEED / 2;
 /// or tiny, and keeps its reserve for second copies.
 pub const FIRST_RESERVE_SEED: u64 = FIRST_SHIPPED_SEED / 2;
 
+/// From here to [`FIRST_RESERVE_SEED`], and as far into each later run of seeds, VMs are replaced and
+/// keep coming back.
+pub const FIRST_VM_SEED: u64 = FIRST_RESERVE_SEED / 2;
+
 /// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
 
@@ -82,8 +88,14 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     }
     let keeps_room =
         (FIRST_RESERVE_SEED..FIRST_SHIPPED_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
+    let has_vms = upgrade.is_none()
+        && (FIRST_VM_SEED..FIRST_RESERVE_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
     let mut mix = if upgrade.is_some() {
         Mix { rounds: upgrade::ROUNDS, ..Mix::with_room(&mut dice, Room::Ample) }
+    } else if has_vms {
+        let mut mix = Mix::with_room(&mut dice, Room::Ample);
+        mix.add_vms(&mut dice);
+        mix
     } else if keeps_room {
         let room = dice.pick(&[Room::Full, Room::Full, Room::Tiny]);
         Mix::with_room(&mut dice, room)
@@ -118,12 +130,15 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if mix.spec.datagrams.is_some() && address_dice.chance(RENUMBERED) {
         cluster.renumber_at_restarts(address_dice);
     }
+    let mut vm_deeds = BTreeSet::new();
     for round in 0..mix.rounds {
+        workload.vms = has_vms.then(|| Vms::new(&mut cluster, dice.fork(), round));
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
         upgrade.iter_mut().for_each(|it| it.begin_round(&cluster, round, mix.round));
         storm(&mut cluster, &mut workload, &mut nemesis, flood, upgrade.as_mut(), mix.round);
         let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };
         heal(&mut cluster, &mut workload, &mut nemesis);
+        vm_deeds.extend(workload.vms.take().into_iter().flat_map(|vms| vms.reached));
         upgrade.iter_mut().for_each(|it| it.end_round(&mut cluster, round));
     }
     cluster.history.check();
@@ -138,6 +153,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
     let moves = cluster.has_renumbered().then(|| ("fault NewAddress".to_owned(), 1));
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
+    let deeds = deeds.chain(vm_deeds.into_iter().map(|deed| (format!("vm {deed}"), 1)));
     let steps = upgrade.iter().flat_map(|it| &it.reached).map(|it| (format!("upgrade {it}"), 1));
     report(&cluster, faults.chain(deeds).chain(steps).chain(lags).chain(floods).chain(moves))
 }

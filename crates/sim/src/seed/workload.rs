@@ -13,6 +13,7 @@ use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
 
 use self::snapshots::Archive;
 pub(super) use self::snapshots::Deed;
+use super::vms::Vms;
 use super::{Mix, Room};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
 use crate::world::{Agenda, Cluster, Connection, ConnectionState, Dice, gateway};
@@ -62,6 +63,8 @@ pub(super) struct Workload {
     made: usize,
     tasks: Agenda<Task>,
     pub archive: Archive,
+    /// Those of this round, in a seed that has any.
+    pub vms: Option<Vms>,
 }
 
 impl Shape {
@@ -77,8 +80,8 @@ impl Shape {
 
 impl Workload {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
-        let (volumes, made, tasks, archive) = Default::default();
-        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks, archive };
+        let (volumes, made, tasks, archive, vms) = Default::default();
+        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks, archive, vms };
         for _ in 0..mix.volumes {
             let (volume, order) = workload.new_volume();
             workload.volumes.push(volume);
@@ -96,11 +99,12 @@ impl Workload {
     }
 
     pub fn next_due(&self) -> Time {
-        self.tasks.next_due()
+        self.tasks.next_due().min(self.vms.as_ref().map_or(Time::NEVER, Vms::next_due))
     }
 
     pub fn act(&mut self, cluster: &mut Cluster) {
         self.hear_archive(cluster);
+        self.vms.iter_mut().for_each(|vms| vms.act(cluster));
         while let Some((_, task)) = self.tasks.pop(cluster.now()) {
             match task {
                 Task::Burst => {

@@ -196,7 +196,7 @@ impl Cluster {
         self.history.request(number)
     }
 
-    pub(super) fn call<R>(
+    pub(crate) fn call<R>(
         &mut self,
         id: GatewayId,
         call: impl FnOnce(&mut Gateway, Time) -> R,
@@ -218,6 +218,7 @@ impl Cluster {
     }
 
     pub(super) fn drop_guests(&mut self, id: GatewayId) {
+        self.direct.drop_all(id);
         let own = self.guests.live.range((id, ClientId(0))..=(id, ClientId(u64::MAX)));
         for connection in own.map(|(_, connection)| *connection).collect::<Vec<_>>() {
             self.lose_connection(connection);
@@ -225,6 +226,7 @@ impl Cluster {
     }
 
     fn handle_event(&mut self, id: GatewayId, event: Event) -> Option<()> {
+        let event = self.direct.divert(id, event)?;
         let of = |client| self.guests.live.get(&(id, client)).copied();
         match event {
             Event::Opened { client, result: Ok(_) } => self.open_connection(of(client)?),

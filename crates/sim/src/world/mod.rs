@@ -8,6 +8,7 @@ mod agenda;
 mod clock;
 mod datagrams;
 mod dice;
+mod direct;
 mod disk;
 mod faults;
 mod guests;
@@ -37,6 +38,7 @@ use ballast_store::device::IoId;
 
 pub(crate) use agenda::Agenda;
 pub use dice::{Dice, Latency, micros, millis, seconds};
+pub(crate) use direct::Call;
 pub use disk::{Disk, DiskFault, DiskModel};
 pub use faults::Image;
 pub use guests::{Connection, ConnectionState};
@@ -80,6 +82,7 @@ pub struct Cluster {
     /// Those that have the previous release installed.
     on_previous: BTreeSet<Peer>,
     guests: Guests,
+    direct: direct::Direct,
     /// Stopped by a cut that [holds](Cut::Holds).
     #[expect(clippy::vec_box, reason = "they come from the agenda, and go back to it")]
     held: Vec<Box<Parcel>>,
@@ -147,6 +150,7 @@ impl Cluster {
             processes: Processes::default(),
             on_previous: BTreeSet::new(),
             guests: Guests::default(),
+            direct: direct::Direct::default(),
             held: Vec::new(),
             watched: None,
             frame: Vec::new(),
