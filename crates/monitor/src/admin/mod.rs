@@ -427,6 +427,7 @@ pub enum VolumeOrder {
     Detach(Option<String>),
     /// Says that this holder, or every one, still has the attachment that a restore has suspended. For
     /// a volume that has none, it says that the memory of a saved domain still fits it.
+    /// For a domain that waits on a migration's target, it says that the domain has not been replaced.
     Confirm(Option<String>),
     /// Has each lost block there read as an old copy, if no member has its checksum and some node has
     /// kept one. The bytes may lack later writes. Answered by how many were accepted, and are still lost.

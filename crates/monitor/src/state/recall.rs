@@ -107,6 +107,7 @@ impl State {
     }
 
     /// On an operator's word. With no holder it is for them all, and for any saved domain too.
+    /// It also frees a migration's target whose source will never say that it has departed.
     pub(super) fn order_confirm(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
         let (id, volume) = self.catalogue.find(name)?;
         let meant = volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one)));
@@ -116,6 +117,12 @@ impl State {
             }
             None if meant.is_empty() => self.volume_mut(id).attachments.saved = Saved::Unknown,
             _ => {}
+        }
+        let standing = &mut self.volume_mut(id).attachments.standing;
+        // One who answers a restore's question has not been asked where a target's guest came from.
+        if !standing.values().any(|it| it.is_suspended) {
+            let targets = standing.iter_mut().filter(|(number, _)| meant.contains(number));
+            targets.for_each(|(_, it)| it.may_be_stale = false);
         }
         for number in meant {
             let attachment = self.volume_mut(id).attachments.standing.get_mut(&number);

@@ -275,3 +275,19 @@ fn a_replaced_domain_bars_its_gateway_until_it_is_released_or_a_domain_starts_th
         assert_eq!(back.attach(quorum, 4).unwrap().is_ok(), is_lifted);
     }
 }
+
+#[test]
+fn a_target_that_may_be_stale_and_whose_source_has_died_writes_once_it_is_confirmed() {
+    let quorum = &mut cluster();
+    assert_eq!(Gateway::boot(quorum, 3).step(quorum, 1, DomainStep::Start), Some(Ok(())));
+    order(quorum, VolumeOrder::Detach(None)).unwrap();
+    let (_, target, grant) = migration(quorum);
+    target.write(quorum, 3, &grant, Writer::Guest);
+    target.renew_for(quorum, seconds(8));
+    assert_eq!(target.outcome(quorum, 3), None);
+
+    order(quorum, VolumeOrder::Confirm(None)).unwrap();
+    target.renew_for(quorum, seconds(2));
+    assert!(target.outcome(quorum, 3).unwrap().unwrap().doors[0].may_write);
+    assert_eq!(attachments(quorum), ["g2 Writer"]);
+}
