@@ -21,6 +21,7 @@ changes, now carries the format in use. The old daemon only logs that. If it sto
 
 The release under test has only one format, so the stand-in for the next has to bring the second. Its patch touches four files. It uses a
 flag for the whole process, which keeps it out of the code that changes most. A real release would ask the map.
+[Both have since been replaced](rolling.md), and the gap below is closed.
 
 **Not guarded:** a message that changes without a new number. The recorded disks and states catch that for what is stored, but nothing
 records the wire.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{Delta, Epoch, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
 
@@ -497,12 +497,58 @@ impl Machine for Monitor {
         consensus.or_else(|| self.outbox.pop_front())
     }
 
-    fn format(&self) -> ballast_map::Format {
+    fn format(&self) -> Format {
         self.map().settings.format
     }
 
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         let Peer::Monitor(id) = peer else { return None };
         self.consensus.address_of(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admin::MonitorInfo;
+    use crate::state::Command;
+
+    /// The format in the last snapshot that a lone monitor saves, when each of many entries raises that.
+    fn format_folded_after_raising_to(format: Format) -> Format {
+        let info = MonitorInfo { name: "m".into(), address: ([127, 0, 0, 1], 1).into() };
+        let config = Config {
+            id: MonitorId(1),
+            monitors: [(MonitorId(1), info)].into(),
+            seed: [1; 32],
+            marker: None,
+            unix_ms_at_zero: 0,
+            founding: Default::default(),
+        };
+        let mut disk = Stored::default();
+        let mut monitor = Monitor::new(config.clone(), disk.clone(), Time(0)).unwrap();
+        for turn in 0..1000 {
+            let now = Time(0) + TICK * turn;
+            if monitor.leader.is_some() {
+                let order = Order::RaiseFormat { format, without: Vec::new() };
+                let commands = vec![Command::Order(Key(turn.into()), order)];
+                let entry = encode_record(monitor.format(), &Proposal { unix_ms: 0, commands });
+                monitor.consensus.propose(entry);
+            }
+            monitor.advance(now);
+            if let Some(save) = monitor.poll_save(now) {
+                disk.apply(save);
+                monitor.handle_saved(now);
+            }
+        }
+        assert_eq!(monitor.format(), format);
+        assert!(disk.log.len() < 500 || !format.is_known(), "the log was long enough to fold");
+        disk.log.clear();
+        Monitor::new(config, disk, Time(0)).unwrap().format()
+    }
+
+    #[test]
+    fn a_monitor_saves_no_state_that_it_has_reached_in_a_format_that_it_does_not_know() {
+        let (newest, next) = (Format::NEWEST, Format(Format::NEWEST.0 + 1));
+        assert_eq!([newest, next].map(format_folded_after_raising_to), [newest; 2]);
     }
 }

@@ -206,3 +206,17 @@ async fn accept(listener: &UnixListener) -> UnixStream {
         sleep(ACCEPT_RETRY).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Once a package is installed, its commands talk to a gateway of the last release.
+    #[test]
+    fn what_commands_and_a_gateway_tell_each_other_is_pinned() {
+        use crate::gateway::reload::pin_json;
+        pin_json::<Order>("control-order");
+        pin_json::<Result<Vec<Export>, String>>("control-answer");
+        pin_json::<crate::gateway::signpost::Signpost>("signpost");
+    }
+}
