@@ -21,7 +21,8 @@ Samples merge less well than shapes. Three new lines of shape in the state rewro
 conflict is settled by recording again. Letting the pins' crate encode JSON itself failed too: `serde_json` then reached the transport's
 tests, where its `PartialEq<Value> for u32` broke type inference. Callers now bring their own encoder.
 
-Only one format exists, so the check of an older format's pins has run only on the newest's.
+The steps after a release were tried once by hand, in the stand-in's tree. Format 9's pins were recorded beside format 8's, which passed
+unchanged. With the new field written in format 8 too, the message's, the entry's and the state's pins each failed.
 
 ## Telling the encoders
 
