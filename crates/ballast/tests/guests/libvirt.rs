@@ -241,6 +241,38 @@ fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() 
 }
 
 #[test]
+fn a_boot_that_fails_lets_in_no_image_that_was_out_of_date() {
+    let (cluster, host) = one_hypervisor();
+    let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+    host.run(&format!("save vm1 {image}"));
+    assert_eq!(Raw::open(&cluster.uri(0, "vm1")).unwrap().write(0, b"tool"), 0);
+
+    let (socket, aside) = (host.dir.join("console"), host.dir.join("aside"));
+    _ = fs::remove_file(&socket);
+    fs::create_dir(&socket).unwrap();
+    output_of(&mut host.create(&cluster, disk)).unwrap_err();
+    fs::rename(socket, aside).unwrap();
+    refused(&mut host.virsh(&format!("restore {image}")), CHANGED);
+}
+
+#[test]
+fn a_hypervisor_does_not_resume_its_own_image_of_a_domain_that_was_saved_elsewhere_since() {
+    let (cluster, [here, there]) = two_hypervisors();
+    for host in [&here, &there] {
+        host.run(&format!("define {}", host.domain(&cluster, example("protocol='nbd'"))));
+        host.run("start --paused vm1");
+        host.run("managedsave vm1");
+    }
+    for _ in 0..2 {
+        refused(&mut here.virsh("start vm1"), CHANGED);
+        there.run("start vm1");
+        there.run("managedsave vm1");
+    }
+    here.run("start --force-boot vm1");
+}
+
+#[test]
 fn a_domain_whose_disk_had_no_attachment_is_saved_and_restored() {
     let (cluster, host) = one_hypervisor();
     let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());

@@ -7,7 +7,7 @@
 //! A volume that is not shared has at most one attachment that can write. The others are the targets
 //! of migrations. What a gateway makes of them is in [`super::doors`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Epoch, VolumeId};
 use ballast_wire::control::with_token;
@@ -37,6 +37,8 @@ pub struct Attachments {
     /// The map that lists the last change to one.
     pub noted_in: Epoch,
     pub(super) saved: Saved,
+    /// The gateways whose hypervisors have saved a domain, and may still keep that image.
+    pub(super) images: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

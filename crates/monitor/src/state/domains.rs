@@ -13,7 +13,7 @@ use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
 use serde::{Deserialize, Serialize};
 
-use super::attachments::{Attachment, MAX_ATTACHMENTS, Role};
+use super::attachments::{Attachment, Attachments, MAX_ATTACHMENTS, Role};
 use super::{State, Volume};
 
 type Life = (GatewayId, Incarnation);
@@ -24,8 +24,8 @@ pub enum Saved {
     /// Format 7 stored it, or an operator has vouched for it.
     #[default]
     Unknown,
-    /// Nothing has changed it since this domain was saved.
-    Current(String),
+    /// Nothing has changed it since this domain was saved, on this gateway's hypervisor.
+    Current(String, u32),
     Outdated,
 }
 
@@ -39,11 +39,35 @@ pub struct Hindrances {
 
 impl Saved {
     pub(super) fn is_current(&self) -> bool {
-        matches!(self, Self::Current(_))
+        matches!(self, Self::Current(..))
     }
 
     pub(super) fn outdate(&mut self) {
         *self = Self::Outdated;
+    }
+}
+
+impl Attachments {
+    /// libvirt does not say which image it is restoring. A hypervisor that has kept an older one of its
+    /// own would resume that at `virsh start`, so it is not trusted to have fetched the latest.
+    fn fits_image(&self, holder: &str, gateway: u32) -> bool {
+        match &self.saved {
+            Saved::Unknown => true,
+            Saved::Current(domain, place) => {
+                domain == holder && (*place == gateway || !self.images.contains(&gateway))
+            }
+            Saved::Outdated => false,
+        }
+    }
+
+    /// For a step that is being taken. A domain that has been replaced leaves an image too.
+    fn track_images(&mut self, step: DomainStep, gateway: u32) {
+        match (step, &self.saved) {
+            (DomainStep::Save { .. }, _) => self.images.insert(gateway),
+            (DomainStep::Restore, Saved::Current(_, place)) => self.images.remove(place),
+            (DomainStep::Restore, _) => self.images.remove(&gateway),
+            _ => return,
+        };
     }
 }
 
@@ -80,8 +104,7 @@ impl State {
             return Ok(Hindrances { attachments, holders: Vec::new() });
         }
         let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
-        let fits = is_here || [Saved::Unknown, Saved::Current(holder.into())].contains(&all.saved);
-        if step == DomainStep::Restore && !fits {
+        if step == DomainStep::Restore && !is_here && !all.fits_image(holder, gateway) {
             return Err(AttachError::Changed);
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
@@ -120,6 +143,7 @@ impl State {
         let name = volume.name.clone();
         let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
+        self.volume_mut(id).attachments.track_images(step, gateway);
         // A domain is also released when it has failed to start, which says nothing of any other.
         if !step.is_end() || own.is_some() || self.has_shut_out(&name, gateway, &holder) {
             self.lift_bar(&name, gateway);
@@ -161,7 +185,7 @@ impl State {
         };
         match step {
             DomainStep::Save { was_attached } if was_the_writer(was_attached) => {
-                volume.attachments.saved = Saved::Current(holder);
+                volume.attachments.saved = Saved::Current(holder, gateway);
                 // A lane that has it open must ask before it writes again.
                 self.revise_doors(id);
             }

@@ -77,7 +77,10 @@ impl Hook {
             "prepare" => domain.prepare(),
             // Only now has libvirt read from each image's header what backs it.
             "start" => disks.iter().try_for_each(Disk::check),
-            "started" => domain.watch_arrival(),
+            "started" => {
+                _ = fs::remove_file(domain.note("loading"));
+                domain.watch_arrival()
+            }
             _ => domain.note_ending(),
         }
     }
@@ -110,7 +113,8 @@ impl Domain<'_> {
     /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
     fn prepare(&self) -> anyhow::Result<()> {
         _ = fs::remove_file(self.note("stopped"));
-        let is_restoring = fs::remove_file(self.note("restoring")).is_ok();
+        _ = fs::remove_file(self.note("loading"));
+        let is_restoring = fs::rename(self.note("restoring"), self.note("loading")).is_ok();
         let step = match self.arrival().is_believed(self.xml)? {
             true => DomainStep::Arrive,
             false if is_restoring => DomainStep::Restore,
@@ -157,6 +161,7 @@ impl Domain<'_> {
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
         _ = fs::remove_file(note);
+        let was_loading = fs::remove_file(self.note("loading")).is_ok();
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
             Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
@@ -169,8 +174,8 @@ impl Domain<'_> {
                 _ if !named.contains(it) => DomainStep::Release,
                 Some(Ending::Migrated) => DomainStep::Depart { was_attached },
                 Some(Ending::Saved) => DomainStep::Save { was_attached },
-                // A restore that has failed may be tried again.
-                None if was_attached => DomainStep::Save { was_attached },
+                // A restore that has failed may be tried again. A boot that has failed vouches for no image.
+                None if was_attached && was_loading => DomainStep::Save { was_attached },
                 None | Some(Ending::Final) => DomainStep::Release,
             };
             it.1.clone().end(it.0, step)
