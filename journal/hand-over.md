@@ -60,7 +60,7 @@ The review also found that a domain's start lifted the bar on *another* domain t
 
 libvirt calls `release` alike for a shutdown and a save. If every release vouched for a saved image, then one could save, boot afresh, shut down and restore the old image onto a changed disk.
 The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. A new or renamed volume fits no saved domain. What is left is an older image of a domain that has been saved again:
-nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then.
+nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then. A reviewer found [two more ways](bugs/saved-1-stale-memory-was-restored.md), which are mended.
 
 ## What went
 

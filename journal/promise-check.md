@@ -32,6 +32,7 @@ Of these only `refusals` and `stale-guest-after-orders` are among the tests.
 
 **A wrong guess.** `big-groups` at first demanded that a rebuild end within 180 s, under load and stalls. With groups of only 256 MiB it had not ended after 120 s, when that run was stopped. No speed is promised, and a rebuild of 3 GiB would not fit in the check.
 So it now demands progress for 45 s, and an end once the load has gone. **That a big rebuild ends while the load goes on is therefore not shown.** `busy-disks` shows it for a small one.
+Nor is its end without the dead node, which comes back empty before the load goes. So the list of promises does not count `big-groups` for P9, P47 or P48.
 
 **Results so far.** The check was played in parts, with seed 1, on debug builds and four cores, and up to eight clusters shared those. The machine's load was 30 to 110. The whole has not yet been played in one run, nor with groups of 3 GiB.
 
