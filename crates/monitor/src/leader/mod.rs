@@ -440,7 +440,7 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.barrier.tick();
-        if let Some(sent) = self.publisher.transfers.tick(world.now) {
+        if let Some(sent) = self.publisher.transfers.tick(world.real_now) {
             self.barrier.defer_reserved(Deferred::Transfers(sent));
         }
         self.lag.ping(world);

@@ -1,23 +1,30 @@
 //! Large news of the map, which goes no faster than leaves room for Raft on the leader's link.
 //!
-//! A cold start sends the whole map to every process, which is gigabytes. So many bytes may go in each
-//! tick. The link may be slower than that, and a round of the quorum tells: it leaves behind the bytes,
-//! so once it is back they are out of Raft's way. No receiver is waited for, since a slow one says
-//! nothing about the link.
+//! A cold start sends the whole map to every process, which is gigabytes. They go at a fixed rate by
+//! the real clock, so a leader with long turns sends more in each.
+//!
+//! The link may be slower than that, and a round of the quorum tells: it leaves behind the bytes, so
+//! once it is back they are out of Raft's way. No receiver is waited for, since a slow one says nothing
+//! about the link.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{Delta, Epoch, Map, Peer, Time};
 use ballast_wire::{MapMessage, Packed};
 
 use super::World;
+use crate::consensus::TICK;
 
-/// 250 MB a second, which is a fifth of a link of 10 Gbit/s.
-const BYTES_IN_TICK: u64 = 6_250_000;
-/// The most that may be ahead of a heartbeat. A link of 1 Gbit/s takes 130 ms over it.
-const MAX_UNCONFIRMED: u64 = 16_000_000;
+/// A fifth of a link of 10 Gbit/s.
+const BYTES_IN_MILLISECOND: u64 = 250_000;
+/// One batch makes up for no more time than this. A link of 1 Gbit/s takes 200 ms over it, which is half
+/// of the silence that leads to an election.
+const MAX_GAP: Duration = Duration::from_millis(100);
+/// So many may be ahead of a heartbeat. A round takes two turns, however quick the link is.
+const UNCONFIRMED_BATCHES: u64 = 2;
 /// For how long the same bytes are sent to all who need them.
 const PACKED_FOR: Duration = Duration::from_secs(1);
 
@@ -30,6 +37,9 @@ pub struct Transfers {
     sent: u64,
     limit: u64,
     confirmed: u64,
+    /// What the last tick allowed, and when that was.
+    batch: u64,
+    last_tick: Option<Time>,
     packs: Vec<Pack>,
 }
 
@@ -46,10 +56,25 @@ pub fn size_of_whole(map: &Map) -> usize {
     map.groups.len() + map.nodes.len()
 }
 
+fn batch_for(gap: Duration) -> u64 {
+    BYTES_IN_MILLISECOND * gap.clamp(TICK, MAX_GAP).as_millis().clamped::<u64>()
+}
+
 impl Default for Transfers {
     fn default() -> Self {
         let (nodes, gateways, queued, packs) = Default::default();
-        Self { nodes, gateways, queued, sent: 0, limit: BYTES_IN_TICK, confirmed: 0, packs }
+        let (batch, last_tick) = (batch_for(TICK), None);
+        Self {
+            nodes,
+            gateways,
+            queued,
+            sent: 0,
+            limit: batch,
+            confirmed: 0,
+            batch,
+            last_tick,
+            packs,
+        }
     }
 }
 
@@ -57,7 +82,8 @@ impl Transfers {
     /// Returns how much has been sent, if some of it has yet to be [confirmed](Self::confirm).
     pub fn tick(&mut self, now: Time) -> Option<u64> {
         self.packs.retain(|pack| now - pack.made < PACKED_FOR);
-        self.limit = self.limit.min(self.sent) + BYTES_IN_TICK;
+        self.batch = batch_for(now - self.last_tick.replace(now).unwrap_or(now));
+        self.limit = self.limit.min(self.sent) + self.batch;
         (self.confirmed < self.sent).then_some(self.sent)
     }
 
@@ -67,7 +93,7 @@ impl Transfers {
     }
 
     pub fn has_room(&self) -> bool {
-        self.sent < self.limit.min(self.confirmed + MAX_UNCONFIRMED)
+        self.sent < self.limit.min(self.confirmed + UNCONFIRMED_BATCHES * self.batch)
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
@@ -111,7 +137,7 @@ impl Transfers {
         let found = self.packs.iter().position(|it| (it.epoch, it.is_whole) == (epoch, is_whole));
         let at = found.unwrap_or_else(|| {
             let bytes = Packed::of(world.state.map.settings.format, news);
-            self.packs.push(Pack { epoch, bytes, is_whole, made: world.now });
+            self.packs.push(Pack { epoch, bytes, is_whole, made: world.real_now });
             self.packs.len() - 1
         });
         &self.packs[at]
@@ -124,21 +150,28 @@ mod tests {
 
     const MAP: usize = 1_000_000;
 
-    /// Sends as many maps as may go in one more tick.
-    fn maps_in_tick(transfers: &mut Transfers) -> usize {
+    /// How many maps go in a second of such turns. A round that begins in one is answered in the next.
+    fn maps_in_a_second(turn_ms: u64, is_answered: bool) -> usize {
+        let (mut transfers, mut round, mut maps) = (Transfers::default(), None, 0);
         transfers.tick(Time(0));
-        std::iter::from_fn(|| transfers.has_room().then(|| transfers.note_sent(MAP))).count()
+        for turn in 1..=1000 / turn_ms {
+            transfers.confirm(round.filter(|_| is_answered).unwrap_or(0));
+            round = transfers.tick(Time(0) + Duration::from_millis(turn * turn_ms));
+            while transfers.has_room() {
+                transfers.note_sent(MAP);
+                maps += 1;
+            }
+        }
+        maps
     }
 
     #[test]
-    fn maps_go_at_the_rate_while_the_quorum_answers_and_stop_when_it_does_not() {
-        let mut transfers = Transfers::default();
-        let in_a_second = (0..40).map(|_| {
-            transfers.confirm(transfers.sent);
-            maps_in_tick(&mut transfers)
-        });
-        assert_eq!(in_a_second.sum::<usize>(), 250);
-        transfers.confirm(transfers.sent);
-        assert_eq!((0..40).map(|_| maps_in_tick(&mut transfers)).sum::<usize>(), 16);
+    fn a_leader_with_long_turns_sends_as_many_maps_in_a_second_as_an_idle_one() {
+        assert_eq!([maps_in_a_second(25, true), maps_in_a_second(100, true)], [250, 250]);
+    }
+
+    #[test]
+    fn maps_stop_while_the_quorum_does_not_answer() {
+        assert_eq!(maps_in_a_second(25, false), 13);
     }
 }
