@@ -205,3 +205,17 @@ fn reminders_without_proofs_go_a_few_at_a_time_and_reach_every_node() {
     }
     assert!(cluster.traffic.by_kind["Reminded"].messages >= 240);
 }
+
+#[test]
+fn nodes_that_do_not_answer_reminders_without_proofs_are_sent_few_more() {
+    let mut cluster = Cluster::serving(Spec { gateways: 1, racks: MACHINES, ..nodes(240) });
+    cluster.create_volume("disk", 1 << 20, false);
+    cluster.open(gateway(0), "disk");
+    cluster.cut(Route::default().only("Reminded"), Cut::Holds);
+    restart_nodes(&mut cluster);
+    cluster.run_for(seconds(3));
+    assert!(reminders(&cluster) <= 96, "{} reminders in 3 s", reminders(&cluster));
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    assert!(cluster.traffic.by_kind["Reminded"].messages >= 240);
+}

@@ -24,6 +24,8 @@ const REPEAT: (Duration, Duration) = (Duration::from_millis(250), Duration::from
 /// How many reminders without proofs go in one step. That reaches 1,500 nodes in half of their wait.
 const BARE_IN_STEP: usize = 32;
 const STEP: Duration = Duration::from_millis(100);
+/// One that is unanswered takes a place in each step for this long, so busy nodes are sent fewer.
+const PLACE_HELD_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Reminders {
@@ -45,6 +47,8 @@ pub struct Reminders {
     /// Those with no proof to be shown whose turn has yet to come, and when the next step may be.
     bare: Vec<NodeId>,
     next_step: Time,
+    /// Those that have lately had their turn and not answered, and when.
+    places: Vec<(NodeId, Time)>,
     /// When to send next, and how long to wait after that.
     due: Option<(Time, Duration)>,
     pub relays: Relays,
@@ -162,9 +166,14 @@ impl Reminders {
         }
         self.bare.retain(|node| lists.contains_key(node));
         if now >= self.next_step && !self.bare.is_empty() {
-            let step = self.bare.split_off(self.bare.len().saturating_sub(BARE_IN_STEP));
-            // A lone node that has restarted need not wait behind another.
-            self.next_step = now + STEP * step.len().clamped::<u32>() / BARE_IN_STEP.clamped();
+            self.places.retain(|(node, at)| lists.contains_key(node) && now - *at < PLACE_HELD_FOR);
+            let room = BARE_IN_STEP - self.places.len();
+            let step = self.bare.split_off(self.bare.len().saturating_sub(room));
+            self.places.retain(|(node, _)| !step.contains(node));
+            self.places.extend(step.iter().map(|node| (*node, now)));
+            // A lone node that has restarted need not wait long behind another.
+            let taken = self.places.len().clamped::<u32>();
+            self.next_step = now + STEP * taken / BARE_IN_STEP.clamped();
             for (node, proofs) in step.into_iter().filter_map(|node| lists.remove_entry(&node)) {
                 send_reminder(lane, node, proofs);
             }
