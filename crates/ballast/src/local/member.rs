@@ -88,10 +88,13 @@ impl Plan {
 
 impl Member<'_> {
     /// So many nodes share each core that, unless they give way, the monitors and gateways would
-    /// get no more of it than one of them does.
+    /// get no more of it than one of them does. As many gateways give way too, or they would starve
+    /// the nodes that they wait for.
     pub fn is_one_of_a_crowd(&self) -> bool {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        matches!(self.role, Role::Node) && self.plan.disks.len() >= (8 * cores).max(200)
+        let crowd = (8 * cores).max(200);
+        let count = |role| self.plan.all(role).count();
+        self.role != Role::Monitor && count(Role::Node).min(count(self.role)) >= crowd
     }
 
     fn role_name(&self) -> &'static str {
