@@ -219,3 +219,26 @@ fn nodes_that_do_not_answer_reminders_without_proofs_are_sent_few_more() {
     cluster.run_for(seconds(2));
     assert!(cluster.traffic.by_kind["Reminded"].messages >= 240);
 }
+
+#[test]
+fn welcomes_that_name_thousands_of_open_volumes_do_not_all_leave_at_once() {
+    let mut cluster = Cluster::serving(Spec { gateways: 20, racks: MACHINES, ..nodes(300) });
+    for number in 0..10_000 {
+        let name = format!("disk-{number}");
+        cluster.create_volume(&name, 1 << 20, false);
+        cluster.connect(gateway(number % 20), &name);
+    }
+    cluster.run_for(seconds(1));
+    let all: Vec<_> = cluster.nodes().collect();
+    all.iter().for_each(|node| cluster.power_off(*node));
+    all.iter().for_each(|node| cluster.start(*node));
+    let (mut total, mut most) = (0, 0);
+    for _ in 0..500 {
+        cluster.traffic = Traffic::default();
+        cluster.run_for(millis(10));
+        let bytes = cluster.traffic.by_kind.get("Welcome").map_or(0, |it| it.bytes);
+        (total, most) = (total + bytes, most.max(bytes));
+    }
+    assert!(total > 10_000_000 && most < 7_000_000, "{total} bytes, and {most} at once");
+    assert!(cluster.becomes_clean(seconds(20)));
+}

@@ -10,28 +10,38 @@ use std::time::Duration;
 
 use ballast_map::{Epoch, GatewayId, NodeId, Time, VolumeSet};
 use ballast_wire::control::{Boot, ToNode};
+use postcard::experimental::serialized_size;
 
 use super::World;
 use super::liveness::Liveness;
 use super::progress::Progress;
+use super::transfers::Transfers;
 use super::twins::{Applicant, Twins};
-use crate::state::Command;
+use crate::state::{Command, State};
 
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
 /// interval instead of three; but not once the leader is this old.
 const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(30));
 /// Several times as long as a node waits for writers after its start.
 const LATELY: Duration = Duration::from_secs(30);
+/// A welcome names every open volume. One of so many bytes waits its turn as a whole map does, and is
+/// not repeated while it may still be on its way.
+const LARGE_WELCOME: usize = 16_000;
+const ON_ITS_WAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Boots {
     challenges: BTreeMap<NodeId, u64>,
     believed: BTreeMap<NodeId, Boot>,
+    /// Those that are to be welcomed, if the state has them by then.
     proposed: Vec<(NodeId, u64)>,
+    /// When each was last sent a large welcome.
+    welcomed: BTreeMap<NodeId, Time>,
     /// When this leader last proposed each node's boot.
     started: BTreeMap<NodeId, Time>,
     /// Found once for all the welcomes of an epoch, since it takes a look at every open volume.
     writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
+    writers_bytes: usize,
     /// When a node last booted.
     pub latest: Time,
     pub twins: Twins,
@@ -42,6 +52,15 @@ impl Boots {
         let nonce = boot.nonce;
         let is_waiting = self.believed.get(&node).is_some_and(|known| known.nonce == nonce);
         if is_waiting {
+            return liveness.hear_boot_again(world.now, node);
+        }
+        let has_booted = world.state.nodes.get(&node).is_some_and(|it| it.nonce == nonce);
+        if has_booted && self.is_welcome_large(world) {
+            let is_on_its_way =
+                self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
+            if !is_on_its_way && !self.proposed.contains(&(node, nonce)) {
+                self.proposed.push((node, nonce));
+            }
             return liveness.hear_boot_again(world.now, node);
         }
         if self.proposed.contains(&(node, nonce)) || self.welcome_one(world, node, nonce) {
@@ -95,11 +114,35 @@ impl Boots {
         now - self.started.get(&node).copied().unwrap_or_default() < LATELY
     }
 
-    pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
+    pub fn welcome(
+        &mut self,
+        world: &mut World,
+        liveness: &mut Liveness,
+        transfers: &mut Transfers,
+    ) {
         for (node, nonce) in std::mem::take(&mut self.proposed) {
-            if self.welcome_one(world, node, nonce) {
+            let is_large = self.is_welcome_large(world);
+            if is_large && !transfers.has_room() {
+                self.proposed.push((node, nonce));
+            } else if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
+                if is_large {
+                    transfers.note_sent(self.writers_bytes);
+                    self.welcomed.insert(node, world.now);
+                }
             }
+        }
+    }
+
+    fn is_welcome_large(&mut self, world: &World) -> bool {
+        self.find_writers(world.state);
+        self.writers_bytes >= LARGE_WELCOME
+    }
+
+    fn find_writers(&mut self, state: &State) {
+        if self.writers.0 != state.map.epoch {
+            self.writers = (state.map.epoch, state.writers());
+            self.writers_bytes = serialized_size(&self.writers.1).expect("messages serialize");
         }
     }
 
@@ -112,9 +155,7 @@ impl Boots {
         let incarnation = state.map.nodes[&node].incarnation;
         let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
         let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
-        if self.writers.0 != epoch {
-            self.writers = (epoch, state.writers());
-        }
+        self.find_writers(state);
         world.tell_node(
             node,
             ToNode::Welcome {

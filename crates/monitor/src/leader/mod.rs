@@ -503,7 +503,7 @@ impl Leader {
             return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);
-        self.boots.welcome(world, &mut self.liveness);
+        self.boots.welcome(world, &mut self.liveness, &mut self.publisher.transfers);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
         } else {
