@@ -26,6 +26,7 @@ The code was read first, and then run with qemu-io on real processes and in the 
 | A domain that was ended before it had connected was not barred. | seeds | It always is. |
 | A replaced domain migrated to a gateway that was not barred, and wrote there. | seeds | Such a target waits for the rightful source to depart. |
 | Then [a rightful one waited for ever](bugs/confirm-1-a-target-waited-for-a-dead-source.md) if its source's host died. | reading | An operator can vouch for it. |
+| [A mirror won](bugs/mirror-1-a-source-that-had-reconnected.md) against an idle source that had reconnected. | 2 seeds of 1,400 | A client that comes alone counts as the VM. |
 | A saved domain could be restored onto a new volume of the same name. | reading | A new volume fits no saved domain. |
 | [A reader kept the volume](bugs/forced-1-a-reader-kept-the-volume.md) from a forced attach. | real processes | It is cut off. |
 | Another domain's start on the same gateway let an evicted one back in. | real processes | That start is refused. |

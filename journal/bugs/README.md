@@ -55,6 +55,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [guests-3](guests-3-a-reload-killed-the-gateway.md): a reload killed the gateway if it could not start on its configuration
 - [clients-2, clients-2b](clients-2-a-waiting-guest-looked-closed.md): a volume whose guest waited for its gateway could be renamed or rolled back
 - [confirm-1](confirm-1-a-target-waited-for-a-dead-source.md): a rightful domain waited for ever for its dead source
+- [mirror-1](mirror-1-a-source-that-had-reconnected.md): a mirror won against a source that had reconnected
 - [forced-1](forced-1-a-reader-kept-the-volume.md): a reader kept a volume from the holder that had been forced in
 - [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute

@@ -287,7 +287,9 @@ impl Gateway {
         }
         let opened = Opened { size, tenure: Tenure { volume: id, incarnation } };
         for Opening { client, key, .. } in ready {
-            let entry = Entry::new(volume.door_for(key.as_deref()).expect("it is ready"), revision);
+            let door = volume.door_for(key.as_deref()).expect("it is ready");
+            let mut others = volume.clients.iter().map(|it| self.lane.volumes.clients[it].entry);
+            let entry = Entry::new(door, others.any(|it| it.door == door.id).then_some(revision));
             volume.clients.push(client);
             self.lane.volumes.clients.insert(client, Client::new(slot, entry));
             self.lane.events.push_back(Event::Opened { client, result: Ok(opened) });

@@ -52,23 +52,24 @@ pub struct Entry {
     pub door: u64,
     /// As its door has it.
     pub may_write: bool,
-    /// The revision under which it opened the volume.
-    pub opened_at: u64,
+    /// The revision under which it opened the volume, if its door had another client then.
+    pub joined_at: Option<u64>,
     pub has_written: bool,
     /// The revision under which it last asked which blocks are holes.
     pub mapped_at: u64,
 }
 
 impl Entry {
-    pub fn new(door: &Door, opened_at: u64) -> Self {
+    pub fn new(door: &Door, joined_at: Option<u64>) -> Self {
         let Door { id, may_write, .. } = *door;
-        Self { door: id, may_write, opened_at, has_written: false, mapped_at: 0 }
+        Self { door: id, may_write, joined_at, has_written: false, mapped_at: 0 }
     }
 
     /// Whether it is a VM that has begun to copy its disk since that revision. No guest can ask for
-    /// block status, and QEMU's mirror does before it copies. A tool that came later is not the VM.
+    /// block status, and QEMU's mirror does before it copies. A tool that has joined it later is not
+    /// the VM, but a client that has come alone may be the VM reconnecting.
     fn is_copying_since(&self, revision: u64) -> bool {
-        self.mapped_at >= revision && (self.has_written || self.opened_at < revision)
+        self.mapped_at >= revision && (self.has_written || self.joined_at < Some(revision))
     }
 }
 

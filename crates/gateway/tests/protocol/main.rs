@@ -8,7 +8,9 @@ use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment, Throttle};
 use ballast_map::{Change, Epoch, NodeId, Peer, Span, VolumeId};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
-use ballast_wire::control::{FromGateway, Grant, Limits, ToGateway, Trouble};
+use ballast_wire::control::{
+    Arrival, DoorRequest, FromGateway, Grant, HandOver, Limits, ToGateway, Trouble,
+};
 use ballast_wire::layers::{Level, View};
 use ballast_wire::{Blocks, Checksum, Machine, Position};
 use bytes::Bytes;
@@ -345,5 +347,24 @@ fn a_flattening_shares_no_fetch_and_passes_the_cache_by() {
             rig.reply(node, &request, answer(&request, &[Some(1)]));
             assert!(matches!(rig.results()[..], [Ok(_)]));
         }
+    }
+}
+
+#[test]
+fn block_status_shows_a_mirror_if_its_client_has_come_alone_and_not_if_it_has_joined_another() {
+    for has_joined in [false, true] {
+        let mut rig = Rig::open(grant());
+        if has_joined {
+            rig.reopen();
+        }
+        rig.submit(Command::Status { offset: 0, len: 4096 });
+        // The target was attached before either client came.
+        let Grant { volume, revision: since, .. } = grant();
+        let target = Arrival { incarnation: INCARNATION, token: 9 };
+        let question = HandOver { incarnation: INCARNATION, volume, target, since };
+        rig.monitor_says(ToGateway::HandOver(question));
+        assert!(rig.told(|it| matches!(it,
+            FromGateway::Doors { request: DoorRequest::Source { still_runs, .. }, .. }
+                if *still_runs != has_joined)));
     }
 }
