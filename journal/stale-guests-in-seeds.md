@@ -49,3 +49,6 @@ The seeds have one lane for each gateway, no reloads, no restores of the monitor
 The first check of mirrors asked whether the source had kept its connection. A mirror that wrongly wins ends that connection itself, so `mirror-is-refused` passed 200 seeds.
 The check now excuses only a connection that the VM or a fault has broken. `rename-bars` passed 200 too, because a VM with a bare name has the volume open and the rename
 is refused. Most renames and rollbacks now begin by cutting the VMs off.
+
+The ordinary seeds' check that no stale guest is back failed twice in 1,900 of these seeds, and wrongly. A gateway that was cut off, and had been ended without knowing, took back
+a guest that it had just lost. That guest is no better off than one that had stayed connected. The check now holds it to the same: none of its writes may land behind its successor.

@@ -274,12 +274,17 @@ impl Cluster {
         }
     }
 
+    /// Whether the gateway's life is the one that the monitors know.
+    pub(super) fn is_current(&self, id: GatewayId) -> bool {
+        let own = self.gateway(id).and_then(|it| it.map().gateways.get(&id));
+        own.is_some() && own == self.map().gateways.get(&id)
+    }
+
     fn open_connection(&mut self, connection: Connection) {
         self.check_not_stale(connection);
         let new = &self.guests.all[connection.0];
         // A gateway that has been ended, and is yet to find out, supersedes nobody.
-        let own = self.gateway(new.gateway).and_then(|it| it.map().gateways.get(&new.gateway));
-        if own.is_some() && own == self.map().gateways.get(&new.gateway) {
+        if self.is_current(new.gateway) {
             self.history.opened(self.now, connection, new.asked);
             let others = self.guests.by_volume[&new.volume].iter();
             for old in others.filter(|old| new.supersedes(&self.guests.all[old.0])) {

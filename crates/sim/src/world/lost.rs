@@ -79,7 +79,16 @@ impl Cluster {
         };
         if let Some(write) = self.history.requests().iter().find(is_news) {
             let is_shared = self.history.ever_shared.contains(&*old.volume);
-            assert!(is_shared, "a stale guest is back as {connection:?}, after {write}");
+            let is_ended = !self.is_current(old.gateway);
+            assert!(
+                is_shared || is_ended,
+                "a stale guest is back as {connection:?}, after {write}"
+            );
+            if !is_shared {
+                // Its gateway is yet to find that out. It is held to the same as a guest that had stayed.
+                let successor = &all[write.connection.0];
+                self.history.fence(successor.opened, connection, successor.gateway);
+            }
         }
         self.guests.lost.readmitted += 1;
     }
