@@ -62,6 +62,15 @@ libvirt calls `release` alike for a shutdown and a save. If every release vouche
 The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. A new or renamed volume fits no saved domain. What is left is an older image of a domain that has been saved again:
 nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then. A reviewer found [two more ways](bugs/saved-1-stale-memory-was-restored.md), which are mended.
 
+## An independent attempt
+
+A reviewer ran two libvirt daemons as root, with a guest on NBD that compared its disk with a copy in memory. It tried `--copy-storage-all` plainly, on a paused guest, with the target's gateway killed and with the source's dead.
+It also cancelled a migration, destroyed its target, killed each gateway during one, restarted the gateway between a save and its restore, and replaced a domain whose gateway was paused. The guest lost nothing, and the replaced one wrote nothing.
+`--copy-storage-inc` and a tunnelled copy failed in libvirt, before any write. vhost-user-blk was not tried.
+
+With `--copy-storage-synchronous-writes` the write was refused three times of three, but once the source's QEMU 7.2 then aborted on a corrupt heap. We have not traced that.
+A first alarm, that the mirror won, came from a build with a fault planted in it.
+
 ## What went
 
 The hook's sharing, with its wait of 5 s for the source to close, the search of `/proc` for QEMU's arguments, and the revision that a keeper remembered. The ticket in the domain's XML stays, since `prepare` must know

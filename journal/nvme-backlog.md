@@ -39,3 +39,6 @@ About 3 s of the limit go unused at each count. A queue that is counting may hol
 What has been counted and paid is in the gateway's memory, so a restart or a reload during the hold costs the host two more retries. Two of those in one backlog can still fail it.
 
 There are two new constants: the 2 s of quiet, and the instalment.
+
+**An independent attempt** used Linux 6.1 without multipath, a timeout of 3 s, and 24 writes of 1 MiB at 1 MiB/s, once each. A limit that was raised during the hold freed the host in 2 s. A kill during the hold failed no write.
+Three reloads, 6 s apart, failed one write of the 24. That is not mended.

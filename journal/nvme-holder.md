@@ -33,3 +33,6 @@ In ten pauses of 11 s, 17 readers died of SIGPIPE and 12 had an error. The fence
 **What is left.** If the gateway and its holder are killed together, as when their container is, the resets come back. Only Linux can mend that. A gateway that stops in good order still waits
 up to 2 s for its holder, for the sake of containers.
 A host that is itself paused for over a minute can still meet resets when it wakes.
+
+**An independent attempt** had four writers check their own blocks on Linux 6.1 without multipath. The gateway was killed three times, then during a reload, after a reload, 2 s after its holder was killed, and while its holder was paused.
+It was also paused for 8 s. None of 293 passes had an error or a wrong byte. Killing both together was not tried.

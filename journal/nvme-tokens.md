@@ -41,3 +41,9 @@ A live migration used to share the volume, which let both sides write. Keeping t
 But then nothing would stop a source that was wrongly resumed. Nova leaves Cinder's volumes out when it copies disks, so the target's first write is its guest's. That is from our knowledge of Nova, which has not been run here.
 
 The driver still counts a host's instances in Cinder's database. A token for each instance would need no counting, but the driver's two calls are not told which instance they are for.
+
+## An independent attempt
+
+A reviewer followed the operators' page with Linux 6.1. The bare name and a second gateway refused the host. Its gateway was paused under four writers, another holder was forced in, and the host was then attached again beside its old controller. No old write landed.
+
+`nvme connect-all` failed, though this page said that it works: nobody had run it. Discovery said that a secure channel was "not required", and nvme-cli then asked the kernel for `tls`. It now says nothing of one, and a test runs the command.

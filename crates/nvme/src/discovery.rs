@@ -12,8 +12,9 @@ use crate::fields::FieldsMut;
 const RECORD_LEN: usize = 1024;
 const TCP: u8 = 3;
 const STORAGE_SUBSYSTEM: u8 = 2;
-/// A secure channel is not required, and the host may do without flow control.
-const REQUIREMENTS: u8 = 0b110;
+/// The host may do without flow control. Nothing is said of a secure channel, since libnvme asks for
+/// TLS even where that is "not required".
+const REQUIREMENTS: u8 = 0b100;
 const ANY_CONTROLLER: u16 = u16::MAX;
 const ADMIN_DEPTH: u16 = 32;
 

@@ -155,3 +155,15 @@ fn linux_discovers_its_attachment_and_its_old_write_never_lands_on_a_rolled_back
         cluster.run(&format!("volume detach disk --holder {HOST}")).unwrap();
     }
 }
+
+#[test]
+fn nvme_connect_all_connects_linux_to_its_attachment() {
+    let cluster = start();
+    cluster.create_volume("disk", MIB).unwrap();
+    let (nqn, target) = (format!("{PREFIX}{}", attach(&cluster, HOST).volume), target(&cluster));
+    for kernel in ["kernel", "kernel-6.12"] {
+        let mut machine = Machine::boot(&cluster, &format!("{NETWORK} -kernel {GUEST}/{kernel}"));
+        machine.run(&format!("/sbin/nvme connect-all {target}"));
+        machine.run(&format!("grep -x {nqn} /sys/class/nvme/*/subsysnqn"));
+    }
+}
