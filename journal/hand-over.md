@@ -66,7 +66,7 @@ nothing in the XML of a domain that was booted afresh tells one run from another
 
 A reviewer ran two libvirt daemons as root, with a guest on NBD that compared its disk with a copy in memory. It tried `--copy-storage-all` plainly, on a paused guest, with the target's gateway killed and with the source's dead.
 It also cancelled a migration, destroyed its target, killed each gateway during one, restarted the gateway between a save and its restore, and replaced a domain whose gateway was paused. The guest lost nothing, and the replaced one wrote nothing.
-`--copy-storage-inc` and a tunnelled copy failed in libvirt, before any write. vhost-user-blk was not tried.
+`--copy-storage-inc` and a tunnelled copy failed in libvirt, before any write. On vhost-user-blk the faults in a plain migration and the replacement held too. There the replaced domain could be saved, and its image was then refused.
 
 With `--copy-storage-synchronous-writes` the write was refused three times of three, but once the source's QEMU 7.2 then aborted on a corrupt heap. We have not traced that.
 A first alarm, that the mirror won, came from a build with a fault planted in it.
