@@ -13,6 +13,7 @@ use ballast_verify::check::{
 use ballast_verify::nbd::Command;
 
 const LIMIT: Duration = Duration::from_secs(60);
+const DISCONNECT: u8 = 2;
 #[expect(clippy::cast_possible_truncation, reason = "a small constant")]
 const SIZE: usize = 2 * CHUNK as usize;
 
@@ -110,6 +111,9 @@ fn converse(mut stream: TcpStream, client: usize, disk: &Mutex<Disk>) -> io::Res
         let request = take(&mut stream, 28)?;
         let (command, offset, length) =
             (request[7], number(&request[16..24]), number(&request[24..]));
+        if command == DISCONNECT {
+            return Ok(());
+        }
         let data = if command == 1 { take(&mut stream, length)? } else { vec![0; length] };
         let mut disk = disk.lock().unwrap();
         disk.requests += 1;
