@@ -171,6 +171,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-1](seeds3-1-a-copy-that-nobody-asked.md): a block was called lost while a node that had been let go still had it
 - [seeds3-2](seeds3-2-one-slow-answer-kept-a-learner-out.md): one slow answer kept a learner out for two minutes
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
+- [own-12](own-12-a-repair-hid-behind-its-own-lags.md): a repair that made nodes lag was excused by those lags
 - [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
 - [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
 - [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE

@@ -22,4 +22,4 @@ That node then rose at a quarter of the others' rate, and finished last. Request
 We hoped that this was the whole cause, and over the first 16 draws it looked so. Over 49 the gain is within chance, so the ordinary test can still fail whenever a change moves its draw. The brake is to be replaced.
 
 **Cost.** A start lasts a little longer where the harm is real. On disks that stall as they fill, the worst 10 s of four short rebuilds went from 1.10, 1.58, 1.10 and 1.12 times the healthy p99 to 1.22, 1.66, 1.11 and 1.16.
-On slow disks and behind narrow links no figure of four moved by over 0.03.
+On slow disks and behind narrow links no figure of four moved by over 0.03. Four draws were too few: the true cost was far higher until [own-12](own-12-a-repair-hid-behind-its-own-lags.md) was mended.

@@ -125,6 +125,8 @@ pub(crate) struct Scheduler {
     urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
     unsettled_until: Time,
+    /// One lag has followed another so closely that repair itself may be stalling the disks.
+    lags_recur_until: Time,
 }
 
 impl Default for Scheduler {
@@ -148,6 +150,7 @@ impl Default for Scheduler {
             rescue_until: Time(0),
             urgent_until: Time(0),
             unsettled_until: Time(0),
+            lags_recur_until: Time(0),
         }
     }
 }
@@ -227,7 +230,11 @@ impl Scheduler {
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
-        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled) else { return };
+        let may_be_repair =
+            !is_flooded && now < self.lags_recur_until && self.pacer.is_under_way(now);
+        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled || may_be_repair) else {
+            return;
+        };
         if is_flooded {
             if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
                 self.flood_brake = Brake::new(1.0, FLOOD_PACES);
@@ -282,6 +289,9 @@ impl Scheduler {
 
     /// A member of one of this node's groups has begun or ceased to lag.
     pub fn note_lag(&mut self, now: Time, has_begun: bool) {
+        if has_begun && now < self.unsettled_until {
+            self.lags_recur_until = now + LAG_IS_FELT;
+        }
         self.unsettled_until = now + if has_begun { STALL_IS_FELT } else { LAG_IS_FELT };
     }
 
@@ -551,6 +561,22 @@ mod tests {
         scheduler.note_answer(answered, sent, spent);
         assert!(scheduler.pacer.brake().pace() >= pace);
         scheduler.note_answer(answered + stop + spent, answered, spent);
+        assert!(scheduler.pacer.brake().pace() < pace);
+    }
+
+    #[test]
+    fn one_lag_excuses_late_tenants_but_lags_that_follow_each_other_slow_repair() {
+        let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
+        let late = Duration::from_millis(5);
+        scheduler.hear_usual_tail(now, Some(1000));
+        scheduler.charge_piece(now, 1, Urgency::TwoCopies);
+        let pace = scheduler.pacer.brake().pace();
+        scheduler.note_lag(now, true);
+        scheduler.note_lag(now + late, false);
+        scheduler.observe(now + late, late);
+        assert!(scheduler.pacer.brake().pace() >= pace);
+        scheduler.note_lag(now + 10 * late, true);
+        scheduler.observe(now + 11 * late, late);
         assert!(scheduler.pacer.brake().pace() < pace);
     }
 
