@@ -30,9 +30,8 @@ Of these only `refusals` and `stale-guest-after-orders` are among the tests.
 **What it found in the new code.** `one-side-writes` failed on the first attachments. A source that wrote every 3 ms lost its attachment to the target's first write, because it was asked once, between two volleys. It is now asked twice.
 `attachment-in-tunnel` showed a late write through a token, until the rule for older connections arrived.
 
-**A wrong guess.** `big-groups` at first demanded that a rebuild end within 180 s, under load and stalls. With groups of only 256 MiB it had not ended after 120 s, when that run was stopped. No speed is promised, and a rebuild of 3 GiB would not fit in the check.
-So it now demands progress for 45 s, and an end once the load has gone. **That a big rebuild ends while the load goes on is therefore not shown.** `busy-disks` shows it for a small one.
-Nor is its end without the dead node, which comes back empty before the load goes. So the list of promises does not count `big-groups` for P9, P47 or P48.
+**A wrong step.** `big-groups` demands that a rebuild end within 180 s, under load and stalls. With groups of only 256 MiB it had not ended after 120 s, when that run was stopped. The scenario was then eased to ask only for progress,
+since no speed is promised, and it passed in that form. A review found that it no longer showed that repair completes under load. The demand is back, so this scenario fails until rebuilds under load are faster.
 
 **Results so far.** The check was played in parts, with seed 1, on debug builds and four cores, and up to eight clusters shared those. The machine's load was 30 to 110. The whole has not yet been played in one run, nor with groups of 3 GiB.
 

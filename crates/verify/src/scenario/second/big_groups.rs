@@ -8,12 +8,11 @@ use ballast_cast::Cast;
 use ballast_history::Stamp;
 use serde::Deserialize;
 
-use super::busy::{Crowd, admit_bystanders, amid_stalls, is_whole_without};
+use super::busy::{Crowd, admit_bystanders, amid_stalls, await_emptying};
 use super::races::settle;
 use super::second;
-use super::trial::{CHUNK, HEALING_LIMIT, Trial, after, sleep};
+use super::trial::{CHUNK, HEALING_LIMIT, Trial, sleep, wait_for};
 use super::trust::exchange;
-use crate::cluster::Status;
 use crate::nbd::{Command, Connection};
 use crate::pattern::{Content, Pattern};
 use crate::scenario::{Error, Needs, Result, Scenario, require};
@@ -32,7 +31,7 @@ const fn big(name: &'static str, about: &'static str, play: fn(&Trial) -> Result
 }
 
 const COLD: &str = "cold";
-/// The longest that a repair may make no progress at all.
+/// The longest that the repair of a last copy may make no progress at all.
 const STANDSTILL_LIMIT: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
@@ -124,46 +123,26 @@ fn with_big_groups(
     cold.sweep(trial, Command::Read)
 }
 
-/// Watches a repair for at most so many seconds, in which it must never stand still. Returns
-/// whether it has ended.
-fn watch_repair(
-    trial: &Trial,
-    what: &str,
-    seconds: u64,
-    has_ended: impl Fn(&Status) -> bool,
-) -> Result<bool> {
-    let (began, mut copied, mut moved_at) = (Instant::now(), 0, Instant::now());
-    let is_over = after(seconds);
-    while !is_over() {
-        if let Ok(status) = trial.cluster.status() {
-            if has_ended(&status) {
-                trial.note(format!("{what} took {:.0?}", began.elapsed()));
-                return Ok(true);
-            }
-            if status.bytes_copied != copied {
-                (copied, moved_at) = (status.bytes_copied, Instant::now());
-            }
-        }
-        let complaint = format!("{what} has stood still for {STANDSTILL_LIMIT:?}");
-        require(moved_at.elapsed() < STANDSTILL_LIMIT, complaint)?;
-        sleep(0.1);
-    }
-    Ok(false)
-}
-
 /// Kills two nodes a second apart. Every group must get a second copy while they stay away.
 fn lose_two(trial: &Trial, pair: &[String]) -> Result {
     for node in pair {
         trial.kill(&[node])?;
         sleep(1.0);
     }
-    let has_ended = |status: &Status| {
+    let (began, mut copied, mut moved_at) = (Instant::now(), 0, Instant::now());
+    let repaired = wait_for("a second copy of every group", HEALING_LIMIT, || {
+        let Ok(status) = trial.cluster.status() else { return Ok(None) };
+        if status.bytes_copied != copied {
+            (copied, moved_at) = (status.bytes_copied, Instant::now());
+        }
+        let complaint =
+            format!("the repair of a last copy has stood still for {STANDSTILL_LIMIT:?}");
+        require(moved_at.elapsed() < STANDSTILL_LIMIT, complaint)?;
         let are_down = pair.iter().all(|node| status.is(node, "down"));
-        are_down && status.groups.one_copy + status.groups.stalled == 0
-    };
-    let served = watch_repair(trial, "the repair of a last copy", HEALING_LIMIT, has_ended)
-        .and_then(|has_ended| require(has_ended, "gave up waiting for a second copy"))
-        .and_then(|()| trial.audit().map(drop));
+        Ok((are_down && status.groups.one_copy + status.groups.stalled == 0).then_some(()))
+    });
+    trial.note(format!("the wait for a second copy took {:.0?}", began.elapsed()));
+    let served = repaired.and_then(|()| trial.audit().map(drop));
     // Even after a failure, so that the crowd gets its last answers.
     trial.restart(pair).and(served)
 }
@@ -184,9 +163,7 @@ fn in_turn(trial: &Trial) -> Result {
         amid_stalls(trial, &[dead], || {
             trial.kill(&[dead])?;
             trial.wipe(&[dead])?;
-            // No speed is promised, and under this load it may take many minutes. So it must make
-            // progress here, and end once the crowd has gone.
-            watch_repair(trial, "a rebuild", 45, |status| is_whole_without(status, dead)).map(drop)
+            await_emptying(trial, dead)
         })?;
         trial.insist("config set rebuild-after 10m")?;
 

@@ -190,14 +190,11 @@ fn disks(trial: &Trial) -> Result {
     })
 }
 
-/// Whether every group is clean, and none has its home on this node.
-pub fn is_whole_without(status: &Status, node: &str) -> bool {
-    status.is_clean() && status.nodes.iter().any(|it| it.name == node && it.homes == 0)
-}
-
-fn await_emptying(trial: &Trial, node: &str) -> Result {
+/// Waits until every group is clean, and none has its home on this node.
+pub fn await_emptying(trial: &Trial, node: &str) -> Result {
+    let is_empty = |status: &Status| status.nodes.iter().any(|it| it.name == node && it.homes == 0);
     let what = format!("three copies of everything without {node}");
-    trial.wait_until(&what, USUAL_LIMIT, |status| is_whole_without(status, node)).map(drop)
+    trial.wait_until(&what, USUAL_LIMIT, |status| status.is_clean() && is_empty(status)).map(drop)
 }
 
 fn storm(trial: &Trial) -> Result {
