@@ -52,3 +52,12 @@ is refused. Most renames and rollbacks now begin by cutting the VMs off.
 
 The ordinary seeds' check that no stale guest is back failed twice in 1,900 of these seeds, and wrongly. A gateway that was cut off, and had been ended without knowing, took back
 a guest that it had just lost. That guest is no better off than one that had stayed connected. The check now holds it to the same: none of its writes may land behind its successor.
+
+## The searches
+
+| commit | seeds | result |
+| --- | --- | --- |
+| 74c2741b | 1,400 plain, and 500 with snapshots | 5 failed: three with a mirror that won, and two by that wrong check |
+| b36c5ebd | 300 plain, 550 over the real transport, and 400 with both that and snapshots | none failed |
+
+A seed costs about 0.9 s of one core in the debug build. Each of the six new sabotage patches failed a seed within the first hundred. They were applied by hand, and not by `scripts/sabotage`.
