@@ -32,7 +32,7 @@ overfull by a third still delivers three quarters, while its delay grows without
 
 **Rests.** The more groups are unsettled, the further apart the leader's changes are. With half of 600 nodes silent for 8 s there were 2,439 epochs before, and 62 to 149 after.
 
-**Editions** (`wire/edition.rs`). Nodes already passed the map on when no monitor answered, and were then believed. Doing that always would let one node forge the map, revocations included, for hundreds. Signing the map would need a key in the
+**Editions**, since [deleted](cold-start.md). Nodes already passed the map on when no monitor answered, and were then believed. Doing that always would let one node forge the map, revocations included, for hundreds. Signing the map would need a key in the
 simulated core, and a signature for each epoch; a hash in the leader's referral needs neither. Only news of half the groups or more goes this way, since a holder that has just died costs 2 s, and a failover cannot wait for that.
 
 | simulated cold start, MB at the monitors | 375 nodes | 750 | 1,500 |

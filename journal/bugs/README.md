@@ -262,3 +262,4 @@ These are the costs that an operator is most likely to meet.
 | [streams-5](streams-5-a-killed-import.md) | The volume of a killed import must be deleted or rolled back before it opens. |
 | [core-3](core-3-eio-after-a-rebuild.md) | A read waits for a dead or hung node that may have a block's one good copy, even after its rebuild, until it is declared lost. |
 | [verdicts-3](verdicts-3-a-sudden-shortage.md) | Six or more nodes that go silent at once in three or more domains are marked down after 1.0 s, where it was 0.36 s. |
+| [own-11](own-11-a-cold-start-crawled.md) | The leading monitor sends every whole map itself, at up to 250 MB a second. |
