@@ -183,7 +183,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [ci-4](ci-4-the-stalled-node-was-no-member.md): a test stalled a node that was lagging
 - [health-6](health-6-the-onset-of-a-hot-chunk.md): nodes that suddenly got all the load were sidelined
 - [monitor-5, promises-9, promises-11e](monitor-5-a-verdict-needs-a-second-opinion.md): healthy nodes were sidelined for their load, their path to the leader or a cut
-- [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards; own-11 is open
+- [own-9, own-11](own-9-11-a-starved-fleet.md): the leader made a fleet that was short of processors go backwards
+- [own-11](own-11-a-cold-start-crawled.md): a cold start of 1,500 nodes crawled, or never ended
 - [health2-1 to health2-3](health2-starvation-and-arrears.md): a few sick nodes passed for a starved fleet, and some floods crowded out others
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
