@@ -50,3 +50,36 @@ Three seconds after such an onset its median wait was 435 ms in the median seed,
 **The rest, attacked.** An overload of processors, disks or links began together with a slow disk, on four seeds each, and no healthy node was sidelined.
 A gateway that always claimed to have a window changed nothing for others. One that claimed a huge queue on its way held another gateway's busy volume to a tenth of its rate, and one that claimed a huge use to under a third. A quiet volume felt neither.
 Both fields are older than this fix, and that nodes believed them is [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md), which is mended.
+
+## The tail
+
+On `01d43b38` the first test failed in seed 142, with 237 ms. That tail was no newer than the test: 0.2.0 has it on other seeds, and no smaller.
+
+**Cause.** The grace needs a queue of eight times what an unloaded probe takes, and that standard was allowed to double in 100 ms. In seed 142 it rose from 2.2 to 7.6 ms, which kept pace with the queue.
+So the grace came only after 350 ms, when most nodes said that they were pressed. By then all six had been dropped, and 56 groups of 64 were short of a copy at once.
+The cluster served about half its rate for 600 ms. The modest volume happened to ask for about 117 a second of a share of 130, so it took four seconds to catch up.
+
+**Fix.** The standard may double in 400 ms (`UNLOADED_DOUBLES` in `reflex.rs`). The test is unchanged.
+
+These are the worst of the modest volume's medians, in ms. The median seed has 65 or 66 ms in every cell.
+
+| | seeds 0 to 255 | 256 to 767 | 768 to 2,047 |
+| --- | --- | --- | --- |
+| 0.2.0 (`7c67ab9b`) | 147, 147, 133 | 213, 191, 151 | not run |
+| before (`121cc0de`) | 236, 108, 105 | 131, 125, 120 | 231, 176, 160, 151 |
+| with the fix | 131, 114, 110 | 131, 125, 120 | 160, 146, 131, 130 |
+
+Seeds 256 to 767 had no such tail to lose, and so few bad seeds are weak evidence. So we also counted the drops of healthy nodes in the first half second, over those 512 seeds.
+
+| doubles in | drops | seeds with a drop after the first 100 ms | requests served | seed 142 |
+| --- | --- | --- | --- | --- |
+| 100 ms | 692 | 47 | 1,158 | 236 ms |
+| 200 ms | 551 | 20 | 1,201 | 236 ms |
+| **400 ms** | 503 | 10 | 1,221 | 78 ms |
+| 100 s, which is next to never | 443 | 7 | 1,243 | not run |
+
+**Cost.** After the whole network slows by far more than eightfold, the time in which a stalled node may be kept for up to a second is up to four times as long: about two seconds, not a half. That is reasoned, and was not measured.
+`a_stall_on_a_slow_network_costs_under_twelve_round_trips` still passes. Nothing here was run on real processes.
+
+**What is left.** Nodes are still dropped in the first 100 ms, before any queue is long enough for a grace. And 71 seeds of 2,048 are over 100 ms, against 68 before.
+The worst two that remain, 1930 and 1422, have no drop at all. We take them for the luck of a volume that asks for nine tenths of its share, but did not trace them. So a new draw may still fail the test, though more seldom.

@@ -36,8 +36,9 @@ pub const SLOWEST_KIND: u32 = 6;
 const HICCUPS_IN_A_PROBE: u32 = 3;
 /// A busy node's own hiccups count in place of the others', up to this.
 const MAX_OWN_HICCUP: Duration = Duration::from_millis(10);
-/// What a probe takes that meets no queue may double in about this long.
-const UNLOADED_DOUBLES: Duration = Duration::from_millis(100);
+/// What a probe takes that meets no queue may double in about this long. Any sooner, and it can keep
+/// pace with the queue as an overload begins, so that no grace is given.
+const UNLOADED_DOUBLES: Duration = Duration::from_millis(400);
 const TRAIL: Duration = Duration::from_millis(240);
 /// For how long a node lags each time that its account in the ledger runs over.
 pub const SUSPENSION: Duration = Duration::from_millis(500);
