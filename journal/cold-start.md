@@ -37,9 +37,22 @@ The first two rows were stopped after 120 s in all, which left 45 to 70 s for th
 
 The last two rows ran the same code for a first start, so that takes 17 to 42 s. In the last row the processors waited 17 to 43 s for the host's, against 1 to 9 s in the row before.
 
-**The hang is gone, and the target of 20 s is missed:** two of six first starts met it, and four of six later starts met their 60 s. Two of those twelve starts sidelined a healthy node, and one had eleven elections.
+**With one lane for each gateway every start ended, and the target of 20 s is missed:** two of six first starts met it, and four of six later starts met their 60 s. Two of those twelve starts sidelined a healthy node, and one had eleven elections.
 The nodes use 350 to 580 processor seconds in a first start, and 860 to 1,260 after a power cut. That alone is 11 to 18 s, and 27 to 39 s, of all 32 cores. Their largest named costs were clearing new pages, wake-ups, and the ticks of groups and of repair.
 In the slower first starts every group was active some 10 s before `up` called the cluster whole. We have not found out why.
+
+### With the default lanes, against 7c67ab9b
+
+`bench/shape` gives each gateway one lane. So the finished work was also started with a plain `ballast up --nodes 1500 --gateways 1000 --disk-size 2G --sparse`, in turn with 7c67ab9b, and stopped after 60 s.
+The builds and the kind of machine were the same. The host was noisy: in a run of 80 s the processors waited 2 to 113 s for it.
+
+| commit | first run | second | third |
+| --- | --- | --- | --- |
+| 7c67ab9b | not serving, with 28 of 65,536 groups active | not serving, with 40,039 | served after 53 s |
+| ac8b8578 | served after 38 s | not serving, with 64,266 | not serving, with 63,407 |
+
+**In that setting no gain is shown.** The map now arrives, since nearly every group became active. But in both unfinished runs three to nine nodes were not up, and the count of active groups had fallen from an earlier high.
+That is a second cause, which has not been traced. The next step is to take the scans and the links off the leader's thread.
 
 ## Wrong guesses
 

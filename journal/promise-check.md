@@ -33,7 +33,10 @@ Of these only `refusals` and `stale-guest-after-orders` are among the tests.
 **A wrong step.** `big-groups` demands that a rebuild end within 180 s, under load and stalls. With groups of only 256 MiB it had not ended after 120 s, when that run was stopped. The scenario was then eased to ask only for progress,
 since no speed is promised, and it passed in that form. A review found that it no longer showed that repair completes under load. The demand is back, so this scenario fails until rebuilds under load are faster.
 
-**Results so far.** The check was played in parts, with seed 1, on debug builds and four cores, and up to eight clusters shared those. The machine's load was 30 to 110. The whole has not yet been played in one run, nor with groups of 3 GiB.
+**The whole check** was played once, on `0444e86b`, with seed 1, a debug build and `--big-group 1024`. It took 15 minutes on 16 cores. **119 of 120 scenarios passed,** with 13.1 million answers checked and none wrong.
+`big-groups` failed: at 70% of the peak and among stalls, the rebuild had 10 of 512 groups left when its 180 s were over. That counts against P9, and against P41 and P121, which name the same scenario. Groups of 3 GiB have not been played.
+
+**Earlier results.** Before that the check was played in parts, with seed 1, on debug builds and four cores, and up to eight clusters shared those. The machine's load was 30 to 110.
 
 | build | what was played | result |
 | --- | --- | --- |
@@ -41,8 +44,6 @@ since no speed is promised, and it passed in that form. A review found that it n
 | `c7cac4c9` | the twins; `big-last-copy` with 2 GiB, and `big-groups` with 256 MiB | all passed, with 1.7 million answers |
 | `e40a5695` | the ten for attachments and bare names, `refusals`, `backups`, and `snapshots-in-storm` with its new tenant | all passed, with 241,000 answers |
 | `091809e1` | `space`, `stalled-group`, `slow-disk`, `reload-and-grow` | all passed |
-
-The four `busy` scenarios have been played only on `7c67ab9b`.
 
 The 98 reproducers of older bugs were run on `af586a11`, and the 22 for lost writes again on `2bdb0e4c`. No mended bug was back. **promises-6 showed,** with a wait of 45 s at a load of about 60.
 So did guests-8b, whose script uses a bare name through a tunnel on loopback (X32). Three were skipped, and store-4, vms-2 and operator-11 no longer fit the program. Those of quorum-2 and layers-4 ran out of their own time, and gave no verdict.
