@@ -5,15 +5,18 @@
 //! - [`seed`] draws a whole run, faults and all, from one number.
 //! - [`load`] drives a cluster open-loop and times each request, to compare policies.
 //! - [`repair`] times a repair under such a load, on hardware of many kinds.
+//! - [`costs`] counts what a small request costs, with the [`meter`].
 //!
 //! `docs/internals/simulator.md` has the fault model, and how to replay a seed.
 
 #![deny(clippy::disallowed_methods)]
 
 pub mod check;
+pub mod costs;
 pub mod flood;
 pub mod gray;
 pub mod load;
+pub mod meter;
 pub mod repair;
 pub mod seed;
 pub mod world;

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Instant;
 
+use ballast_sim::costs::Costs;
+use ballast_sim::meter::Counting;
 use ballast_sim::seed::{self, Failure, Summary};
 use ballast_sim::world::Trace;
 use clap::Parser;
+use mimalloc::MiMalloc;
 
 /// A run allocates a few small things for each event, which took a sixth of its time with the system's.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counting<MiMalloc> = Counting(MiMalloc);
 
 #[derive(Parser)]
 #[command(about)]
@@ -33,6 +36,12 @@ enum Command {
     },
     /// Runs one seed, and prints every fault, message and disk operation.
     Replay { seed: u64 },
+    /// Counts the allocations and turns that a small request takes in a healthy cluster.
+    Costs {
+        /// The percentage of requests that are writes.
+        #[arg(long, default_value_t = 70, value_parser = clap::value_parser!(u8).range(..=100))]
+        writes: u8,
+    },
 }
 
 fn main() -> ExitCode {
@@ -48,6 +57,7 @@ fn main() -> ExitCode {
                 return ExitCode::FAILURE;
             }
         }
+        Command::Costs { writes } => println!("{}", Costs::count(f64::from(writes) / 100.0)),
         Command::Replay { seed } => {
             tracing_subscriber::fmt().without_time().with_max_level(tracing::Level::DEBUG).init();
             let report = seed::run(seed, Trace::printed());

@@ -13,6 +13,7 @@ use super::process::Input;
 use super::seats::refuses_once_vacated;
 use super::spec::peer_at;
 use super::{Cluster, Due};
+use crate::meter;
 
 /// A datagram, or word that one found nobody listening.
 #[derive(Clone)]
@@ -42,7 +43,7 @@ impl Sink for Sealed {
     }
 
     fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8] {
-        &mut self.datagrams.push_mut((to, vec![0; len])).1
+        meter::exempt(|| &mut self.datagrams.push_mut((to, vec![0; len])).1).as_mut_slice()
     }
 }
 
@@ -92,11 +93,11 @@ impl Transport {
     pub fn send(
         &mut self,
         now: Time,
-        output: Option<(Peer, Message)>,
+        output: &mut Option<(Peer, Message)>,
         address: Option<SocketAddr>,
         format: Format,
     ) -> Vec<(Peer, Message)> {
-        let mut tap = Tap { inputs: Vec::new(), output, address, format };
+        let mut tap = Tap { inputs: Vec::new(), output: output.take(), address, format };
         std::iter::from_fn(|| self.endpoint.poll_link_message(now, &mut tap)).collect()
     }
 }
@@ -133,7 +134,9 @@ impl Cluster {
                     endpoint.handle_unreachable(local, &bytes, &mut tap);
                 }
                 Input::Packet(Packet { from, mut bytes, .. }) => {
-                    endpoint.handle_datagram(local, (from, &mut bytes), &mut tap, sealed);
+                    meter::charge(me, || {
+                        endpoint.handle_datagram(local, (from, &mut bytes), &mut tap, sealed)
+                    });
                     for input in &tap.inputs[seen..] {
                         if let Input::Message(from, message) = input {
                             self.trace.message(self.now, *from, me, message, true);
@@ -150,16 +153,16 @@ impl Cluster {
                 other => tap.inputs.push(other),
             }
         }
-        endpoint.advance(local, &mut tap);
+        meter::charge(me, || endpoint.advance(local, &mut tap));
         *opened = std::mem::replace(&mut process.inbox, tap.inputs);
     }
 
     /// Sends what the transport has to say at the end of a turn.
     pub(super) fn send_datagrams(&mut self, me: Peer, local: Time) {
         let Some(transport) = self.process(me).transport.as_deref_mut() else { return };
-        let linked = transport.send(local, None, None, Format::default());
+        let linked = transport.send(local, &mut None, None, Format::default());
         let Transport { endpoint, sealed, .. } = transport;
-        endpoint.transmit(local, sealed);
+        meter::charge(me, || endpoint.transmit(local, sealed));
         for (to, bytes) in std::mem::take(&mut sealed.datagrams) {
             let from = self.process(me).seat.address;
             self.send_packet(Packet { from, to, bytes, is_returned: false });

@@ -14,6 +14,7 @@ use super::lost::{LostGuests, process};
 use super::process::Role;
 use super::{Cluster, Notice, seconds};
 use crate::check::{Intent, Request, RequestNumber};
+use crate::meter;
 
 const PATIENCE: Duration = seconds(30);
 
@@ -171,7 +172,9 @@ impl Cluster {
         let (number, command) = self.history.begin(self.now, connection, intent, sectors);
         self.trace.note(self.now, format_args!("{}", self.history.request(number)));
         self.guests.waiting.insert(number);
-        self.call(gateway, |machine, now| machine.submit(now, client, number.0, command));
+        self.call(gateway, |machine, now| {
+            meter::charge(gateway, || machine.submit(now, client, number.0, command))
+        });
         number
     }
 
@@ -211,7 +214,7 @@ impl Cluster {
 
     pub(super) fn serve_guests(&mut self, id: GatewayId) {
         while let Role::Gateway { machine: Some(machine) } = &mut self.process(id).role
-            && let Some(event) = machine.poll_event()
+            && let Some(event) = meter::charge(id, || machine.poll_event())
         {
             self.handle_event(id, event);
         }

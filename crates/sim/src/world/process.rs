@@ -15,7 +15,7 @@ use super::clock::Clock;
 use super::datagrams::{Packet, Transport};
 use super::monitor::Monitor;
 use super::{Cluster, Cpu, Disk, DiskFault, Due, Seat, Spec};
-use crate::check;
+use crate::{check, meter};
 
 /// A machine that asks for this many turns in a row without waiting would burn a real core.
 const MAX_IDLE_TURNS: u32 = 20_000;
@@ -225,11 +225,14 @@ impl Cluster {
         }
         self.open_inbox(peer, local);
         let process = self.process(peer);
-        for input in process.inbox.drain(..) {
-            process.role.handle(local, input);
-        }
-        process.keep_marker();
-        process.role.machine().expect("it is up").advance(local);
+        meter::count_turn(peer, inputs);
+        meter::charge(peer, || {
+            for input in process.inbox.drain(..) {
+                process.role.handle(local, input);
+            }
+            process.keep_marker();
+            process.role.machine().expect("it is up").advance(local);
+        });
         match peer {
             Peer::Node(id) => self.start_io(id, local),
             Peer::Monitor(id) => self.serve_monitor(id, local),
@@ -241,7 +244,8 @@ impl Cluster {
 
     fn end_turn(&mut self, peer: Peer, local: Time, inputs: u32) {
         let process = self.process(peer);
-        let timeout = process.role.machine().expect("it is up").poll_timeout();
+        let timeout =
+            meter::charge(peer, || process.role.machine().expect("it is up").poll_timeout());
         let timeout =
             process.transport.as_ref().map_or(timeout, |it| timeout.min(it.poll_timeout()));
         let is_idle = inputs == 0 && timeout <= local;
@@ -262,7 +266,7 @@ impl Cluster {
     fn start_io(&mut self, node: NodeId, local: Time) {
         let Process { role, life, .. } = &mut self.processes[node.into()];
         let Role::Node { machine: Some(machine), disk } = role else { return };
-        while let Some(io) = machine.poll_io(local) {
+        while let Some(io) = meter::charge(node, || machine.poll_io(local)) {
             self.trace.io(self.now, node, &io);
             let id = io.id;
             if let Some(fate) = disk.submit(self.now, io, &mut self.dice) {

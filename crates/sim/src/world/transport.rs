@@ -7,6 +7,7 @@ use ballast_wire::{Message, frame};
 use super::process::Input;
 use super::{Cluster, Cut, Due, Notice, Program, Route, kind_of, previous};
 use crate::check;
+use crate::meter;
 
 /// Sees each message as it leaves, with its sender and receiver, and may put a lie ahead of it.
 pub type Forger = Box<dyn FnMut(Peer, Peer, &Message) -> Option<(Peer, Message)>>;
@@ -73,7 +74,9 @@ impl Cluster {
     pub(super) fn transmit(&mut self, from: Peer, local: Time) {
         loop {
             let machine = self.process(from).role.machine().expect("it is up");
-            let Some((to, message)) = machine.poll_transmit() else { break };
+            let Some((to, message)) = meter::charge(from, || machine.poll_transmit()) else {
+                break;
+            };
             let (address, format) = (machine.address_of(to), machine.format());
             let is_datagram = self.travels_in_datagrams(from, to, &message);
             if !is_datagram && address.is_none() && !self.network.is_linked(from, to) {
@@ -82,7 +85,9 @@ impl Cluster {
             let message = if is_datagram { self.observe(from, to, message).0 } else { message };
             match self.process(from).transport.as_mut() {
                 Some(transport) if is_datagram || !Endpoint::uses_datagrams(from, to) => {
-                    let linked = transport.send(local, Some((to, message)), address, format);
+                    let mut output = Some((to, message));
+                    let linked =
+                        meter::charge(from, || transport.send(local, &mut output, address, format));
                     linked.into_iter().for_each(|(to, message)| self.send(from, to, message));
                 }
                 _ => self.send(from, to, message),
