@@ -7,9 +7,11 @@
 
 pub mod accept;
 mod block;
+mod budget;
 pub mod buffer;
 pub mod client;
 pub mod control;
+mod decay;
 mod doors;
 pub mod frame;
 mod histogram;
@@ -38,6 +40,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use block::{Blocks, Checksum, ChecksumKey, MAX_BLOCKS};
+pub use budget::{Budget, Price};
+pub use decay::Decay;
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position};
 pub use machine::{Machine, Outbox, Tempo};
