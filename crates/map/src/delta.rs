@@ -41,8 +41,10 @@ pub enum Change {
     DeleteVolume(VolumeId),
     /// The cluster has new settings.
     Settings(Settings),
-    /// The node has begun to lag, or keeps up again.
-    Lagging(NodeId, bool),
+    /// The node goes on leave, or stays on it. Each plain group that it is a member of begins an interval.
+    Leave(NodeId),
+    /// Its leave is over, and those groups begin another.
+    Back(NodeId),
     /// The next round of merging and freeing layers, in place of the last.
     Reclaim(Reclaim),
     /// The volume is new, or its layers have changed. That is not in the map, but it moves the epoch
@@ -107,9 +109,12 @@ impl Map {
             Change::Monitor(id, Some(address)) => drop(self.monitors.insert(*id, *address)),
             Change::Monitor(id, None) => drop(self.monitors.remove(id)),
             Change::Node(id, Some(info)) => drop(self.nodes.insert(*id, info.clone())),
-            Change::Node(id, None) => drop(self.nodes.remove(id)),
-            Change::Lagging(id, true) => drop(self.lagging.insert(*id)),
-            Change::Lagging(id, false) => drop(self.lagging.remove(id)),
+            Change::Node(id, None) => {
+                self.nodes.remove(id);
+                self.leaves.forget(*id);
+            }
+            Change::Leave(id) => self.open_leave(*id),
+            Change::Back(id) => self.close_leave(*id),
             Change::Gateway(id, incarnation) => {
                 self.gateways.remove(id);
                 self.gateways.extend(incarnation.map(|incarnation| (*id, incarnation)));
@@ -117,12 +122,17 @@ impl Map {
             Change::Bearers(volume, gateways) => {
                 drop(self.bearers.insert(*volume, gateways.clone()))
             }
-            Change::Found(groups) => self.groups.clone_from(groups),
-            Change::Group(id, group) => self.groups[id.0 as usize].clone_from(group),
-            Change::Split => {
-                self.groups.iter_mut().for_each(|group| group.interval = self.epoch);
-                self.groups.extend_from_within(..);
+            Change::Found(groups) => {
+                self.groups.clone_from(groups);
+                self.derive_all();
             }
+            Change::Group(id, new) => {
+                let group = &mut self.groups[id.0 as usize];
+                self.index.replace(*id, group, new);
+                group.clone_from(new);
+                group.derive(&self.leaves);
+            }
+            Change::Split => self.split(),
             Change::DeleteVolume(volume) => {
                 self.deleted.insert(*volume);
                 self.frozen.remove(volume);

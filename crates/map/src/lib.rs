@@ -5,7 +5,9 @@
 mod chunk;
 mod delta;
 mod id;
+mod index;
 mod layers;
+mod leaves;
 mod map;
 pub mod placement;
 mod rewrites;
@@ -23,7 +25,9 @@ pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
     VolumeId,
 };
+pub use index::Index;
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
+pub use leaves::{Leaves, Lineup};
 pub use map::{
     COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Roles, Settings,
 };

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use ballast_cast::Cast;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, MonitorId, NodeId, Reclaim, Rewrites,
-    VolumeId, VolumeSet,
+    ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, Index, Leaves, Lineup, MonitorId,
+    NodeId, Reclaim, Rewrites, VolumeId, VolumeSet,
 };
 
 /// How many copies of each group the cluster keeps.
@@ -20,6 +20,7 @@ pub type Members = ArrayVec<NodeId, COPIES>;
 
 /// The cluster at one epoch, as the monitors publish it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     /// Rises by one with each delta.
     pub epoch: Epoch,
@@ -31,7 +32,8 @@ pub struct Map {
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// The nodes that are behind the others just now. Each is out of its acting sets wherever two
     /// other members remain, until it keeps up again. A sidelined node can lag too.
-    pub lagging: BTreeSet<NodeId>,
+    #[serde(default)]
+    pub leaves: Leaves,
     /// The one incarnation of each gateway that may read and write. All others have ended.
     pub gateways: BTreeMap<GatewayId, Incarnation>,
     /// For each volume or snapshot of which some pass has been withdrawn, the numbers of the gateways
@@ -50,6 +52,23 @@ pub struct Map {
     pub rewrites: Rewrites,
     /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
+    /// See [`Map::groups_of`].
+    #[serde(skip)]
+    pub index: Index,
+}
+
+impl Serialize for Map {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut map = Self::deserialize(deserializer)?;
+        map.derive_all();
+        Ok(map)
+    }
 }
 
 /// The public half of the Ed25519 key with which the monitors sign the map.
@@ -103,29 +122,49 @@ pub struct Group {
     /// Nodes that have left the home and the log, and may have the only good copy of some block. They
     /// are asked for it, and keep it until three members have no damage to mend.
     pub former_holders: Vec<NodeId>,
-    /// The epoch at which `acting` last changed, a member restarted, or a promotion was answered.
+    /// The epoch at which `acting` last changed, a member restarted, a promotion was answered, or
+    /// a member of a plain group went on leave or came back.
     pub interval: Epoch,
     /// It is down to one good copy, which can be copied now. That goes before other repair.
     pub emergency: bool,
+    /// What the roles above are derived from, if the group is plain.
+    pub lineup: Lineup,
 }
 
-/// Nearly every group is at home, and saying so in a byte almost halves the map.
+/// A group as it was planned, and whether it is plain. Nearly every group is at home, and saying so in
+/// a byte almost halves the map.
 #[derive(Serialize, Deserialize)]
-struct PackedGroup(Members, Option<Members>, ArrayVec<Learner, COPIES>, Vec<NodeId>, Epoch, bool);
+struct PackedGroup(
+    Members,
+    Option<Members>,
+    ArrayVec<Learner, COPIES>,
+    Vec<NodeId>,
+    Epoch,
+    bool,
+    #[serde(default)] bool,
+);
 
 impl From<Group> for PackedGroup {
-    fn from(Group { home, acting, learners, former_holders, interval, emergency }: Group) -> Self {
+    fn from(group: Group) -> Self {
+        let is_plain = group.is_plain();
+        let Group { home, acting, learners, former_holders, interval, emergency, lineup: _ } =
+            group.into_planned();
         let acting = (acting != home).then_some(acting);
-        Self(home, acting, learners, former_holders, interval, emergency)
+        Self(home, acting, learners, former_holders, interval, emergency, is_plain)
     }
 }
 
 impl From<PackedGroup> for Group {
-    fn from(
-        PackedGroup(home, acting, learners, former_holders, interval, emergency): PackedGroup,
-    ) -> Self {
-        let acting = acting.unwrap_or_else(|| home.clone());
-        Self { home, acting, learners, former_holders, interval, emergency }
+    fn from(packed: PackedGroup) -> Self {
+        let PackedGroup(home, acting, learners, former_holders, interval, emergency, is_plain) =
+            packed;
+        let (acting, lineup) = (acting.unwrap_or_else(|| home.clone()), Lineup::default());
+        let mut group =
+            Self { home, acting, learners, former_holders, interval, emergency, lineup };
+        if is_plain {
+            group.make_plain();
+        }
+        group
     }
 }
 
@@ -225,11 +264,6 @@ impl Map {
     /// Whether the node is in the map, and thought to answer.
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.state_of(node).is_alive()
-    }
-
-    /// Whether `node` is behind the others just now. This says nothing of whether it is alive.
-    pub fn is_lagging(&self, node: NodeId) -> bool {
-        self.lagging.contains(&node)
     }
 
     /// Nothing if there is no such group.

@@ -47,8 +47,8 @@ impl Node {
         if !delta.changes.iter().any(is_ours) {
             return;
         }
-        if delta.changes.iter().any(|it| matches!(it, Change::Lagging(..))) {
-            let has_begun = delta.changes.iter().any(|it| matches!(it, Change::Lagging(_, true)));
+        if delta.changes.iter().any(|it| matches!(it, Change::Leave(_) | Change::Back(_))) {
+            let has_begun = delta.changes.iter().any(|it| matches!(it, Change::Leave(_)));
             self.cx.scheduler.note_lag(self.cx.now, has_begun);
         }
         let is_failure =

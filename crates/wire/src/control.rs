@@ -17,6 +17,7 @@ use crate::accept::{Accept, Accepted};
 use crate::client::{Pass, PassKey};
 pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
 use crate::layers::{Census, CensusAnswer, View};
+use crate::leave::{Back, Leave};
 use crate::old_disks::{Deposit, Proof};
 use crate::origin::{ClientReport, Origins};
 use crate::share::{DiskUser, Weight};
@@ -71,6 +72,10 @@ pub enum FromNode {
     },
     /// Answers [`ToNode::Accept`].
     Accepted(Accepted),
+    /// Its disk has stopped, and it has called the roll. Repeated until the map has a new fact about it.
+    Leave(Leave),
+    /// Built afresh and repeated until its map shows no leave.
+    Back(Back),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.

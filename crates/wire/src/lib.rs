@@ -17,6 +17,7 @@ pub mod frame;
 mod histogram;
 pub mod keys;
 pub mod layers;
+pub mod leave;
 mod log;
 mod machine;
 mod map_feed;

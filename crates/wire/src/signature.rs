@@ -203,7 +203,7 @@ impl Pages {
             public_key,
             monitors,
             nodes,
-            lagging,
+            leaves,
             gateways,
             bearers: _,
             groups: _,
@@ -212,8 +212,11 @@ impl Pages {
             reclaim,
             rewrites,
             settings,
+            index: _,
         } = map;
-        let members = (monitors, nodes, lagging, gateways);
+        // A summary does not say in which of its epochs a leave began.
+        let leaves = (Vec::from_iter(leaves.open()), (!settings.summaries).then_some(leaves));
+        let members = (monitors, nodes, leaves, gateways);
         let pages = (&self.groups, &self.volumes);
         Digest::of(&(epoch, public_key, members, pages, deleted, reclaim, rewrites, settings))
     }

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
+use ballast_wire::leave::{Back, Leave};
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Delay, Outbox};
 
@@ -308,17 +309,15 @@ impl Health {
 
     /// Who is to lag and who is not. These never wait for other work.
     pub fn decide_lagging(&mut self, now: Time, state: &State, commands: &mut Vec<Command>) {
-        let (mut lagging, mut keeping_up) = (Vec::new(), Vec::new());
         self.has_news = false;
         for node in std::mem::take(&mut self.changed) {
             let Some(lags) = self.change_of(now, state, node) else { continue };
-            let list = if lags { &mut lagging } else { &mut keeping_up };
-            list.push((node, self.records[&node].incarnation));
+            commands.extend(match lags {
+                true => Leave::of(&state.map, node).map(|it| Command::Leave(node, it)),
+                false => Back::without_consents(&state.map, node).map(|it| Command::Back(node, it)),
+            });
             // The roll call may hold it back.
             self.changed.insert(node);
-        }
-        if !(lagging.is_empty() && keeping_up.is_empty()) {
-            commands.push(Command::Lag { lagging, keeping_up });
         }
     }
 

@@ -26,8 +26,8 @@ impl Calm {
     pub fn handle_delta(&mut self, now: Time, delta: &Delta) {
         for change in &delta.changes {
             match *change {
-                Change::Lagging(node, true) => _ = self.0.remove(&node),
-                Change::Lagging(node, false) => _ = self.0.insert(node, now),
+                Change::Leave(node) => _ = self.0.remove(&node),
+                Change::Back(node) => _ = self.0.insert(node, now),
                 _ => {}
             }
         }

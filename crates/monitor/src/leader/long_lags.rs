@@ -22,7 +22,7 @@ pub struct LongLags(BTreeMap<NodeId, Time>);
 impl LongLags {
     pub fn handle_delta(&mut self, delta: &Delta) {
         for change in &delta.changes {
-            if let Change::Lagging(node, false) = change {
+            if let Change::Back(node) = change {
                 self.0.remove(node);
             }
         }
@@ -31,7 +31,7 @@ impl LongLags {
     pub fn decide(&mut self, now: Time, state: &State) -> Option<Command> {
         let is_open = |node: &NodeId| state.map.is_alive(*node) && !state.nodes[node].lagged_long;
         self.0.retain(|node, _| is_open(node));
-        let lagging = state.map.lagging.iter().copied().filter(is_open);
+        let lagging = state.map.leaves.open().filter(is_open);
         let is_long = |node: &NodeId| now - *self.0.entry(*node).or_insert(now) >= LONG_LAG;
         let long: Vec<_> = lagging.filter(is_long).collect();
         let nodes: Vec<_> =

@@ -18,6 +18,7 @@ mod groups;
 mod growth;
 mod lag;
 mod layers;
+mod leaves;
 mod liveness;
 mod long_lags;
 mod operator;
@@ -136,6 +137,7 @@ pub struct Leader {
     censuses: census::Censuses,
     acceptances: accept::Acceptances,
     lag_roll_call: roll_call::LagRollCall,
+    leaves: leaves::Leaves,
     liveness: liveness::Liveness,
     long_lags: long_lags::LongLags,
     operator: operator::Operator,
@@ -176,6 +178,7 @@ impl Leader {
             censuses: census::Censuses::new(term),
             acceptances: accept::Acceptances::new(term),
             lag_roll_call: Default::default(),
+            leaves: Default::default(),
             liveness: liveness::Liveness::new(term),
             long_lags: Default::default(),
             operator: Default::default(),
@@ -298,6 +301,10 @@ impl Leader {
             }
             FromNode::DiskProbed(answer) => {
                 self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
+            }
+            FromNode::Back(back) if !self.overrule.holds(node) => {
+                self.leaves.hear_back(&world.state.map, node, back);
+                self.has_news = true;
             }
             FromNode::Groups(statuses) => self.groups.hear(world, node, statuses),
             FromNode::Stalls(stalls) => self.stalls.hear_primary(world, node, &stalls),
@@ -527,6 +534,12 @@ impl Leader {
         self.steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
         self.lag_roll_call.hold_back(world, &mut commands, |it| self.health.warned_of(it));
+        for command in commands.extract_if(.., |it| matches!(it, Command::Leave(..))) {
+            if let Command::Leave(node, leave) = command {
+                self.leaves.wish(world.now, node, leave);
+            }
+        }
+        self.leaves.decide(world.now, &world.state.map, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands
     }

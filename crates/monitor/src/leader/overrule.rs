@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::NodeId;
+use ballast_wire::leave::{Back, Leave};
 
 use crate::state::{Command, State};
 
@@ -23,19 +24,21 @@ impl Overrule {
         if self.0.is_empty() {
             return;
         }
-        commands.retain_mut(|command| {
-            let Command::Lag { lagging, keeping_up } = command else { return true };
-            keeping_up.retain(|(node, _)| !self.0.contains_key(node));
-            !lagging.is_empty() || !keeping_up.is_empty()
-        });
-        let due = |to_lag: bool| -> Vec<_> {
-            let ordered = self.0.iter().filter(|(_, is_lagging)| **is_lagging == to_lag);
-            let due = ordered.map(|(id, _)| *id).filter(|id| state.map.is_lagging(*id) != to_lag);
-            due.filter_map(|id| Some((id, state.incarnation_of(id)?))).collect()
-        };
-        let (lagging, keeping_up) = (due(true), due(false));
-        if state.map.settings.isolation && !(lagging.is_empty() && keeping_up.is_empty()) {
-            commands.push(Command::Lag { lagging, keeping_up });
+        commands.retain(|it| !matches!(it, Command::Back(node, _) if self.0.contains_key(node)));
+        let map = &state.map;
+        for (&node, &is_lagging) in self.0.iter().filter(|_| map.settings.isolation) {
+            commands.extend(match (map.is_lagging(node), is_lagging) {
+                (false, true) => Leave::of(map, node).map(|it| Command::Leave(node, it)),
+                (true, false) => {
+                    Back::without_consents(map, node).map(|it| Command::Back(node, it))
+                }
+                _ => None,
+            });
         }
+    }
+
+    /// Whether the node is to stay on leave, whatever it says.
+    pub fn holds(&self, node: NodeId) -> bool {
+        self.0.get(&node) == Some(&true)
     }
 }

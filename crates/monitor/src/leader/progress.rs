@@ -152,7 +152,7 @@ impl Progress {
             let heard = self.heartbeat(state, node).map(|heartbeat| heartbeat.scrub);
             let mut known = heard.into_iter().chain([self.of(state, node).scrubbed]);
             let scrub = known.find(|scrub| scrub.round == total.round).unwrap_or_default();
-            if state.map.is_alive(node) && !state.map.lagging.contains(&node) && !scrub.is_held_up {
+            if state.map.is_alive(node) && !state.map.is_lagging(node) && !scrub.is_held_up {
                 total.nodes_left += u32::from(!scrub.finished);
             } else if !scrub.finished {
                 let is_home = state.map.groups.iter().any(|group| group.home.contains(&node));

@@ -120,7 +120,7 @@ impl Publisher {
                     self.hurry(Peer::Node(node));
                     changed.entry(node).or_default().push(*id);
                 }),
-                Change::Node(node, _) | Change::Lagging(node, _) => {
+                Change::Node(node, _) | Change::Leave(node) | Change::Back(node) => {
                     changed.entry(*node).or_default().extend(state.groups_of(*node));
                 }
                 _ => {}

@@ -50,15 +50,12 @@ impl LagRollCall {
         called_early: impl Fn(NodeId) -> Option<Time>,
     ) {
         let earlier = std::mem::take(&mut self.began);
-        commands.retain_mut(|command| {
-            let Command::Lag { lagging, keeping_up } = command else { return true };
-            lagging.retain(|&(node, _)| {
-                let began = earlier.get(&node).copied().or(called_early(node)).unwrap_or(world.now);
-                let has_passed = self.call(world, node, began);
-                self.began.extend((!has_passed).then_some((node, began)));
-                has_passed
-            });
-            !lagging.is_empty() || !keeping_up.is_empty()
+        commands.retain(|command| {
+            let Command::Leave(node, _) = *command else { return true };
+            let began = earlier.get(&node).copied().or(called_early(node)).unwrap_or(world.now);
+            let has_passed = self.call(world, node, began);
+            self.began.extend((!has_passed).then_some((node, began)));
+            has_passed
         });
     }
 

@@ -67,14 +67,13 @@ impl Steps {
     ) {
         self.rested_at.retain(|_, rested_at| now < *rested_at);
         let earlier = std::mem::take(&mut self.lagging);
-        commands.retain_mut(|command| match command {
-            Command::Lag { lagging, keeping_up } => {
-                lagging
-                    .retain(|(node, _)| earlier.contains(node) || self.may_lag(now, state, *node));
-                self.lagging.extend(lagging.iter().map(|(node, _)| *node));
-                keeping_up.retain(|(node, _)| self.admit(now, state, *node));
-                !lagging.is_empty() || !keeping_up.is_empty()
+        commands.retain(|command| match command {
+            Command::Leave(node, _) => {
+                let may_lag = earlier.contains(node) || self.may_lag(now, state, *node);
+                self.lagging.extend(may_lag.then_some(*node));
+                may_lag
             }
+            Command::Back(node, _) => self.admit(now, state, *node),
             Command::Node(node, _, NodeCommand::Readmit) => self.admit(now, state, *node),
             Command::Boot(node, _) | Command::Node(node, _, NodeCommand::Up) => {
                 let is_ready = !state.map.settings.summaries || has_map(*node);

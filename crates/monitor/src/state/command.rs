@@ -8,6 +8,7 @@ use ballast_map::{
 };
 use ballast_wire::Mark;
 use ballast_wire::control::{Boot, Promotion, ScrubStatus};
+use ballast_wire::leave::{Back, Leave};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::origin::{ClientReport, Origins};
 use serde::{Deserialize, Serialize};
@@ -28,12 +29,9 @@ pub enum Command {
     Boot(NodeId, Box<Boot>),
     /// Counts only for that incarnation.
     Node(NodeId, Incarnation, NodeCommand),
-    /// Nodes that have begun to lag, and nodes that keep up again. Each counts only for the
-    /// incarnation named, and saying it twice does nothing. None lags while isolation is off.
-    Lag {
-        lagging: Vec<(NodeId, Incarnation)>,
-        keeping_up: Vec<(NodeId, Incarnation)>,
-    },
+    /// No node goes on leave while isolation is off.
+    Leave(NodeId, Leave),
+    Back(NodeId, Back),
     /// These nodes have kept up for long enough to be primaries again.
     Calm(Vec<NodeId>),
     /// These nodes have lagged for seconds without a break, so no group should count on them.

@@ -3,23 +3,21 @@
 //! A lag is a fact that the [plan](super::plan) acts on like any other, so the drop that follows is
 //! an ordinary one. A fleet has hundreds a second: they are counted, and leave no events.
 
-use ballast_map::{Change, Incarnation, NodeId};
+use ballast_map::{Change, NodeId};
+use ballast_wire::leave::{Back, Leave};
 
 use super::State;
 
 impl State {
-    pub(super) fn lag(
-        &mut self,
-        lagging: &[(NodeId, Incarnation)],
-        keeping_up: &[(NodeId, Incarnation)],
-    ) {
-        let isolation = self.map.settings.isolation;
-        for (nodes, is_lagging) in [(keeping_up, false), (lagging, isolation)] {
-            for &(node, incarnation) in nodes {
-                if self.incarnation_of(node) == Some(incarnation) {
-                    self.set_lagging(node, is_lagging);
-                }
-            }
+    pub(super) fn leave(&mut self, node: NodeId, leave: Leave) {
+        if leave.stands(&self.map, node) {
+            self.set_lagging(node, true);
+        }
+    }
+
+    pub(super) fn back(&mut self, node: NodeId, back: &Back) {
+        if back.stands(&self.map, node) {
+            self.set_lagging(node, false);
         }
     }
 
@@ -40,7 +38,7 @@ impl State {
             node.times_lagging = node.times_lagging.saturating_add(1);
             (node.lagged_lately, node.lagging_since_ms) = (true, unix_ms);
         }
-        self.change(Change::Lagging(id, is_lagging));
+        self.change(if is_lagging { Change::Leave(id) } else { Change::Back(id) });
         self.step.lag_changed.insert(id);
     }
 

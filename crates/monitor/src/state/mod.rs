@@ -19,7 +19,6 @@ mod groups;
 mod homes;
 mod hosts;
 mod imports;
-mod index;
 mod lagging;
 mod machines;
 mod members;
@@ -118,9 +117,7 @@ pub struct State {
     last_incarnation: Incarnation,
     #[serde(skip)]
     step: Step,
-    /// Both follow from the rest, and are kept so that a lag costs only what it touches.
-    #[serde(skip)]
-    index: index::Index,
+    /// It follows from the rest, and is kept so that a lag costs only what it touches.
     #[serde(skip)]
     fleet: Option<plan::Fleet>,
 }
@@ -259,7 +256,8 @@ impl State {
     fn execute(&mut self, command: Command) {
         if !matches!(
             command,
-            Command::Lag { .. }
+            Command::Leave(..)
+                | Command::Back(..)
                 | Command::Calm(_)
                 | Command::LongLag(_)
                 | Command::Group(..)
@@ -268,7 +266,8 @@ impl State {
             self.fleet = None;
         }
         match command {
-            Command::Lag { lagging, keeping_up } => self.lag(&lagging, &keeping_up),
+            Command::Leave(node, leave) => self.leave(node, leave),
+            Command::Back(node, back) => self.back(node, &back),
             Command::Calm(nodes) => self.calm(&nodes),
             Command::LongLag(nodes) => self.note_long_lags(&nodes),
             Command::Boot(node, boot) => self.boot_node(node, *boot),
@@ -308,6 +307,11 @@ impl State {
         (self.map.epoch, self.entries)
     }
 
+    /// The groups in which `node` is a member, a learner or at home, in order.
+    pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.map.groups_of(node).iter().copied()
+    }
+
     pub fn name_of(&self, peer: Peer) -> String {
         let name = match peer {
             Peer::Monitor(id) => self.monitors.get(&id).map(|monitor| &monitor.name),
@@ -319,7 +323,6 @@ impl State {
 
     /// The one way in which the map changes.
     fn change(&mut self, change: Change) {
-        self.index.follow(&self.map, &change);
         let map = Arc::make_mut(&mut self.map);
         map.epoch = self.step.epoch;
         map.change(&change);

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use ballast_map::{Group, Lineage, Members, NodeState};
 use ballast_wire::control::{DiskAge, Promotion};
+use ballast_wire::leave::{Back, Leave};
 use ballast_wire::old_disks::{self, Marker};
 use ballast_wire::replica::Report;
 use ballast_wire::{CopyState, Mark, Position};
@@ -226,7 +227,7 @@ impl World {
 
     fn steps_of(&self, node: NodeId) -> Vec<Step> {
         let (host, mut steps) = (self.host(node), Vec::new());
-        let is_out = !self.state.map.is_alive(node) || self.state.map.lagging.contains(&node);
+        let is_out = !self.state.map.is_alive(node) || self.state.map.is_lagging(node);
         if host.is_up {
             steps.extend((!self.is_written).then_some(Step::SaveMark(node)));
             steps.extend(is_out.then_some(Step::LiftVerdict(node)));
@@ -308,16 +309,17 @@ impl World {
                 (node, life, Verdict::Down) => {
                     self.apply(Command::Node(node, life, NodeCommand::Down { reason: "".into() }));
                 }
-                (node, life, Verdict::Lagging) => {
-                    self.apply(Command::Lag { lagging: vec![(node, life)], keeping_up: vec![] });
+                (node, incarnation, Verdict::Lagging) => {
+                    let seen = self.state.map.epoch;
+                    self.apply(Command::Leave(node, Leave { incarnation, seen }));
                 }
             },
             Step::LiftVerdict(node) if self.state.map.state_of(node) == NodeState::Down => {
                 self.command(node, NodeCommand::Up);
             }
             Step::LiftVerdict(node) => {
-                let keeping_up = vec![(node, self.incarnation(node))];
-                self.apply(Command::Lag { lagging: vec![], keeping_up });
+                let back = Back::without_consents(&self.state.map, node).unwrap();
+                self.apply(Command::Back(node, back));
             }
             Step::Settle(heard) => self.settle(heard),
             Step::Activate => {
@@ -445,7 +447,7 @@ impl World {
             let (record, disks) = (&self.state.nodes[node], disks(host));
             let is_marked = may_boot(host)
                 && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
-            let standing = (map.is_alive(*node), map.lagging.contains(node), record.lagged_lately);
+            let standing = (map.is_alive(*node), map.is_lagging(*node), record.lagged_lately);
             let own =
                 (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
             key = postcard::to_extend(&own, key).unwrap();

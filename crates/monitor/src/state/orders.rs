@@ -389,7 +389,7 @@ impl State {
                 for id in judged.map(|(id, _)| *id).collect::<Vec<_>>() {
                     self.readmit(id, "isolation is off");
                 }
-                for id in self.map.lagging.clone().into_iter().filter(|_| !on) {
+                for id in Vec::from_iter(self.map.leaves.open().filter(|_| !on)) {
                     self.set_lagging(id, false);
                 }
                 format!("isolation {}", if on { "on" } else { "off" })

@@ -37,7 +37,7 @@ fn adopt(cluster: &mut Cluster, map: Map) {
             .trace
             .note(now, format_args!("epoch {epoch}: node {id} is {state:?} as {incarnation}"));
     }
-    for node in map.lagging.symmetric_difference(&old.lagging) {
+    for node in map.nodes.keys().filter(|node| map.leaves.touched(**node) > old.epoch) {
         let verb = if map.is_lagging(*node) { "lags" } else { "keeps up" };
         cluster.trace.note(now, format_args!("epoch {epoch}: node {node} {verb}"));
     }
@@ -78,7 +78,7 @@ fn digest(map: &Map) -> u64 {
         group.learners.iter().for_each(|it| (it.node, it.wanted).hash(&mut hasher));
     }
     map.nodes.iter().for_each(|(id, it)| (id, it.incarnation, it.state as u8).hash(&mut hasher));
-    map.lagging.hash(&mut hasher);
+    map.leaves.hash(&mut hasher);
     map.gateways.hash(&mut hasher);
     hasher.finish()
 }
