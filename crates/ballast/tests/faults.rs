@@ -50,8 +50,14 @@ fn score(fault_disk: PathBuf) -> Result<(), Failed> {
     let mut incident = Incident { nodes: 4, volume_mib: 8, ..hung };
     incident.load.rate = 500.0;
     let (healthy, duration) = (Duration::from_secs(1), Some(Duration::from_secs(10)));
-    let settings =
-        scoreboard::Settings { binary: PROGRAM.into(), fault_disk, healthy, duration, seed: 1 };
+    let settings = scoreboard::Settings {
+        binary: PROGRAM.into(),
+        fault_disk,
+        healthy,
+        duration,
+        seed: 1,
+        peak: None,
+    };
     let folder = tempfile::tempdir()?;
     let run = scoreboard::play(&incident, &settings, folder.path())?;
     let is_sound = run.figure("failures") == Some(0.0)

@@ -3,6 +3,7 @@
 //! This crate uses no code of the system that it measures, so that it shares no mistake with it.
 
 pub mod bench;
+pub mod big_groups;
 pub mod check;
 pub mod cluster;
 pub mod fault_disk;
@@ -11,6 +12,7 @@ pub mod pattern;
 pub mod plot;
 pub mod scenario;
 pub mod scoreboard;
+pub mod seats;
 
 /// Maps over `items` on at most `threads` threads, and keeps their order.
 fn in_parallel<T: Sync, R: Send>(

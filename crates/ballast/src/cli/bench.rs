@@ -330,6 +330,7 @@ impl Load {
             volume_skew: self.skew,
             offset_skew: self.offset_skew,
             burst_factor: self.bursts,
+            lull: None,
             batch: self.batch.get(),
             sequential: self.sequential,
             trims: false,

@@ -84,11 +84,13 @@ impl fmt::Display for Found {
 }
 
 /// The writes in flight on one block.
+#[derive(Clone)]
 struct Spell {
     first: u32,
     writes: u32,
 }
 
+#[derive(Clone)]
 pub struct Ledger {
     pattern: Pattern,
     start: u64,

@@ -146,6 +146,13 @@ impl Fleet {
         }
     }
 
+    /// Says that every volume is a clone of the one that `image` has, and must read as that does.
+    pub fn inherit(&mut self, image: &Self) {
+        for (stream, original) in self.streams.iter_mut().zip(image.streams.iter().cycle()) {
+            stream.books.ledger = original.books.ledger.clone();
+        }
+    }
+
     /// Writes every byte once. `progress` is told how many bytes are done, roughly.
     pub fn fill(&mut self, progress: impl FnMut(u64)) -> Result<(), Error> {
         let complaints = self.sweep(1.0, progress)?.complaints();

@@ -40,7 +40,7 @@ pub struct Stream {
 }
 
 pub struct Books {
-    ledger: Ledger,
+    pub ledger: Ledger,
     /// How many writes each batch still waits for.
     batches: Slab<usize>,
     /// The chunks whose requests are timed apart from the rest.

@@ -43,6 +43,8 @@ pub struct Workload {
     pub offset_skew: f64,
     /// For a tenth of the time, each volume runs at this multiple of its rate when calm.
     pub burst_factor: f64,
+    /// A load that rises: for so many seconds it has only this share of its rate.
+    pub lull: Option<(f64, f64)>,
     /// Writes arrive in batches of this many, which are also timed as a whole, like a guest's flush.
     pub batch: usize,
     /// Each request follows the last, rather than falling anywhere.
@@ -62,6 +64,7 @@ impl Default for Workload {
             volume_skew: 1.0,
             offset_skew: 0.7,
             burst_factor: 1.0,
+            lull: None,
             batch: 1,
             sequential: false,
             trims: false,
@@ -118,6 +121,8 @@ impl<'a> Source<'a> {
     pub fn next_arrival(&mut self) -> f64 {
         loop {
             let factor = if self.bursting { self.workload.burst_factor } else { 1.0 };
+            let lull = self.workload.lull.filter(|(seconds, _)| self.clock < *seconds);
+            let factor = factor * lull.map_or(1.0, |(_, share)| share);
             self.clock += self.exponential() / (self.calm_rate * factor);
             let is_steady = self.workload.burst_factor == 1.0 || self.calm_rate == 0.0;
             if self.clock < self.spell_ends || is_steady {

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,7 @@ use ballast_verify::scenario::{self, Scenario, Setting, Verdict};
 use ballast_verify::scoreboard::{
     self, Catalogue, FIGURES, Hardware, Incident, Promises, Results, Run, ScenarioResults, Settings,
 };
+use ballast_verify::seats;
 use clap::Parser;
 use humantime::parse_duration;
 
@@ -70,7 +72,7 @@ struct Labels {
 #[derive(clap::Args)]
 struct Play {
     /// Names, prefixes such as 'flood-*', or core, rest or all
-    #[arg(required = true)]
+    #[arg(default_value = "loaded-*")]
     names: Vec<String>,
     /// The ballast program to score [default: the one beside this program]
     #[arg(long, value_name = "PROGRAM")]
@@ -96,6 +98,18 @@ struct Play {
     /// The size of each of the tenants' volumes, instead of the incident's own
     #[arg(long, value_name = "MIB")]
     volume_mib: Option<u64>,
+    /// How much each big group holds, instead of 2048; three need twelve times as much memory
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..))]
+    big_group: Option<u64>,
+    /// Take this for the peak, in requests a second, so that two builds are offered the same load
+    #[arg(long)]
+    peak: Option<u32>,
+    /// How many to play at once, each on its own share of the processors
+    #[arg(long, short, default_value = "1")]
+    jobs: NonZeroUsize,
+    /// Print only one short line for each run, with its figures beside their targets
+    #[arg(long)]
+    brief: bool,
     /// The number of nodes, instead of the incident's own
     #[arg(long)]
     nodes: Option<usize>,
@@ -298,18 +312,28 @@ impl Play {
             results.machine = this_machine();
         }
         let earlier = results.runs.len();
-        for seed in (self.seed..).take(self.runs.try_into()?) {
+        let mut plays = Vec::new();
+        for round in 0..self.runs {
             for incident in &incidents {
-                let number = results.runs_of(&incident.name).count() + 1;
+                let number = results.runs_of(&incident.name).count() as u64 + round + 1;
                 let folder = self.output.join(format!("{}.{number}", incident.name));
-                let run = self.play(incident, &Settings { seed, ..settings.clone() }, &folder);
-                say(&run);
-                results.runs.push(run);
-                standard.save(&results, &path)?;
+                plays.push((*incident, self.seed + round, folder));
             }
         }
+        let results = Mutex::new(results);
+        let saves = seats::apart(&plays, self.jobs.get(), |(incident, seed, folder)| {
+            let run = self.play(incident, &Settings { seed: *seed, ..settings.clone() }, folder);
+            say(if self.brief { run.brief(incident) } else { run.to_string() });
+            let mut results = results.lock().expect("not poisoned");
+            results.runs.push(run);
+            standard.save(&results, &path)
+        })?;
+        saves.into_iter().collect::<anyhow::Result<()>>()?;
+        let mut results = results.into_inner().expect("not poisoned");
         results.runs.drain(..earlier);
-        standard.print_verdicts(&results);
+        if !self.brief {
+            standard.print_verdicts(&results);
+        }
         let failed = results.runs.iter().filter(|run| run.figure("failures") != Some(0.0)).count();
         ensure!(
             failed == 0,
@@ -324,6 +348,7 @@ impl Play {
         let small = incident.volume_mib.min(QUICK_VOLUME_MIB);
         let played = Incident {
             hardware: self.hardware.unwrap_or(incident.hardware),
+            big_group_mib: self.big_group.unwrap_or(incident.big_group_mib),
             nodes: self.nodes.unwrap_or(incident.nodes),
             volume_mib: self
                 .volume_mib
@@ -336,7 +361,7 @@ impl Play {
         };
         let altered = self.quick
             || (played.hardware, played.volume_mib) != (incident.hardware, incident.volume_mib)
-            || played.nodes != incident.nodes
+            || (played.nodes, played.big_group_mib) != (incident.nodes, incident.big_group_mib)
             || (settings.healthy, settings.duration) != (HEALTHY, None);
         let run = scoreboard::play(&played, settings, folder).unwrap_or_else(|error| {
             eprintln!("{} did not finish: {error:#}", incident.name);
@@ -350,6 +375,13 @@ impl Play {
         let healthy = self.healthy.unwrap_or(if self.quick { QUICK_HEALTHY } else { HEALTHY });
         let duration = self.duration.or(self.quick.then_some(QUICK_DURATION));
         ensure!(!healthy.is_zero() && duration != Some(Duration::ZERO), "a window cannot be empty");
-        Ok(Settings { binary, fault_disk, healthy, duration, seed: self.seed })
+        Ok(Settings {
+            binary,
+            fault_disk,
+            healthy,
+            duration,
+            seed: self.seed,
+            peak: self.peak.map(f64::from),
+        })
     }
 }

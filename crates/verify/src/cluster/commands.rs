@@ -66,6 +66,9 @@ pub struct Member {
     /// How many groups have their home on this node.
     #[serde(default)]
     pub homes: u64,
+    /// How much of its disk holds data.
+    #[serde(default)]
+    pub used_bytes: u64,
 }
 
 /// What a scrub found, counted in copies of blocks.
@@ -79,9 +82,15 @@ pub struct Scrub {
     pub repaired: u64,
 }
 
+/// Where a byte of a volume is kept.
 #[derive(Deserialize)]
-struct Location {
-    acting: Vec<String>,
+pub struct Location {
+    /// Its group's number.
+    pub group: u64,
+    /// The nodes on which that belongs.
+    pub home: Vec<String>,
+    /// The nodes that serve it, primary first.
+    pub acting: Vec<String>,
 }
 
 impl Status {
@@ -142,9 +151,14 @@ impl Cluster {
         self.json("scrub --wait")
     }
 
+    /// Runs `ballast volume locate`.
+    pub fn locate(&self, volume: &str, offset: u64) -> Result<Location> {
+        self.json(&format!("volume locate {volume} {offset}"))
+    }
+
     /// The acting set that holds a byte, primary first.
     pub fn acting(&self, volume: &str, offset: u64) -> Result<Vec<String>> {
-        Ok(self.json::<Location>(&format!("volume locate {volume} {offset}"))?.acting)
+        Ok(self.locate(volume, offset)?.acting)
     }
 
     /// Polls `status`, through any spell without a quorum, until `ready` accepts it.

@@ -72,14 +72,33 @@ impl Cluster {
         let process = self.process(node)?;
         let socket = process.other.get("faults").and_then(|path| path.as_str());
         let socket = socket.ok_or_else(|| Error::Missing(format!("fault injector on {node}")))?;
+        let latency = self.running().latency.clone().filter(|_| order == "heal");
         // A node that is starting has yet to listen.
         let deadline = Instant::now() + LISTEN_LIMIT;
         loop {
             match send_order(Path::new(socket), order) {
                 Err(_) if Instant::now() < deadline => thread::sleep(POLL),
-                result => return Ok(result?),
+                result => break result?,
             }
         }
+        latency.map_or(Ok(()), |order| self.disk_fault(node, &order))
+    }
+
+    /// Has every node's healthy disk take so long, also after `heal` or [`Cluster::restart`].
+    pub fn set_latency(&self, ms: f64) -> Result<()> {
+        let mut order = format!("latency {ms}");
+        if self.options.injector == Injector::BuiltIn {
+            order = format!("slow {ms} {ms} 1");
+            self.running().latency = Some(order.clone());
+        }
+        self.names("node").iter().try_for_each(|node| self.disk_fault(node, &order))
+    }
+
+    /// The built-in injector forgets its orders with its process.
+    pub(super) fn restore_latency(&self, name: &str) -> Result<()> {
+        let is_node = self.process(name)?.role == "node";
+        let latency = self.running().latency.clone().filter(|_| is_node);
+        latency.map_or(Ok(()), |order| self.disk_fault(name, &order))
     }
 
     /// The file that holds a node's bytes, beneath any injector, or a monitor's folder.

@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde::Deserialize;
 
-pub use commands::{Groups, Member, Scrub, Status, output_of};
+pub use commands::{Groups, Location, Member, Scrub, Status, output_of};
 pub use disk::{Backup, Injector};
 pub use links::DelayLine;
 use network::Network;
@@ -187,6 +187,8 @@ struct Announcement {
 struct Running {
     up: Option<Handle>,
     processes: Vec<(Process, Handle)>,
+    /// The order that gives a built-in injector the latency of a healthy disk.
+    latency: Option<String>,
 }
 
 /// Processes are named as in `cluster.json`: `node-0`, `monitor-2`, `gateway-1`.
@@ -451,7 +453,8 @@ impl Cluster {
             *handle = self.spawn(command.args(&process.argv[1..]), &self.log_path(name))?;
             process.pid = handle.pid();
             Ok(())
-        })
+        })?;
+        self.restore_latency(name)
     }
 
     /// Copies the logs to a folder that outlives the cluster.

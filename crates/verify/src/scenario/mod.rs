@@ -28,9 +28,6 @@ pub use run::{Played, Verdict, play_all, play_apart};
 use trial::Trial;
 pub use trial::{Clients, Tolerance};
 
-/// How many processors a scenario may keep busy.
-const PROCESSORS_EACH: usize = 4;
-
 /// Why a scenario failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -52,6 +49,9 @@ pub enum Error {
     /// The record holds a wrong answer.
     #[error("WRONG ANSWER: {0}")]
     Violation(#[from] Violation),
+    /// A big group could not be made, or did not read back.
+    #[error("{0:#}")]
+    BigGroup(#[from] anyhow::Error),
     /// Something else that the scenario demands did not hold.
     #[error("{0}")]
     Broken(String),
@@ -224,7 +224,7 @@ impl Scenario {
     /// How many this machine can play side by side.
     pub fn at_once() -> usize {
         std::thread::available_parallelism()
-            .map_or(1, |cores| cores.get().div_ceil(PROCESSORS_EACH))
+            .map_or(1, |cores| cores.get().div_ceil(crate::seats::PROCESSORS_EACH))
     }
 
     /// Why it cannot be played here, if it cannot.

@@ -1,14 +1,13 @@
 //! Plays many scenarios side by side, and gives each a verdict.
 
-use std::sync::Mutex;
 use std::time::Instant;
-use std::{fmt, io, thread};
+use std::{fmt, io};
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
-use super::{PROCESSORS_EACH, Scenario, Setting, second};
+use super::{Scenario, Setting, second};
 use crate::check::Summary;
+use crate::seats;
 
 /// One run of a scenario. It displays as a line of a table.
 #[derive(Serialize, Deserialize)]
@@ -41,46 +40,24 @@ pub fn play_all(
     at_once: usize,
     announce: impl Fn(&Played) + Sync,
 ) -> Vec<Played> {
-    side_by_side(scenarios, at_once, |_, scenario| Played::of(scenario, setting), announce)
+    seats::side_by_side(scenarios, at_once, |_, scenario| {
+        let played = Played::of(scenario, setting);
+        announce(&played);
+        played
+    })
 }
 
-/// The same, but each scenario has the injector that suits it, and processors of its own. So a peak
-/// that one has measured stays true, whatever the others do.
+/// The same, but each scenario has the injector that suits it, and processors of its own.
 pub fn play_apart(
     scenarios: &[&Scenario],
     setting: &Setting,
     at_once: usize,
     announce: impl Fn(&Played) + Sync,
 ) -> io::Result<Vec<Played>> {
-    let allowed = sched_getaffinity(None)?;
-    let processors = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|it| allowed.is_set(*it)));
-    // With more scenarios at once than sets of processors, they share the sets.
-    let sets = Vec::from_iter(processors.chunks(PROCESSORS_EACH.max(processors.len() / at_once)));
-    let play = |seat: usize, scenario: &Scenario| {
-        let mut own = CpuSet::new();
-        sets[seat % sets.len()].iter().for_each(|it| own.set(*it));
-        sched_setaffinity(None, &own).expect("these processors are allowed");
-        Played::of(scenario, &scenario.suit(setting))
-    };
-    Ok(side_by_side(scenarios, at_once, play, announce))
-}
-
-/// `play` is also given the number of its thread.
-fn side_by_side(
-    scenarios: &[&Scenario],
-    at_once: usize,
-    play: impl Fn(usize, &Scenario) -> Played + Sync,
-    announce: impl Fn(&Played) + Sync,
-) -> Vec<Played> {
-    let waiting = Mutex::new(scenarios.iter());
-    let next = || waiting.lock().expect("not poisoned").next();
-    let work = &|seat| {
-        let played = std::iter::from_fn(next).map(|scenario| play(seat, scenario));
-        Vec::from_iter(played.inspect(&announce))
-    };
-    thread::scope(|scope| {
-        let threads = Vec::from_iter((0..at_once).map(|seat| scope.spawn(move || work(seat))));
-        threads.into_iter().flat_map(|it| it.join().expect("a scenario panicked")).collect()
+    seats::apart(scenarios, at_once, |scenario| {
+        let played = Played::of(scenario, &scenario.suit(setting));
+        announce(&played);
+        played
     })
 }
 

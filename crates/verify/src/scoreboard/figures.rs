@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::incident::Ending;
-use super::watch::{Poll, since};
+use super::watch::{Poll, copying, since};
 use crate::cluster::{Member, Status};
 
 pub const MIB: f64 = 1_048_576.0;
@@ -21,6 +21,7 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("start_s", "time until the new cluster served"),
     ("action_s", "time that the slowest command or fault took"),
     ("peak_per_s", "the cluster's peak"),
+    ("offered_per_s", "tenants' load"),
     ("served_pct", "requests answered before the end"),
     ("healthy_p99_ms", "healthy p99"),
     ("p99_ms", "fleet's p99"),
@@ -28,6 +29,8 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("p99_x", "fleet's p99, against healthy"),
     ("p999_x", "fleet's p99.9, against healthy"),
     ("volume_p99_x", "worst volume's p99, against healthy"),
+    ("volume_p999_x", "worst volume's p99.9, against healthy"),
+    ("others_p99_x", "p99 of volumes in no group with two sick members"),
     ("window_p99_x", "worst volume's p99 in the worst 10 s"),
     ("longest_ms", "longest wait"),
     ("extra_wait_ms", "longest wait, beyond the healthy one"),
@@ -39,6 +42,7 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("wrongly_sidelined", "times that a healthy node was sidelined"),
     ("uncaught", "sick nodes never lagging, sidelined or down"),
     ("sidelined_after_s", "time until a node was sidelined"),
+    ("all_sidelined_s", "time until the most nodes were sidelined"),
     ("down", "most nodes down at once"),
     ("two_copies_pct", "mean group's time on two copies"),
     ("two_copies_x", "time on two copies, against the stalls' own"),
@@ -46,6 +50,8 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("copied_mib", "data copied"),
     ("repair_s", "time that the repair took"),
     ("repair_mib_s", "rate of repair"),
+    ("destination_mib_s", "rate of the slowest destination of a big group"),
+    ("last_copy_mib_s", "big group's size, over the time that it took no writes"),
     ("one_copy_s", "time for which any group had one copy"),
     ("clean_after_s", "time from the last action until clean"),
     ("scrub_s", "time that the scrub took"),
@@ -54,6 +60,7 @@ pub const FIGURES: &[(&str, &str)] = &[
     ("flood_kept_pct", "flood's rate, against its peak alone"),
     ("flood_spread_pct", "best-served flood's lead over the worst"),
     ("flood_longest_ms", "flood's longest wait"),
+    ("burst_ms", "median time that a burst took"),
     ("resent_pct", "requests sent again"),
     ("recovery_s", "time from the backlog's end until latency was normal"),
     ("cores", "cores that the daemons used"),
@@ -93,12 +100,17 @@ pub fn describe(name: &str) -> &str {
 /// A value of the figure, to about three digits.
 pub fn with_unit(name: &str, value: f64) -> String {
     let unit = UNITS.iter().find(|(end, _)| name.ends_with(end)).map_or("", |(_, unit)| unit);
+    format!("{}{unit}", rounded(value))
+}
+
+/// To about three digits.
+pub fn rounded(value: f64) -> f64 {
     let scale = match value {
         ..10.0 => 100.0,
         10.0..100.0 => 10.0,
         _ => 1.0,
     };
-    format!("{}{unit}", (value * scale).round() / scale)
+    (value * scale).round() / scale
 }
 
 impl Sheet {
@@ -142,6 +154,10 @@ impl Sheet {
         if let Some(poll) = polls.iter().find(|poll| poll.sidelined > 0.0) {
             self.enter("sidelined_after_s", (poll.at_s - sick.start.as_secs_f64()).max(0.0));
         }
+        let most = polls.iter().map(|poll| poll.sidelined).fold(1.0, f64::max);
+        if let Some(poll) = polls.iter().find(|poll| poll.sidelined == most) {
+            self.enter("all_sidelined_s", (poll.at_s - sick.start.as_secs_f64()).max(0.0));
+        }
         // A member that lags for a moment later on has nothing to do with the last action.
         let afterwards = since(polls, last_step);
         let unclean = afterwards.iter().position(|poll| !poll.is_clean()).unwrap_or(0);
@@ -152,9 +168,7 @@ impl Sheet {
 
     /// The figures of a repair that began after `onset`.
     pub fn enter_repair(&mut self, polls: &[Poll], onset: Duration, ending: Ending) {
-        let polls = since(polls, onset);
-        let idle = polls.iter().take_while(|it| it.bytes_copied <= polls[0].bytes_copied).count();
-        let [first, copying @ ..] = &polls[idle.saturating_sub(1)..] else { return };
+        let [first, copying @ ..] = copying(polls, onset) else { return };
         let end = copying.iter().find(|poll| ending.is_reached(poll));
         let Some(last) = end.or(copying.last()) else { return };
         let seconds = last.at_s - first.at_s;

@@ -5,21 +5,19 @@ use std::time::Duration;
 use super::figures::{MIB, Sheet};
 use super::incident::{Flood, Requests};
 use super::setup::Volumes;
-use crate::bench::{self, Fleet, Pace, REQUESTS, Record, Workload};
+use crate::bench::{self, Fleet, Kind, Pace, REQUESTS, Record, Workload};
+use crate::cluster::Cluster;
 
 /// Once the tenants have stopped, a closed loop gets this long to speed up, and is then timed alone.
 const SETTLING: Duration = Duration::from_secs(3);
 const ALONE: Duration = Duration::from_secs(5);
 
 impl Flood {
-    /// The volumes that it is sent to.
-    pub(super) fn volumes(&self) -> Volumes<'static> {
-        Volumes {
-            prefix: "flood",
-            count: self.volumes,
-            mib: self.volume_mib,
-            gateway: self.gateway,
-        }
+    /// Makes the volumes that it is sent to.
+    pub(super) fn create(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
+        let Self { volumes: count, volume_mib: mib, gateway, .. } = *self;
+        let volumes = Volumes { prefix: "flood", count, mib, gateway };
+        if self.boots { volumes.create_clones(cluster) } else { volumes.create(cluster) }
     }
 
     /// For how much of an incident's `duration` it is timed.
@@ -34,9 +32,12 @@ impl Flood {
         duration: Duration,
         peak: Option<f64>,
     ) -> Result<Record, bench::Error> {
+        let bursts = self.bursts_per_second.map(|it| it * (self.volumes * self.depth) as f64);
         let (pace, end) = match self.peak_share.zip(peak) {
             Some((share, peak)) => (Pace::Rate(share * peak), self.timed(duration)),
-            None => (Pace::Depth(self.depth), duration + SETTLING + ALONE),
+            None => {
+                (bursts.map_or(Pace::Depth(self.depth), Pace::Rate), duration + SETTLING + ALONE)
+            }
         };
         fleet.allow_backlog(duration);
         let usual = Workload::default();
@@ -49,6 +50,8 @@ impl Flood {
             },
             trims: self.requests == Requests::Trims,
             sizes: vec![(self.request_kib << 10, 1)],
+            batch: if bursts.is_some() { self.depth } else { 1 },
+            sequential: self.boots,
             volume_skew: 0.0,
             ..usual
         };
@@ -73,6 +76,13 @@ impl Flood {
         sheet.enter("flood_mib_s", shared * f64::from(self.request_kib << 10) / MIB);
         sheet.enter("flood_kept_pct", 100.0 * shared / alone);
         let window = Duration::ZERO..duration;
+        if self.bursts_per_second.is_some() {
+            // Bursts come at their own rate whatever happens, so it is their speed that they keep.
+            let ms = |window| record.figures(&[Kind::Batch], &window).p50_ms;
+            let (shared, alone) = (ms(window.clone()), ms(duration + SETTLING..record.duration));
+            sheet.enter("burst_ms", shared);
+            sheet.enter("flood_kept_pct", 100.0 * alone / shared);
+        }
         sheet.enter("flood_longest_ms", record.figures(REQUESTS, &window).max_ms);
         let counts = record.volumes.iter().map(|(_, it)| it.due_in(REQUESTS, &window).count());
         if let (Some(least), Some(most)) = (counts.clone().min(), counts.max()) {

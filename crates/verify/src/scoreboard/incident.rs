@@ -38,6 +38,11 @@ pub struct Incident {
     pub volumes: usize,
     /// Leaves them empty instead, so that most writes are the first to their place.
     pub unfilled: bool,
+    /// How many groups are big. A tenant uses the first, whose members faults can name as
+    /// `member-0`, its primary, to `member-2`. The rest also have `member-0`, but neither of the others.
+    pub big_groups: usize,
+    /// How much cold data each of those holds.
+    pub big_group_mib: u64,
     /// Uses the injector beneath each store, for a fleet that is too large to have a FUSE server
     /// for each disk. Its faults then do not come from outside, and end only if an action heals them.
     pub built_in_injector: bool,
@@ -60,6 +65,8 @@ pub struct Incident {
     pub before: Vec<String>,
     /// Actions with their times from the onset.
     pub faults: Vec<Line>,
+    /// Actions that are taken once the figures are in, so that requests which still wait are answered.
+    pub after: Vec<String>,
     /// Short stalls that strike at random from the onset on.
     pub stalls: Option<Stalls>,
     /// The nodes that deserve blame, with commas between.
@@ -77,6 +84,8 @@ pub enum Hardware {
     /// Disks in memory, and loopback
     #[default]
     Memory,
+    /// Disks that take 0.5 ms for every operation
+    Ssd,
     /// Disks of 200 MiB/s and 20,000 operations a second
     Limited,
     /// Files on this machine's own disk, in /var/tmp
@@ -98,6 +107,8 @@ pub enum Ending {
     Repaired,
     /// Data has been copied, and no group has only one copy any more.
     TwoCopies,
+    /// The last action has been taken, and every group is clean again.
+    Clean,
     /// A scrub that starts at the onset has finished.
     Scrubbed,
 }
@@ -110,6 +121,8 @@ pub struct Load {
     pub rate: f64,
     /// Takes the place of `rate`: a share of the peak, which is measured first.
     pub peak_share: Option<f64>,
+    /// The share of the load that is offered before the onset.
+    pub rises_from: f64,
     /// For a tenth of the time, each volume runs at this multiple of its rate when calm.
     pub bursts: f64,
     /// Whether sizes range from a sector to 256 KiB. Otherwise all are 4 KiB.
@@ -129,6 +142,10 @@ pub struct Flood {
     /// Makes it an open loop, at this multiple of the peak that `depth` gives. That lasts for the
     /// first two fifths of the incident, which leaves time to work off its backlog.
     pub peak_share: Option<f64>,
+    /// Makes it an open loop, in which each volume gets `depth` writes at once, this often.
+    pub bursts_per_second: Option<f64>,
+    /// The volumes are clones of one image, and each is gone through from its start.
+    pub boots: bool,
     /// The tenants are on gateway 0.
     pub gateway: usize,
 }
@@ -167,6 +184,8 @@ impl Default for Incident {
             volume_mib: 128,
             volumes: 16,
             unfilled: false,
+            big_groups: 0,
+            big_group_mib: 2048,
             built_in_injector: false,
             full_disks_gb: None,
             monitor_disks: false,
@@ -177,6 +196,7 @@ impl Default for Incident {
             flood: None,
             before: Vec::new(),
             faults: Vec::new(),
+            after: Vec::new(),
             stalls: None,
             sick: String::new(),
             count_all_groups: false,
@@ -187,7 +207,7 @@ impl Default for Incident {
 
 impl Default for Load {
     fn default() -> Self {
-        Self { rate: 4000.0, peak_share: None, bursts: 1.0, mixed_sizes: false }
+        Self { rate: 4000.0, peak_share: None, rises_from: 1.0, bursts: 1.0, mixed_sizes: false }
     }
 }
 
@@ -200,6 +220,8 @@ impl Default for Flood {
             request_kib: 4,
             depth: 128,
             peak_share: None,
+            bursts_per_second: None,
+            boots: false,
             gateway: 0,
         }
     }
@@ -209,7 +231,7 @@ impl Ending {
     /// Whether the copying that it waits for is done.
     pub(super) fn is_reached(self, poll: &Poll) -> bool {
         match self {
-            Self::Repaired => poll.is_clean(),
+            Self::Repaired | Self::Clean => poll.is_clean(),
             Self::TwoCopies => poll.one_copy == 0.0,
             Self::OnTime | Self::Scrubbed => false,
         }

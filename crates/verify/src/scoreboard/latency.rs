@@ -33,11 +33,13 @@ impl Latencies<'_> {
         sheet.enter("longest_ms", during.max_ms);
         sheet.enter("extra_wait_ms", (during.max_ms - before.max_ms).max(0.0));
 
-        let baselines = self.volumes_p99(healthy);
-        let worst_volume = |window: &Range<Duration>| {
-            let pairs = self.volumes_p99(window).into_iter().zip(&baselines);
-            pairs.map(|(during, before)| during / before).fold(0.0, f64::max)
+        let baselines = self.volumes(healthy);
+        let worst_by = |window: &Range<Duration>, figure: fn(&Figures) -> f64| {
+            let pairs = self.volumes(window).into_iter().zip(&baselines);
+            pairs.map(|(during, before)| figure(&during) / figure(before)).fold(0.0, f64::max)
         };
+        let worst_volume = |window: &Range<Duration>| worst_by(window, |it| it.p99_ms);
+        sheet.enter("volume_p999_x", worst_by(sick, |it| it.p999_ms));
         sheet.enter("volume_p99_x", worst_volume(sick));
         sheet.enter("window_p99_x", windows(sick).map(|it| worst_volume(&it)).fold(0.0, f64::max));
 
@@ -48,6 +50,13 @@ impl Latencies<'_> {
         if !apart.is_empty() {
             sheet.enter("two_sick_slow_s", slow_seconds(&apart, &before).len() as f64);
             sheet.enter("two_sick_longest_ms", Figures::of(apart.into_iter()).max_ms);
+            let others_p99 = |window| {
+                let traces = self.record.volumes.iter().map(|(_, trace)| trace);
+                let others = traces.filter(|it| it.due_in(&[Kind::Apart], sick).next().is_none());
+                let samples = others.flat_map(|trace| trace.due_in(REQUESTS, window));
+                Figures::of(samples.filter(|it| (self.counts)(*it))).p99_ms
+            };
+            sheet.enter("others_p99_x", others_p99(sick) / others_p99(healthy));
         }
     }
 
@@ -67,7 +76,7 @@ impl Latencies<'_> {
         Figures::of(self.samples(kinds, window))
     }
 
-    fn volumes_p99(&self, window: &Range<Duration>) -> Vec<f64> {
+    fn volumes(&self, window: &Range<Duration>) -> Vec<Figures> {
         let counted = |it: &Sample| (self.counts)(*it);
         let traces = self.record.volumes.iter().map(|(_, trace)| trace);
         let volumes: Vec<Vec<_>> =
@@ -75,7 +84,7 @@ impl Latencies<'_> {
         let is_small = |samples: &&Vec<Sample>| samples.len() < MIN_REQUESTS;
         let pool = Figures::of(volumes.iter().filter(is_small).flatten().copied());
         let figures = |it| if is_small(&it) { pool } else { Figures::of(it.iter().copied()) };
-        volumes.iter().map(|samples| figures(samples).p99_ms).collect()
+        volumes.iter().map(figures).collect()
     }
 }
 

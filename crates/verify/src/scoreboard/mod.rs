@@ -4,6 +4,7 @@
 //! program. Its faults all come from outside the daemons: FUSE disks, signals and the firewall.
 //! A run yields figures, which are what results files keep, and targets are judged from those.
 
+mod destinations;
 mod figures;
 mod flood;
 mod freeze;

@@ -11,6 +11,7 @@ use anyhow::Context;
 use serde_json::json;
 
 use super::Run;
+use super::destinations::Fillings;
 use super::figures::{MIB, Sheet, counts, increases};
 use super::freeze::Freezes;
 use super::incident::{Ending, Incident, Requests};
@@ -18,8 +19,11 @@ use super::latency::Latencies;
 use super::script::{Names, Script};
 use super::setup::{self, Volumes};
 use super::watch::{self, Poll, Watch};
-use crate::bench::{Census, Control, Fleet, Meter, Observed, REQUESTS, Record, Report, Sample};
-use crate::cluster::{self, Cluster, DelayLine, Status, Usage};
+use crate::bench::{
+    Census, Control, Fleet, Kind, Meter, Observed, REQUESTS, Record, Report, Sample,
+};
+use crate::big_groups::BigGroups;
+use crate::cluster::{self, Action, Cluster, DelayLine, Status, Usage};
 
 const WARM_UP: Duration = Duration::from_secs(2);
 /// How many requests each volume has in flight while the tenants' peak is measured.
@@ -40,6 +44,8 @@ pub struct Settings {
     pub duration: Option<Duration>,
     /// Decides the load and the random stalls.
     pub seed: u64,
+    /// Takes the place of the peak that would be measured, so that two builds get the same load.
+    pub peak: Option<f64>,
 }
 
 /// Plays the incident on a cluster of its own, and leaves its report and logs in `folder`.
@@ -60,6 +66,8 @@ struct Play<'a> {
     cluster: &'a Cluster,
     incident: &'a Incident,
     script: Script,
+    after: Vec<Action>,
+    big: BigGroups,
     sick: Vec<String>,
     peak: Option<f64>,
     seed: u64,
@@ -77,6 +85,9 @@ struct Fleets {
 struct Notes {
     polls: Vec<Poll>,
     freezes: Option<Freezes>,
+    fillings: Fillings,
+    /// The nodes that were given a big group, once for each.
+    destinations: Vec<String>,
     /// When each step of the script was taken.
     step_times: Vec<Duration>,
     /// How long the slowest of them took.
@@ -98,7 +109,7 @@ impl<'a> Play<'a> {
         } else {
             volumes.create(cluster)?
         };
-        let flood = incident.flood.map(|flood| flood.volumes().create(cluster)).transpose()?;
+        let flood = incident.flood.map(|flood| flood.create(cluster)).transpose()?;
         if let Some(gb) = incident.full_disks_gb {
             setup::fill_indexes(cluster, gb)?;
         }
@@ -106,7 +117,11 @@ impl<'a> Play<'a> {
         if incident.disks.is_empty() {
             cluster.wait_healthy(PATIENCE)?;
         }
-        let names = Names::of(cluster)?;
+        let (big, members) = volumes.enlarge(cluster, incident)?;
+        let settle = || members.first().map(|_| cluster.wait_healthy(PATIENCE)).transpose();
+        settle()?;
+        let mut names = Names::of(cluster)?;
+        names.add_members(members.clone());
         let sick = names.resolve(&incident.sick);
         if sick.len() > 1 && !incident.count_all_groups {
             volumes.set_apart(cluster, &mut tenants, &sick)?;
@@ -118,18 +133,35 @@ impl<'a> Play<'a> {
         let open_flood = incident.flood.filter(|flood| flood.peak_share.is_some());
         let depth =
             open_flood.map(|flood| flood.depth).or(incident.load.peak_share.and(Some(PEAK_DEPTH)));
-        let peak = depth.map(|depth| setup::measure_peak(&mut tenants, depth)).transpose()?;
+        let peak = depth.map(|depth| match settings.peak {
+            Some(given) => Ok(given),
+            None => setup::measure_peak(&mut tenants, depth),
+        });
+        let peak = peak.transpose()?;
+        settle()?;
         tenants.use_threads(incident.load.threads());
         let (seed, onset) = (settings.seed, WARM_UP + settings.healthy);
         let duration = settings.duration.unwrap_or(incident.duration());
         let script = Script::new(incident, &names, duration, seed)?;
-        let play =
-            Self { cluster, incident, script, sick, peak, seed, onset, duration, _delay_line };
+        let after = incident.after.iter().map(|it| names.action(it)).collect::<Result<_, _>>()?;
+        let play = Self {
+            cluster,
+            incident,
+            script,
+            after,
+            big,
+            sick,
+            peak,
+            seed,
+            onset,
+            duration,
+            _delay_line,
+        };
         Ok((play, Fleets { tenants, flood }))
     }
 
     fn run(&self, mut fleets: Fleets, folder: &Path) -> anyhow::Result<Run> {
-        let workload = self.incident.load.workload(self.peak, self.seed);
+        let workload = self.incident.load.workload(self.peak, self.onset, self.seed);
         let (before, retries) = (self.status()?, watch::retries(self.cluster));
         let (record, notes, after, flooded) = thread::scope(|scope| {
             let flood = self.incident.flood.zip(fleets.flood.as_mut()).map(|(flood, fleet)| {
@@ -161,6 +193,7 @@ impl<'a> Play<'a> {
         for check in flooded.into_iter().chain(self.read_back(&mut fleets)?) {
             report.add_failures(&check);
         }
+        self.big.read_back(self.cluster)?;
         let crashed = self.crashed()?;
         run.figures.enter("failures", report.tally.failures() as f64 + crashed.len() as f64);
         report.complaints.extend(crashed.iter().map(|name| format!("{name} has crashed")));
@@ -172,13 +205,23 @@ impl<'a> Play<'a> {
     /// Runs the script, with the probes beside it.
     fn observe(&self, control: &Control) -> anyhow::Result<Notes> {
         let (watch, over) = (Watch::default(), AtomicBool::new(false));
-        let notes = thread::scope(|scope| {
+        let homes = self.big.homes(self.cluster)?;
+        let rebuilds = !homes.is_empty() && self.incident.ends == Ending::Repaired;
+        let mut notes = thread::scope(|scope| {
+            let fillings =
+                rebuilds.then(|| scope.spawn(|| Fillings::watch(self.cluster, control, &over)));
             scope.spawn(|| watch.run(self.cluster, control, &over));
             let probe = scope.spawn(|| Freezes::probe(control, &over));
             let notes = self.conduct(scope, control, &watch);
             over.store(true, Relaxed);
-            anyhow::Ok(Notes { freezes: join(probe), ..notes? })
+            let fillings = fillings.map(join).unwrap_or_default();
+            anyhow::Ok(Notes { freezes: join(probe), fillings, ..notes? })
         })?;
+        if rebuilds {
+            for (now, before) in self.big.homes(self.cluster)?.into_iter().zip(homes) {
+                notes.destinations.extend(now.into_iter().filter(|node| !before.contains(node)));
+            }
+        }
         Ok(Notes { polls: watch.finish(), ..notes })
     }
 
@@ -194,7 +237,9 @@ impl<'a> Play<'a> {
         let at_onset = usage();
         control.sleep_until(self.onset);
         let scrub = (self.incident.ends == Ending::Scrubbed).then(|| scope.spawn(|| self.scrub()));
+        let last_step = self.onset + self.script.steps.last().map_or(Duration::ZERO, |it| it.0);
         let has_ended = || match self.incident.ends {
+            Ending::Clean if control.elapsed() < last_step + 10 * NAP => false,
             Ending::Scrubbed => scrub.as_ref().is_some_and(ScopedJoinHandle::is_finished),
             ending => watch.has_reached(ending, self.onset),
         };
@@ -217,7 +262,8 @@ impl<'a> Play<'a> {
         control.stop();
         let usage = [at_onset, usage()];
         let scrub = scrub.and_then(join);
-        Ok(Notes { polls: Vec::new(), freezes: None, step_times, slowest_step, scrub, usage })
+        let (polls, freezes, fillings, destinations) = Default::default();
+        Ok(Notes { polls, freezes, fillings, destinations, step_times, slowest_step, scrub, usage })
     }
 
     /// How long a scrub took, if it ended within the incident and found nothing.
@@ -238,6 +284,8 @@ impl<'a> Play<'a> {
         figures.enter("seconds", length.as_secs_f64());
         figures.enter("peak_per_s", self.peak.unwrap_or(f64::NAN));
         let due = record.figures(REQUESTS, &sick).count;
+        let apart = record.figures(&[Kind::Apart], &sick).count;
+        figures.enter("offered_per_s", (due + apart) as f64 / length.as_secs_f64());
         figures.enter("served_pct", 100.0 * record.answered_in(&sick) as f64 / due as f64);
         Latencies { record, counts: &|_| true }.enter(&mut figures, &healthy, &sick);
         let mut without_freezes = Sheet::default();
@@ -259,6 +307,7 @@ impl<'a> Play<'a> {
         figures.enter_stalls(&self.script.stalls, self.incident.nodes, length);
         if let ending @ (Ending::Repaired | Ending::TwoCopies) = self.incident.ends {
             figures.enter_repair(&notes.polls, self.onset, ending);
+            self.enter_big_repair(&mut figures, notes);
         }
         figures.enter("action_s", notes.slowest_step.map_or(f64::NAN, |it| it.as_secs_f64()));
         figures.enter("scrub_s", notes.scrub.map_or(f64::NAN, |it| it.as_secs_f64()));
@@ -271,6 +320,20 @@ impl<'a> Play<'a> {
             lagged: increases(before, after, |node| node.times_lagging),
             sidelined: counts(&after.nodes, |node| node.times_sidelined),
         }
+    }
+
+    fn enter_big_repair(&self, figures: &mut Sheet, notes: &Notes) {
+        let mib = self.incident.big_group_mib as f64;
+        if self.incident.ends == Ending::TwoCopies && self.incident.big_groups > 0 {
+            let stalled_ms = figures.get("repair_s").and(figures.get("two_sick_longest_ms"));
+            figures.enter("last_copy_mib_s", stalled_ms.map_or(f64::NAN, |ms| 1e3 * mib / ms));
+        }
+        let Some(start) = watch::copying(&notes.polls, self.onset).first() else { return };
+        let rates = notes.destinations.iter().filter_map(|node| {
+            let groups = notes.destinations.iter().filter(|it| *it == node).count();
+            notes.fillings.rate(node, start.at_s, groups as f64 * mib * MIB)
+        });
+        figures.enter("destination_mib_s", rates.fold(f64::NAN, f64::min));
     }
 
     /// `retries` is the gateways' count from before the run.
@@ -356,7 +419,8 @@ impl<'a> Play<'a> {
     fn heal(&self) -> anyhow::Result<()> {
         self.cluster.release_disks();
         self.cluster.everyone().iter().try_for_each(|name| self.cluster.resume(name))?;
-        Ok(self.cluster.heal_links()?)
+        self.cluster.heal_links()?;
+        Ok(self.after.iter().try_for_each(|action| action.perform(Some(self.cluster)))?)
     }
 
     /// So that the check of every byte is soon over.

@@ -9,8 +9,19 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::figures::{FIGURES, Sheet, is_figure};
-use super::{Catalogue, Judgement};
+use super::figures::{FIGURES, Sheet, is_figure, rounded};
+use super::{Catalogue, Incident, Judgement};
+
+/// The figures that a [brief](Run::brief) gives beside those that have a target.
+const CONTEXT: [&str; 7] = [
+    "offered_per_s",
+    "healthy_p99_ms",
+    "p99_ms",
+    "longest_ms",
+    "lagged",
+    "repair_mib_s",
+    "burst_ms",
+];
 
 /// What a results file holds.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -81,6 +92,18 @@ impl Results {
 }
 
 impl Run {
+    /// One line, with each figure beside its target. A miss has a `!`, and a met target of none is left out.
+    pub fn brief(&self, incident: &Incident) -> String {
+        let alone = Results { runs: vec![self.clone()], ..Results::default() };
+        let judged = incident.targets.iter().filter_map(|it| it.brief(&self.incident, &alone));
+        let has_target = |name| incident.targets.iter().any(|it| it.figure() == name);
+        let context = CONTEXT.into_iter().filter(|name| !has_target(*name));
+        let context = context.filter_map(|it| Some(format!("{it}={}", rounded(self.figure(it)?))));
+        let [judged, context] =
+            [Vec::from_iter(judged), Vec::from_iter(context)].map(|it| it.join(" "));
+        format!("{}: {judged} | {context}", self.incident)
+    }
+
     /// Counting every request.
     pub fn figure(&self, name: &str) -> Option<f64> {
         self.figures.get(name)

@@ -87,6 +87,11 @@ impl Names {
         Ok(Self { nodes: cluster.names("node"), aliases })
     }
 
+    /// Calls these `member-0` and so on.
+    pub fn add_members(&mut self, members: Vec<String>) {
+        self.aliases.extend((0..).map(|place| format!("member-{place}")).zip(members));
+    }
+
     /// The processes in a list with commas.
     pub fn resolve(&self, list: &str) -> Vec<String> {
         let resolve = |word: &str| {

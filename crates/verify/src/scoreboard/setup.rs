@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use super::incident::{Hardware, Incident, Load};
 use super::play::Settings;
 use crate::bench::{CHUNK, Fleet, Layout, Pace, Workload};
+use crate::big_groups::BigGroups;
 use crate::cluster::{Cluster, DelayLine, Injector, Options};
 use crate::nbd::{Command, Connection};
 use crate::pattern::BLOCK;
@@ -37,11 +38,14 @@ const FEW_THREADS_RATE: f64 = 20_000.0;
 /// Starts the incident's cluster.
 pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster> {
     let flooded = incident.flood.map_or(0, |flood| flood.volumes as u64 * flood.volume_mib);
+    let big = incident.big_groups as u64 * incident.big_group_mib * MIB;
     let mut stored = 3 * (incident.volumes as u64 * incident.volume_mib + flooded) * MIB;
+    let fullest = stored / incident.nodes as u64 + big;
+    stored += 3 * big;
     let mut options = Options {
         nodes: incident.nodes,
         gateways: incident.flood.map_or(0, |flood| flood.gateway) + 1,
-        disk_size: (2 * stored / incident.nodes as u64).next_multiple_of(CHUNK).max(MIN_DISK_SIZE),
+        disk_size: (2 * fullest).next_multiple_of(CHUNK).max(MIN_DISK_SIZE),
         injector: if incident.built_in_injector {
             Injector::BuiltIn
         } else {
@@ -61,7 +65,7 @@ pub fn start(incident: &Incident, settings: &Settings) -> anyhow::Result<Cluster
         options.scratch = "/var/tmp".into();
     } else {
         // A rebuild adds one node's share.
-        let (needed, free) = (stored + stored / incident.nodes as u64, available_memory()?);
+        let (needed, free) = (stored + stored / incident.nodes as u64 + big, available_memory()?);
         let gib = |bytes: u64| bytes >> 30;
         ensure!(
             needed < free,
@@ -143,8 +147,51 @@ impl Volumes<'_> {
     }
 
     pub fn create_empty(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
+        self.make(cluster, &format!("volume create --size {}M", self.mib))
+    }
+
+    /// Fills an image, and makes them as its clones.
+    pub fn create_clones(&self, cluster: &Cluster) -> anyhow::Result<Fleet> {
+        let image = Volumes { prefix: "image", count: 1, ..*self }.create(cluster)?;
+        cluster.run("snapshot create image-0@golden")?;
+        let mut fleet = self.make(cluster, "volume clone image-0@golden")?;
+        fleet.inherit(&image);
+        Ok(fleet)
+    }
+
+    /// Fills an incident's big groups, and returns them with the members of the first.
+    pub fn enlarge(
+        &self,
+        cluster: &Cluster,
+        incident: &Incident,
+    ) -> anyhow::Result<(BigGroups, Vec<String>)> {
+        if incident.big_groups == 0 {
+            return Ok(Default::default());
+        }
+        // A tenant of middling weight, since the busiest would make all figures its own.
+        let first = cluster.locate(&self.name(self.count / 8), 0)?;
+        let (mut groups, mut places) = (vec![first.group], self.places().into_iter());
+        while groups.len() < incident.big_groups {
+            let (volume, chunk) = places.next().context("too few groups can be made big")?;
+            let other = cluster.locate(&self.name(volume), chunk * CHUNK)?;
+            let shared = first.acting.iter().filter(|node| other.acting.contains(node));
+            if shared.eq(&first.acting[..1]) && !groups.contains(&other.group) {
+                groups.push(other.group);
+            }
+        }
+        Ok((BigGroups::fill(cluster, &groups, incident.big_group_mib * MIB)?, first.acting))
+    }
+
+    /// Every volume's number with each of its chunks'.
+    fn places(&self) -> Vec<(usize, u64)> {
+        let chunks = |volume| (0..self.mib * MIB / CHUNK).map(move |chunk| (volume, chunk));
+        (0..self.count).flat_map(chunks).collect()
+    }
+
+    /// Gives `command` their names, and opens them.
+    fn make(&self, cluster: &Cluster, command: &str) -> anyhow::Result<Fleet> {
         let names: Vec<_> = (0..self.count).map(|volume| self.name(volume)).collect();
-        cluster.run(&format!("volume create {} --size {}M", names.join(" "), self.mib))?;
+        cluster.run(&format!("{command} {}", names.join(" ")))?;
         let uris: Vec<_> = names.iter().map(|name| cluster.uri(self.gateway, name)).collect();
         Ok(Fleet::open(&uris, Layout { threads: MANY_THREADS, ..Layout::default() })?)
     }
@@ -156,8 +203,7 @@ impl Volumes<'_> {
         fleet: &mut Fleet,
         sick: &[String],
     ) -> anyhow::Result<()> {
-        let chunks = |volume| (0..self.mib * MIB / CHUNK).map(move |chunk| (volume, chunk));
-        let places: Vec<_> = (0..self.count).flat_map(chunks).collect();
+        let places = self.places();
         let locate =
             |(volume, chunk): &(usize, u64)| cluster.acting(&self.name(*volume), chunk * CHUNK);
         let acting_sets = crate::in_parallel(&places, MANY_THREADS, locate);
@@ -175,6 +221,7 @@ impl Hardware {
     pub(super) fn impose(self, cluster: &Cluster) -> anyhow::Result<Option<DelayLine>> {
         match self {
             Self::Memory | Self::RealDisk | Self::SlowDisks => {}
+            Self::Ssd => cluster.set_latency(0.5)?,
             Self::Limited => {
                 for node in cluster.names("node") {
                     cluster.disk_fault(&node, "limit 200 20000")?;
@@ -188,11 +235,12 @@ impl Hardware {
 
 impl Load {
     /// `peak` is the cluster's, if it was measured.
-    pub(super) fn workload(&self, peak: Option<f64>, seed: u64) -> Workload {
+    pub(super) fn workload(&self, peak: Option<f64>, onset: Duration, seed: u64) -> Workload {
         let rate = self.peak_share.zip(peak).map_or(self.rate, |(share, peak)| share * peak);
         let usual = Workload::default();
         let sizes = if self.mixed_sizes { MIXED_SIZES.into() } else { usual.sizes.clone() };
-        Workload { pace: Pace::Rate(rate), sizes, burst_factor: self.bursts, seed, ..usual }
+        let lull = Some((onset.as_secs_f64(), self.rises_from)).filter(|it| it.1 != 1.0);
+        Workload { pace: Pace::Rate(rate), sizes, burst_factor: self.bursts, lull, seed, ..usual }
     }
 
     /// How many threads the generator needs.

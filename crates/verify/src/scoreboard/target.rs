@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::figures::{is_figure, with_unit};
+use super::figures::{is_figure, rounded, with_unit};
 use super::{Results, Run};
 
 /// `FIGURE <= BOUND` or `FIGURE >= BOUND`. The bound is a number, which may be followed by
@@ -91,12 +91,17 @@ impl TryFrom<String> for Target {
 
 impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let side = match self.side {
-            Side::AtMost => "<=",
-            Side::AtLeast => ">=",
-        };
-        write!(f, "{} {side} {}", self.figure, self.factor)?;
+        write!(f, "{} {} {}", self.figure, self.side, self.factor)?;
         self.reference.iter().try_for_each(|(source, name)| write!(f, " * {source}.{name}"))
+    }
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::AtMost => "<=",
+            Self::AtLeast => ">=",
+        })
     }
 }
 
@@ -168,6 +173,18 @@ impl Target {
             worst_without_freezes: worst_by(Run::figure_without_freezes),
             verdict,
         }
+    }
+
+    /// Such as `p99_x=2.5(<=2)!`, where the `!` marks a miss. A target of none shows only if missed.
+    pub(super) fn brief(&self, incident: &str, results: &Results) -> Option<String> {
+        let Judgement { bound, worst, verdict, .. } = self.judge(incident, results, None);
+        if bound == Some(0.0) && verdict == Verdict::Met {
+            return None;
+        }
+        let bound = self.to_string()[self.figure.len()..].replace(' ', "");
+        let value = worst.map_or("none".into(), |it| rounded(it).to_string());
+        let mark = if verdict == Verdict::Missed { "!" } else { "" };
+        Some(format!("{}={value}({bound}){mark}", self.figure))
     }
 
     fn worse(&self, one: f64, other: f64) -> f64 {

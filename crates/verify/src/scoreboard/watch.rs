@@ -55,13 +55,13 @@ impl Watch {
         }
     }
 
-    /// Whether data has been copied since `onset`, and `ending` has come.
+    /// Whether `ending` has come, after a time since `onset` at which it had not.
     pub fn has_reached(&self, ending: Ending, onset: Duration) -> bool {
         let polls = self.0.lock().expect("not poisoned");
-        match since(&polls, onset) {
-            [first, .., last] => ending.is_reached(last) && last.bytes_copied > first.bytes_copied,
-            _ => false,
-        }
+        let polls @ [first, .., last] = since(&polls, onset) else { return false };
+        ending.is_reached(last)
+            && !polls.iter().all(|poll| ending.is_reached(poll))
+            && (ending == Ending::Clean || last.bytes_copied > first.bytes_copied)
     }
 
     /// Every poll.
@@ -73,6 +73,13 @@ impl Watch {
 /// The polls after `time`, and the last one before it.
 pub fn since(polls: &[Poll], time: Duration) -> &[Poll] {
     &polls[polls.partition_point(|poll| poll.at_s < time.as_secs_f64()).saturating_sub(1)..]
+}
+
+/// The polls from the last one before data was copied after `onset`.
+pub fn copying(polls: &[Poll], onset: Duration) -> &[Poll] {
+    let polls = since(polls, onset);
+    let idle = polls.iter().take_while(|it| it.bytes_copied <= polls[0].bytes_copied).count();
+    &polls[idle.saturating_sub(1)..]
 }
 
 impl Poll {
