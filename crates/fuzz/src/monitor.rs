@@ -100,8 +100,8 @@ impl Rig {
         for _ in 0..steps {
             self.now = self.now + STEP;
             self.monitor.advance(self.now);
-            if let Some(job) = self.monitor.poll_job() {
-                self.monitor.handle_finished(job.run());
+            if let Some(job) = self.monitor.poll_job(self.now) {
+                self.monitor.handle_finished(self.now, job.run());
             }
             if let Some(save) = self.monitor.poll_save(self.now) {
                 assert!(save.entries.iter().all(|(_, entry)| entry.len() <= MAX_RECORD));

@@ -19,6 +19,8 @@ mod leader;
 mod monitor;
 #[cfg(test)]
 mod pinned;
+mod planner;
+mod reports;
 mod seekers;
 mod shadow;
 mod share;

@@ -124,13 +124,23 @@ impl Monitor {
 
     /// The next long job, to be run in another thread. No other is offered until
     /// [`Monitor::handle_finished`].
-    pub fn poll_job(&mut self) -> Option<Job> {
+    pub fn poll_job(&mut self, now: Time) -> Option<Job> {
         self.shadow.retain_backups(|key| self.forwarder.awaits(key));
-        self.may_fold().then(|| self.shadow.poll_job(&self.consensus))?
+        if !self.may_fold() || !self.shadow.is_free() {
+            return None;
+        }
+        self.shadow.poll_fold(&self.consensus).or_else(|| {
+            let mut errand = None;
+            self.lead(now, |leader, world| errand = leader.poll_errand(world));
+            self.shadow.poll_job(&self.consensus, errand)
+        })
     }
 
     /// The last job has been run.
-    pub fn handle_finished(&mut self, finished: Finished) {
+    pub fn handle_finished(&mut self, now: Time, mut finished: Finished) {
+        if let Some((planner, found)) = finished.found.take() {
+            self.lead(now, |leader, world| leader.handle_findings(world, planner, found));
+        }
         for (key, backup) in self.shadow.finish(finished, &mut self.consensus) {
             self.forwarder.answer(key, Ok(Reply::Backup(backup)));
         }
@@ -227,6 +237,7 @@ impl Monitor {
             match committed {
                 Committed::Snapshot(bytes) => {
                     self.applier.load(&mut self.state, &bytes);
+                    self.shadow.start_over();
                     self.history = History::new(&self.state);
                 }
                 Committed::Entry(bytes) => {
@@ -398,7 +409,7 @@ impl Monitor {
             AdminMessage::Working(key) => self.forwarder.extend(now, key),
             AdminMessage::Answer(key, Ok(Reply::BackupDue { index })) => {
                 // One that is behind the leader gives up in the usual time, so that another is asked.
-                if Some(self.shadow.want_backup(key, index)) <= self.consensus.settled() {
+                if self.shadow.want_backup(key, index) <= self.consensus.applied() {
                     self.forwarder.extend(now, key);
                 }
             }

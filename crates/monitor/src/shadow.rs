@@ -1,8 +1,9 @@
-//! Encoding a large state without holding up Raft's heartbeats.
+//! A second copy of the state, for work that would hold up the sequencer.
 //!
 //! A snapshot of the log and a backup each encode the whole state, which with millions of snapshots
 //! takes longer than an election's timeout. So would a clone of it. Instead a second copy follows the
-//! log, and the driver works on that in another thread, one [`Job`] at a time.
+//! log, and the driver works on that in another thread, one [`Job`] at a time. While the monitor leads,
+//! the [planner](crate::planner) takes its turns there too.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use crate::admin::Key;
 use crate::applier::Applier;
 use crate::consensus::{Committed, Consensus, Fold, Folded};
+use crate::planner::{Brief, Findings, Planner};
 use crate::state::State;
 
 /// The copy is brought up to date after so many entries, so that a backup never waits for many.
@@ -32,6 +34,7 @@ pub struct Job {
     news: Vec<Committed>,
     fold: Option<Fold>,
     backups: Vec<Key>,
+    errand: Option<(Box<Planner>, Brief)>,
 }
 
 /// What a [`Job`] has made.
@@ -39,6 +42,7 @@ pub struct Finished {
     copy: Box<(Applier, State)>,
     folded: Option<Folded>,
     backups: Vec<(Key, Bytes)>,
+    pub(crate) found: Option<(Box<Planner>, Findings)>,
 }
 
 impl Default for Shadow {
@@ -57,17 +61,44 @@ impl Shadow {
         self.backups.retain(|key, _| is_awaited(*key));
     }
 
-    pub fn poll_job(&mut self, consensus: &Consensus) -> Option<Job> {
-        let index = consensus.settled().filter(|it| *it >= self.index && self.copy.is_some())?;
+    /// The log has been replaced, perhaps by one of another history.
+    pub fn start_over(&mut self) {
+        self.index = 0;
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    /// The copy may be ahead of what this monitor's disk has, and then the fold waits.
+    pub fn poll_fold(&mut self, consensus: &Consensus) -> Option<Job> {
+        let index = consensus.settled().filter(|it| *it >= self.index && consensus.is_large())?;
+        let fold = consensus.due_fold()?;
+        Some(Job { fold: Some(fold), ..self.begin(consensus, index) })
+    }
+
+    pub fn poll_job(
+        &mut self,
+        consensus: &Consensus,
+        errand: Option<(Box<Planner>, Brief)>,
+    ) -> Option<Job> {
+        let index = consensus.applied();
+        let has_backup = self.backups.values().any(|needed| *needed <= index);
+        let is_behind = consensus.is_large() && index >= self.index + MAX_BEHIND;
+        (has_backup || is_behind || errand.is_some())
+            .then(|| Job { errand, ..self.begin(consensus, index) })
+    }
+
+    /// A job that brings the copy to `index`, and makes the backups that need no more.
+    fn begin(&mut self, consensus: &Consensus, index: u64) -> Job {
         let due = self.backups.iter().filter(|(_, needed)| **needed <= index);
-        let backups: Vec<_> = due.map(|(key, _)| *key).collect();
-        let fold = consensus.due_fold().filter(|_| consensus.is_large());
-        let is_behind = consensus.is_large() && index - self.index >= MAX_BEHIND;
-        if backups.is_empty() && fold.is_none() && !is_behind {
-            return None;
+        Job {
+            copy: self.copy.take().expect("one job at a time"),
+            backups: due.map(|(key, _)| *key).collect(),
+            news: consensus.between(std::mem::replace(&mut self.index, index), index),
+            fold: None,
+            errand: None,
         }
-        let news = consensus.settled_after(std::mem::replace(&mut self.index, index));
-        Some(Job { copy: self.copy.take()?, news, fold, backups })
     }
 
     /// Returns the backups that are ready.
@@ -81,7 +112,7 @@ impl Shadow {
 impl Job {
     /// The outcome goes to [`Monitor::handle_finished`](crate::Monitor::handle_finished).
     pub fn run(self) -> Finished {
-        let Self { mut copy, news, fold, backups } = self;
+        let Self { mut copy, news, fold, backups, errand } = self;
         let (applier, state) = &mut *copy;
         for committed in news {
             match committed {
@@ -93,6 +124,10 @@ impl Job {
         let is_wanted = fold.is_some() || !backups.is_empty();
         let bytes = if is_wanted { applier.encode(state) } else { Bytes::new() };
         let backups = backups.into_iter().map(|key| (key, bytes.clone())).collect();
-        Finished { copy, folded: fold.map(|fold| fold.complete(bytes)), backups }
+        let found = errand.map(|(mut planner, brief)| {
+            let findings = planner.run(state, brief);
+            (planner, findings)
+        });
+        Finished { copy, folded: fold.map(|fold| fold.complete(bytes)), backups, found }
     }
 }

@@ -168,7 +168,7 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
 fn spawn_worker(done: Sender<Finished>) -> std::io::Result<mpsc::SyncSender<Job>> {
     let (sender, jobs) = mpsc::sync_channel::<Job>(1);
     let run_all = move || jobs.iter().try_for_each(|job| done.send(job.run()).ok());
-    std::thread::Builder::new().name("shadow".into()).spawn(run_all)?;
+    std::thread::Builder::new().name("planner".into()).spawn(run_all)?;
     Ok(sender)
 }
 
@@ -221,7 +221,7 @@ impl MonitorDaemon {
             self.marker_file.keep(self.monitor.marker());
         }
         while let Some(finished) = self.finished.take() {
-            self.monitor.handle_finished(finished);
+            self.monitor.handle_finished(now, finished);
         }
         while let Some((key, request, reply)) = self.questions.take() {
             self.askers.insert(key, reply);
@@ -234,8 +234,8 @@ impl MonitorDaemon {
         if let Some(save) = self.monitor.poll_save(ballast_runtime::now()) {
             self.saves.send(save).context("the thread that writes the state has ended")?;
         }
-        if let Some(job) = self.monitor.poll_job() {
-            self.jobs.send(job).ok().context("the thread that encodes the state has ended")?;
+        if let Some(job) = self.monitor.poll_job(now) {
+            self.jobs.send(job).ok().context("the planner's thread has ended")?;
         }
         self.reactor.transmit(&mut self.monitor);
         if let Some(founded) = self.unrecorded.take_if(|_| self.monitor.knows_a_leader()) {

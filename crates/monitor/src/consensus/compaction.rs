@@ -27,11 +27,11 @@ impl Consensus {
         (applied >= base && base > 0).then_some(applied)
     }
 
-    /// What leads from the state at `index` to the one that is [settled](Self::settled).
-    pub fn settled_after(&self, index: u64) -> Vec<Committed> {
-        let (log, settled) = (self.raft.store(), self.raft.raft.raft_log.applied);
+    /// What leads from the state at `index` to the one at `last`, which has been given out.
+    pub fn between(&self, index: u64, last: u64) -> Vec<Committed> {
+        let log = self.raft.store();
         let snapshot = (index < log.base()).then(|| Committed::Snapshot(log.state().clone()));
-        let entries = log.after(index).iter().take_while(|it| it.index <= settled);
+        let entries = log.after(index).iter().take_while(|it| it.index <= last);
         let entries =
             entries.filter(|it| it.entry_type == EntryType::EntryNormal && !it.data.is_empty());
         snapshot.into_iter().chain(entries.map(|it| Committed::Entry(it.data.clone()))).collect()

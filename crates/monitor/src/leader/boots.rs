@@ -14,7 +14,7 @@ use postcard::experimental::serialized_size;
 
 use super::World;
 use super::liveness::Liveness;
-use super::progress::Progress;
+use super::marks::Marks;
 use super::transfers::Transfers;
 use super::twins::{Applicant, Twins};
 use crate::state::{Command, State};
@@ -89,7 +89,7 @@ impl Boots {
         &mut self,
         world: &World,
         liveness: &Liveness,
-        progress: &Progress,
+        marks: &Marks,
         commands: &mut Vec<Command>,
     ) {
         let more_are_coming = world.now - self.latest < GATHER.0 && world.now - Time(0) < GATHER.1;
@@ -100,11 +100,11 @@ impl Boots {
         }
         for (node, mut boot) in std::mem::take(&mut self.believed) {
             // A whole cluster that has been restored from a copy is behind its markers, and must come up.
-            boot.behind_marker &= world.consensus.was_vouched_for()
-                || progress.heartbeat(world.state, node).is_some();
+            boot.behind_marker &=
+                world.consensus.was_vouched_for() || marks.has_heard(world.state, node);
             self.proposed.push((node, boot.nonce));
             self.started.insert(node, world.now);
-            commands.extend(progress.unsaved(world.state, node));
+            commands.extend(marks.unsaved(world.state, node));
             commands.push(Command::Boot(node, Box::new(boot)));
         }
     }

@@ -1,48 +1,27 @@
 //! What the primaries say of their groups.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_cast::Cast;
-use ballast_map::{Epoch, Group, GroupId, Members, NodeId, Time};
+use ballast_map::{Epoch, Group, GroupId, NodeId, Time};
 use ballast_wire::control::{GroupStatus, Promotion, ToNode};
-use rustc_hash::FxHashSet;
 
 use super::World;
-use crate::admin::GroupCounts;
 use crate::consensus::TICK;
+use crate::reports::{Heard, Reports};
 use crate::state::{Command, Doubts, GroupCommand, State};
 
-const ASK_EVERY: Duration = Duration::from_secs(1);
-/// A group that takes no writes is named in the log after this long, and again whenever the time
-/// has doubled, a few groups at a time.
-const FIRST_STALL_REPORT: Duration = Duration::from_secs(4);
-const MAX_STALL_REPORTS: usize = 8;
 const GATHER_FOR_EACH: Duration = Duration::from_micros(20);
 
 #[derive(Default)]
 pub struct Groups {
-    /// By group. It counts only while its interval stands.
-    heard: Vec<Heard>,
+    pub reports: Reports,
     /// The latest that is not yet in the state, for each group.
     news: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     promotions: BTreeMap<GroupId, Promotion>,
     /// What is to become of the former holders that each group could do without, in this interval.
     spare: BTreeMap<GroupId, (Epoch, GroupCommand)>,
     next_promotions: Time,
-    last_asked: Time,
-    /// The epochs at which reports were last asked for, the earlier first.
-    asked_in: [Epoch; 2],
-    /// The groups that are not active: since when, and after how long each is next reported.
-    stalls: BTreeMap<GroupId, (Time, Duration)>,
-}
-
-#[derive(Clone, Default)]
-struct Heard {
-    interval: Epoch,
-    active: bool,
-    copying: Members,
-    needs_mending: bool,
 }
 
 /// The group, if `node` is its primary and `interval` stands.
@@ -59,7 +38,6 @@ fn may_shed(state: &State, group: &Group, doubts: &Doubts) -> bool {
 impl Groups {
     pub fn hear(&mut self, world: &mut World, from: NodeId, statuses: Vec<GroupStatus>) {
         let state = world.state;
-        self.heard.resize(state.map.groups.len(), Heard::default());
         for status in statuses {
             let GroupStatus { group, interval, active, held_up, stale, sound, .. } = status;
             let GroupStatus { copying, needs_mending, spare, has_damage, wants_interval, .. } =
@@ -93,7 +71,7 @@ impl Groups {
             } else {
                 self.spare.remove(&group);
             }
-            self.heard[group.0 as usize] = Heard { interval, active, copying, needs_mending };
+            self.reports.hear(group, Heard { interval, active, copying, needs_mending });
         }
     }
 
@@ -137,111 +115,7 @@ impl Groups {
         );
     }
 
-    fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
-        self.heard.get(id.0 as usize).filter(|heard| heard.interval == group.interval)
-    }
-
-    /// Whether a live primary has said nothing of some group in its present interval.
-    pub fn has_unreported(&self, state: &State) -> bool {
-        let mut groups = state.map.all_groups();
-        groups.any(|(id, it)| self.heard_of(id, it).is_none() && state.map.is_alive(it.primary()))
-    }
-
-    /// Reports are not repeated for a long while, and one may have been lost.
-    pub fn ask_for_reports(&mut self, world: &mut World) {
-        if world.now - self.last_asked < ASK_EVERY {
-            return;
-        }
-        self.last_asked = world.now;
-        self.asked_in = [self.asked_in[1], world.state.map.epoch];
-        let map = &world.state.map;
-        let unsure = map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
-        let (unsure, primaries): (BTreeSet<_>, BTreeSet<_>) =
-            unsure.map(|(id, group)| (id, group.primary())).unzip();
-        for node in primaries.into_iter().filter(|node| map.is_alive(*node)) {
-            world.tell_node(node, ToNode::ReportGroups);
-        }
-        self.report_stalls(world, &unsure);
-    }
-
-    fn report_stalls(&mut self, world: &World, inactive: &BTreeSet<GroupId>) {
-        let (now, map) = (world.now, &world.state.map);
-        self.stalls.retain(|id, _| inactive.contains(id));
-        for id in inactive {
-            self.stalls.entry(*id).or_insert((now, FIRST_STALL_REPORT));
-        }
-        let due = self.stalls.iter_mut().filter(|(_, (since, next))| now - *since >= *next);
-        for (id, (since, next)) in due.take(MAX_STALL_REPORTS) {
-            let (lasted, layout) = (now - *since, &map.groups[id.0 as usize]);
-            let nodes = layout.nodes().map(|it| (it, map.state_of(it), map.is_lagging(it)));
-            *next = 2 * lasted;
-            tracing::warn!(
-                group = %id,
-                ?lasted,
-                epoch = %map.epoch,
-                ?layout,
-                states_and_lags = ?nodes.collect::<Vec<_>>(),
-                doubts = ?world.state.doubts[id.0 as usize],
-                "this group takes no writes"
-            );
-        }
-    }
-
     pub fn is_active(&self, id: GroupId, group: &Group) -> bool {
-        self.heard_of(id, group).is_some_and(|heard| heard.active)
-    }
-
-    /// How many nodes are copying the group, or are about to. One that has lagged is expected to
-    /// need only the log, until its primary says otherwise.
-    pub fn copiers(&self, state: &State, id: GroupId, group: &Group) -> usize {
-        let heard = self.heard_of(id, group);
-        let learners = group.learners.iter().filter(|learner| {
-            let has_lagged = state.nodes.get(&learner.node).is_some_and(|it| it.lagged_lately);
-            let may_need_to = !has_lagged && (learner.wanted || heard.is_none());
-            may_need_to || heard.is_some_and(|heard| heard.copying.contains(&learner.node))
-        });
-        let stale = &state.doubts[id.0 as usize].stale;
-        learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
-    }
-
-    /// The groups that are not known to be active, though all their members are alive.
-    pub fn count_peering(&self, state: &State, alive: &FxHashSet<NodeId>) -> u32 {
-        let idle = state.map.all_groups().filter(|(id, group)| !self.is_active(*id, group));
-        idle.filter(|(_, it)| it.acting.iter().all(|node| alive.contains(node))).count().exact()
-    }
-
-    pub fn count(&self, state: &State, alive: &FxHashSet<NodeId>) -> GroupCounts {
-        let mut counts = GroupCounts {
-            total: state.map.groups.len().clamped::<u32>(),
-            ..GroupCounts::default()
-        };
-        for (id, group) in state.map.all_groups() {
-            let stale = &state.doubts[id.0 as usize].stale;
-            let live = group
-                .acting
-                .iter()
-                .filter(|node| alive.contains(node) && !stale.contains(node))
-                .count();
-            let takes_writes = live == group.acting.len() && self.is_active(id, group);
-            let at_home =
-                group.acting.is_full() && group.acting.iter().all(|it| group.home.contains(it));
-            let needs_mending = self.heard_of(id, group).is_some_and(|heard| heard.needs_mending);
-            counts.clean += u32::from(takes_writes && at_home && !needs_mending);
-            counts.degraded += u32::from(live < ballast_map::COPIES || needs_mending);
-            counts.no_copy += u32::from(live == 0);
-            counts.one_copy += u32::from(live == 1);
-            // A drop or a return takes milliseconds, but the news that it is over may be batched.
-            // A group whose members have restarted may be waiting for a witness instead.
-            let is_changing = live == group.acting.len()
-                && group.interval > self.asked_in[0]
-                && state.doubts[id.0 as usize].unproved.is_empty()
-                && self.heard_of(id, group).is_none()
-                && group
-                    .nodes()
-                    .any(|node| state.nodes.get(&node).is_some_and(|it| it.lagged_lately));
-            counts.stalled += u32::from(!takes_writes && !is_changing);
-            counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
-        }
-        counts
+        self.reports.is_active(id, group)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
-use ballast_wire::control::{FlattenProgress, ToGateway};
+use ballast_wire::control::{FlattenObstacle, FlattenProgress, ToGateway};
 
 use super::World;
 use super::gateways::Gateways;
@@ -88,9 +88,9 @@ impl Layers {
         }
     }
 
-    /// The last word from the gateway that is flattening through `export`.
-    pub fn progress_of(&self, export: VolumeId) -> Option<FlattenProgress> {
-        self.flattenings.get(&export).map(|(_, progress)| *progress)
+    /// What holds up the flattening through each export, by the last word from its gateway.
+    pub fn obstacles(&self) -> BTreeMap<VolumeId, FlattenObstacle> {
+        self.flattenings.iter().filter_map(|(id, (_, it))| Some((*id, it.obstacle?))).collect()
     }
 
     pub fn decide(

@@ -5,7 +5,7 @@
 //! So each simply compares what it has heard with the state, and batching comes for free.
 
 mod accept;
-mod activity;
+mod advice;
 mod barrier;
 mod boots;
 mod calm;
@@ -13,27 +13,23 @@ mod census;
 mod cuts;
 mod deposits;
 mod doors;
+mod errands;
 mod gateways;
 mod groups;
-mod growth;
 mod lag;
 mod layers;
 mod leaves;
 mod liveness;
 mod long_lags;
+mod marks;
 mod operator;
 mod outdated;
 mod overrule;
-mod progress;
 mod publish;
-mod queries;
-mod quotas;
-mod rebuild;
 mod reminders;
 mod roll_call;
 mod stale;
 mod stalls;
-mod status;
 mod steps;
 mod strain;
 mod transfers;
@@ -67,6 +63,8 @@ pub use strain::Place;
 
 /// The most that the leader's clock moves between two looks at it.
 const MAX_STEP: Duration = TICK.saturating_mul(2);
+/// How often the sequencer may look at every node or lane.
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// A change of one node has every unsettled group planned again, and sent to the fleet. So the more
 /// there are, the longer the leader rests between changes, and the more it gathers into each.
 const REST_FOR_EACH_UNSETTLED: Duration = Duration::from_micros(10);
@@ -119,6 +117,7 @@ pub struct Leader {
     has_news: bool,
     has_ticked: bool,
     rests_until: Time,
+    next_sweep: Time,
     last_event: u64,
     evidence: outdated::Evidence,
     barrier: barrier::Barrier<Deferred>,
@@ -142,13 +141,11 @@ pub struct Leader {
     long_lags: long_lags::LongLags,
     operator: operator::Operator,
     overrule: overrule::Overrule,
-    progress: progress::Progress,
+    marks: marks::Marks,
     publisher: publish::Publisher,
-    quotas: quotas::Quotas,
-    rebuild: rebuild::Rebuild,
+    errands: errands::Errands,
     stalls: stalls::Stalls,
     steps: steps::Steps,
-    tenants: activity::Tenants,
     waits: waits::Waits,
 }
 
@@ -160,6 +157,7 @@ impl Leader {
             has_news: false,
             has_ticked: false,
             rests_until: Time(0),
+            next_sweep: Time(0),
             last_event: state.events.back().map_or(0, |event| event.number),
             evidence: outdated::Evidence::new(state),
             barrier: barrier::Barrier::new(term),
@@ -183,13 +181,11 @@ impl Leader {
             long_lags: Default::default(),
             operator: Default::default(),
             overrule: Default::default(),
-            progress: Default::default(),
+            marks: Default::default(),
             publisher: Default::default(),
-            quotas: Default::default(),
-            rebuild: Default::default(),
+            errands: Default::default(),
             stalls: Default::default(),
             steps: Default::default(),
-            tenants: Default::default(),
             waits: Default::default(),
         }
     }
@@ -242,7 +238,7 @@ impl Leader {
                 self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
-                self.tenants.hear(world.now, gateway, traffic);
+                self.errands.hear_traffic(world.now, gateway, traffic);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Flattening(progress))) => {
                 self.layers.hear_progress(world.state, gateway, progress);
@@ -292,8 +288,8 @@ impl Leader {
                 }
                 self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
                 self.layers.hear_epoch(node, heartbeat.epoch);
-                self.quotas.hear(world, node, &mut heartbeat);
-                self.progress.hear(node, heartbeat);
+                self.marks.hear(node, &heartbeat);
+                self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
                 let report = (Peer::Node(node), delays);
@@ -434,7 +430,7 @@ impl Leader {
         self.calm.handle_delta(self.clock.1, delta);
         self.long_lags.handle_delta(delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
-            let counts = self.progress.counts();
+            let counts = self.errands.counts;
             let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
             self.rests_until = self.clock.1 + rest.saturating_sub(TICK);
         }
@@ -454,11 +450,8 @@ impl Leader {
         self.liveness.inquire(world);
         self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);
         self.gateways.remind(world);
-        self.groups.ask_for_reports(world);
+        self.errands.is_due = true;
         self.deposits.tick(world, &self.liveness, &self.gateways);
-        self.progress.sample(world, &self.groups);
-        let (then, peering) = self.progress.peering();
-        self.steps.handle_count(then, peering);
         self.steps.is_crowded = self.lag.is_crowded();
         self.liveness.watch_for_starvation(world, self.steps.is_behind());
         self.steps.is_starved = self.liveness.is_starved();
@@ -466,8 +459,6 @@ impl Leader {
         if self.steps.is_behind() || self.steps.is_starved || !self.lag.get(world.now).is_zero() {
             self.health.excuse_all(world.now);
         }
-        self.tenants.sample(world);
-        self.publisher.common_epoch = self.progress.common_epoch(world.state);
     }
 
     /// When, by the monitor's clock, a probe runs out of time.
@@ -513,13 +504,14 @@ impl Leader {
         self.boots.welcome(world, &mut self.liveness, &mut self.publisher.transfers);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
-        } else {
-            self.progress.decide(world, false, &mut commands);
         }
+        self.marks.decide(world, &mut commands);
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands);
         self.gateways.decide(world, &self.boots, &mut commands);
-        if has_ticked {
+        if world.now >= self.next_sweep {
+            self.next_sweep = world.now + SWEEP_EVERY;
+            self.publisher.common_epoch = self.marks.common_epoch(world.state);
             self.gateways.retire_idle(world, &mut commands);
             self.gateways.stale.decide(world, &mut commands);
         }
@@ -527,6 +519,7 @@ impl Leader {
         self.doors.decide(world, &mut self.gateways, &mut commands);
         self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
         self.serve_operator(world, &mut commands);
+        self.errands.forget_answers();
         self.unheard.remark(world.state, &mut commands);
         self.censuses.advance(world);
         self.acceptances.advance(world);
@@ -549,20 +542,18 @@ impl Leader {
         let lag = self.lag.get(world.now);
         if has_ticked || self.liveness.is_calling_roll(world.now) {
             self.liveness.decide(world, self.cuts.storm(world.now), lag, commands);
-            self.boots.decide(world, &self.liveness, &self.progress, commands);
-            self.progress.decide(world, !commands.is_empty(), commands);
+            self.boots.decide(world, &self.liveness, &self.marks, commands);
+            self.marks.accompany(world.state, commands);
         }
         if has_ticked {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
-            self.rebuild.decide(world, commands);
             commands.extend(self.calm.decide(world.now, self.health.is_overloaded()));
             commands.extend(self.long_lags.decide(world.now, world.state));
-            commands.extend(growth::decide(world, &self.boots, self.progress.counts()));
             self.groups.decide(commands);
-            self.quotas.decide(world.state, commands);
             self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);
         }
         self.health.decide_verdicts(commands);
+        self.errands.decide(commands);
     }
 
     pub fn publish(&mut self, world: &mut World) {

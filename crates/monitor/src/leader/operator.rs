@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_cast::Cast;
 use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
@@ -12,7 +11,6 @@ use super::{Leader, World, outdated};
 use crate::admin::{
     Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request, VolumeOrder,
 };
-use crate::consensus::TICK;
 use crate::forward::AdminMessage;
 use crate::state::{Command, Fate};
 
@@ -23,20 +21,9 @@ const EVIDENCE_WAIT: Duration = Duration::from_secs(3);
 /// Once a proposal has this many bytes of orders, the rest wait for the next.
 const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_WAITING: usize = 512;
-/// A survey looks at every group or volume, and the leader does nothing else meanwhile. So it rests
-/// about five times as long afterwards, and as long again for so many further copies of the answer.
-const SURVEY_REST_FOR_EACH: Duration = Duration::from_micros(2);
-const SURVEY_COPIES: u32 = 8;
-
-fn is_survey(query: &Query) -> bool {
-    use Query::{Activity, Backup, Explain, OkToStop, Status, Volumes};
-    matches!(query, Status | Volumes | Activity | OkToStop { .. } | Explain { .. } | Backup { .. })
-}
 
 #[derive(Default)]
 pub struct Operator {
-    /// When the rest from the last survey is over.
-    rested_at: Time,
     /// Of the orders in the proposal that is being made.
     order_bytes: usize,
     waiting: BTreeMap<(Key, MonitorId), (Time, Request)>,
@@ -64,7 +51,6 @@ impl Leader {
         if world.consensus.leads_unproved() && self.awaits_reports(world, EVIDENCE_WAIT) {
             return;
         }
-        let mut shared = None;
         self.answer_waiting(world, |leader, world, key, since, request| match request {
             Request::Query(Query::Status | Query::OkToStop { .. })
             | Request::Order(Order::Hosts { order: HostOrder::Maintenance(true), .. })
@@ -75,36 +61,13 @@ impl Leader {
             Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
                 leader.censuses.pursue(world, key, query).transpose()
             }
-            Request::Query(query) if is_survey(query) => leader.survey(world, query, &mut shared),
-            Request::Query(query) => Some(leader.answer(world, query)),
+            Request::Query(query) => leader.answer(world, key, query),
             Request::Order(order) => leader.pursue(world, key, order, since, commands),
             Request::Found => Some(Ok(Reply::Done)),
             Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
                 "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
             ))),
         });
-    }
-
-    /// Answers unless the leader is resting from the last survey. Those that have waited for the same
-    /// thing share one answer, though each copy of it must still be sent.
-    fn survey(
-        &mut self,
-        world: &World,
-        query: &Query,
-        shared: &mut Option<(Query, Answer)>,
-    ) -> Option<Answer> {
-        let (state, rested_at) = (world.state, self.operator.rested_at);
-        let size = state.map.groups.len() + state.catalogue.count();
-        let rest = SURVEY_REST_FOR_EACH * size.clamped::<u32>();
-        let (answer, rest) = match shared {
-            Some((known, answer)) if known == query && rested_at - world.now < rest * 2 => {
-                (answer.clone(), rest / SURVEY_COPIES)
-            }
-            _ if rested_at - world.now > TICK => return None,
-            _ => (shared.insert((query.clone(), self.answer(world, query))).1.clone(), rest),
-        };
-        self.operator.rested_at = rested_at.max(world.now) + rest;
-        Some(answer)
     }
 
     /// An outdated state is good only as a backup to restore from. But what the dissenter has seen may
@@ -125,7 +88,7 @@ impl Leader {
                 | Query::Certificates
                 | Query::LastRestore
                 | Query::IsRevoked { .. }),
-            ) => Some(leader.answer(world, query)),
+            ) => leader.answer(world, key, query),
             Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
                 .pursue(world, key, order, since, &mut commands)
                 .inspect(|answer| has_revoked |= answer.is_ok()),
@@ -160,7 +123,7 @@ impl Leader {
         let is_missing =
             |node: &_| map.is_alive(*node) && self.liveness.is_unheard(world.now, *node);
         let age = world.now - Time(0);
-        age < at_most && self.groups.has_unreported(world.state)
+        age < at_most && self.groups.reports.has_unreported(world.state)
             || age < REPORTS_WAIT && map.nodes.keys().any(is_missing)
     }
 

@@ -3,6 +3,8 @@
 //! A member that cannot read it would be stranded, so each must have said that it can. The check is
 //! made against a state with no boot on its way in, and every later boot is judged by the new format.
 
+use std::collections::BTreeSet;
+
 use ballast_map::{Format, Version};
 
 use super::{Leader, World};
@@ -47,5 +49,17 @@ impl Leader {
             names.len(),
             abridge(&names.join(", "), MAX_NAMES_BYTES)
         )))
+    }
+
+    /// Of each gateway that is up or has volumes open, with whether it is up.
+    fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
+        let state = world.state;
+        let lanes = state.map.gateways.iter().filter_map(|(&id, &life)| {
+            let (lane, is_up) = (&state.gateways[&id], self.gateways.is_up(world.now, (id, life)));
+            let is_held = |volume: &_| state.holder(id, life, *volume).is_some();
+            let is_at_work = is_up || lane.volumes.iter().any(is_held);
+            is_at_work.then(|| (lane.name.clone(), lane.version, is_up))
+        });
+        lanes.collect()
     }
 }

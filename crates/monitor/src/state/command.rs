@@ -7,7 +7,7 @@ use ballast_map::{
     Epoch, GatewayId, GroupId, Incarnation, Members, NodeId, Peer, Version, VolumeId,
 };
 use ballast_wire::Mark;
-use ballast_wire::control::{Boot, Promotion, ScrubStatus};
+use ballast_wire::control::{Boot, Heartbeat, Promotion, ScrubStatus};
 use ballast_wire::leave::{Back, Leave};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::origin::{ClientReport, Origins};
@@ -125,6 +125,27 @@ pub struct Progress {
     pub bytes_copied: u64,
     /// The last scrub that it finished.
     pub scrubbed: ScrubStatus,
+}
+
+impl From<&Heartbeat> for Progress {
+    fn from(heartbeat: &Heartbeat) -> Self {
+        let &Heartbeat { mark, epoch, used_segments, bytes_copied, scrub, .. } = heartbeat;
+        Self { mark, marked_in: epoch, used_segments, bytes_copied, scrubbed: scrub }
+    }
+}
+
+impl Progress {
+    /// What is to be kept, once a heartbeat has been `heard` as well.
+    pub fn then(self, heard: Self) -> Self {
+        Self {
+            mark: heard.mark.max(self.mark),
+            // A new map alone is not worth saving.
+            marked_in: if heard.mark > self.mark { heard.marked_in } else { self.marked_in },
+            used_segments: heard.used_segments,
+            bytes_copied: heard.bytes_copied.max(self.bytes_copied),
+            scrubbed: if heard.scrubbed.finished { heard.scrubbed } else { self.scrubbed },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

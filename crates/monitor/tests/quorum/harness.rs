@@ -198,10 +198,10 @@ impl Quorum {
             monitor.handle_saved(self.now);
         }
         if let Some(job) = job.take_if(|_| !*is_worker_busy) {
-            monitor.handle_finished(job.run());
+            monitor.handle_finished(self.now, job.run());
         }
         monitor.advance(self.now);
-        *job = job.take().or_else(|| monitor.poll_job());
+        *job = job.take().or_else(|| monitor.poll_job(self.now));
         *writing = writing.take().or_else(|| monitor.poll_save(self.now));
         self.answers.extend(std::iter::from_fn(|| monitor.poll_admin()));
         for (to, message) in std::iter::from_fn(|| monitor.poll_transmit()).collect::<Vec<_>>() {

@@ -48,12 +48,12 @@ impl Monitor {
     }
 
     /// Runs the next long job, if there is one.
-    pub fn run_job(&mut self) {
+    pub fn run_job(&mut self, now: Time) {
         match self {
             Self::This(it) => {
-                it.poll_job().into_iter().for_each(|job| it.handle_finished(job.run()))
+                it.poll_job(now).into_iter().for_each(|job| it.handle_finished(now, job.run()))
             }
-            Self::Previous(it) => it.run_job(),
+            Self::Previous(it) => it.run_job(now),
         }
     }
 

@@ -95,9 +95,10 @@ impl PreviousMonitor {
         Marker { lineage: recode(&marker.lineage), mark: recode(&marker.mark) }
     }
 
-    pub fn run_job(&mut self) {
-        if let Some(job) = self.monitor.poll_job() {
-            self.monitor.handle_finished(job.run());
+    pub fn run_job(&mut self, now: Time) {
+        let now = old::map::Time(now.0);
+        if let Some(job) = self.monitor.poll_job(now) {
+            self.monitor.handle_finished(now, job.run());
         }
     }
 

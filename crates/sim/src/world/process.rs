@@ -298,7 +298,7 @@ impl Cluster {
     fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {
         let Process { role, life, .. } = &mut self.processes[monitor.into()];
         let Role::Monitor { machine: Some(machine), saving, health, .. } = role else { return };
-        machine.run_job();
+        machine.run_job(local);
         if let Some(save) = machine.poll_save(local) {
             assert!(saving.replace(save).is_none(), "one save at a time");
             let done = self.now + self.spec.save.draw(&mut self.dice);

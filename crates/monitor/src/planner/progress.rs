@@ -1,20 +1,18 @@
-//! The numbers in the nodes' heartbeats: marks, space, copying and scrubbing.
+//! The numbers in the nodes' heartbeats: space, copying and scrubbing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Epoch, NodeId, SEGMENT_SIZE, Time};
+use ballast_map::{COPIES, NodeId, SEGMENT_SIZE, Time};
 use ballast_wire::control::Heartbeat;
 use rustc_hash::FxHashSet;
 
 use super::World;
 use super::groups::Groups;
 use crate::admin::{GroupCounts, RepairProgress, ScrubProgress};
-use crate::state::{self, Command, NodeCommand, State};
+use crate::state::{self, State};
 
-/// If every monitor stops, a disk that goes back by less than this is left to peering to find.
-const SAVE_EVERY: Duration = Duration::from_millis(500);
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 /// The rate of repair is averaged over this many samples.
 const SAMPLES: usize = 10;
@@ -23,7 +21,6 @@ const SAMPLES: usize = 10;
 pub struct Progress {
     /// Each node's latest, with the highest mark and count that its incarnation has shown.
     heartbeats: BTreeMap<NodeId, Heartbeat>,
-    last_saved: Time,
     counts: GroupCounts,
     peering: u32,
     /// Of the bytes copied.
@@ -49,30 +46,7 @@ impl Progress {
     /// The latest known, whether or not it has been saved.
     pub fn of(&self, state: &State, node: NodeId) -> state::Progress {
         let saved = state.nodes.get(&node).map(|node| node.progress).unwrap_or_default();
-        self.heartbeat(state, node).map_or(saved, |heartbeat| state::Progress {
-            mark: heartbeat.mark.max(saved.mark),
-            // A new map alone is not worth saving.
-            marked_in: if heartbeat.mark > saved.mark { heartbeat.epoch } else { saved.marked_in },
-            used_segments: heartbeat.used_segments,
-            bytes_copied: heartbeat.bytes_copied.max(saved.bytes_copied),
-            scrubbed: Some(heartbeat.scrub).filter(|it| it.finished).unwrap_or(saved.scrubbed),
-        })
-    }
-
-    pub fn unsaved(&self, state: &State, node: NodeId) -> Option<Command> {
-        let (progress, incarnation) = (self.of(state, node), state.incarnation_of(node)?);
-        let command = Command::Node(node, incarnation, NodeCommand::Progress(progress));
-        (progress != state.nodes[&node].progress).then_some(command)
-    }
-
-    /// Marks are saved now and then, and at once when there is `news` of any node.
-    pub fn decide(&mut self, world: &World, news: bool, commands: &mut Vec<Command>) {
-        let state = world.state;
-        if news || world.now - self.last_saved >= SAVE_EVERY {
-            self.last_saved = world.now;
-            self.heartbeats.retain(|node, _| state.nodes.contains_key(node));
-            commands.extend(self.heartbeats.keys().filter_map(|node| self.unsaved(state, *node)));
-        }
+        self.heartbeat(state, node).map_or(saved, |heartbeat| saved.then(heartbeat.into()))
     }
 
     pub fn sample(&mut self, world: &World, groups: &Groups) {
@@ -80,6 +54,7 @@ impl Progress {
             return;
         }
         let map = &world.state.map;
+        self.heartbeats.retain(|node, _| map.nodes.contains_key(node));
         let alive: FxHashSet<NodeId> =
             map.nodes.keys().copied().filter(|it| map.is_alive(*it)).collect();
         let copied = self.bytes_copied(world.state);
@@ -92,14 +67,6 @@ impl Progress {
             self.samples.pop_front();
         }
         self.samples.push_back((world.now, copied));
-    }
-
-    /// The oldest map that any live node has.
-    pub fn common_epoch(&self, state: &State) -> Epoch {
-        let live = state.map.nodes.iter().filter(|(_, info)| info.state.is_alive());
-        let epochs =
-            live.map(|(node, _)| self.heartbeats.get(node).map_or(Epoch(0), |it| it.epoch));
-        epochs.min().unwrap_or_default()
     }
 
     /// When the last sample was taken, and how many groups were peering.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ballast_map::Time;
+
 use super::World;
-use super::boots::Boots;
 use crate::admin::GroupCounts;
 use crate::state::Command;
 
@@ -11,9 +12,9 @@ use crate::state::Command;
 const QUIET: Duration = Duration::from_secs(2);
 
 /// A split starts a new interval everywhere, so it waits until nothing else is going on.
-pub fn decide(world: &World, boots: &Boots, counts: GroupCounts) -> Option<Command> {
+pub fn decide(world: &World, last_boot: Time, counts: GroupCounts) -> Option<Command> {
     let state = world.state;
-    let (groups, is_quiet) = (state.map.groups.len(), world.now - boots.latest >= QUIET);
+    let (groups, is_quiet) = (state.map.groups.len(), world.now - last_boot >= QUIET);
     if groups > 0 {
         let is_calm = is_quiet && counts.clean as usize == groups;
         return (is_calm && state.groups_wanted() > groups).then_some(Command::Split { groups });

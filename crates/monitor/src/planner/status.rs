@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
-use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE, Version};
+use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
 use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Leader, World};
-use crate::admin::{
-    DiskUse, GatewayStatus, LostBlock, MonitorStatus, NodeCondition, NodeStatus, Status,
-};
+use super::{Planner, World};
+use crate::admin::{DiskUse, GatewayStatus, LostBlock, NodeCondition, NodeStatus, Status};
 use crate::state::{Node, Presence, State};
 
 const MAX_LOST_BLOCKS: usize = 256;
@@ -27,7 +25,7 @@ struct Holdings {
     last_hopes: u32,
 }
 
-impl Leader {
+impl Planner {
     pub(super) fn status(&self, world: &World) -> Status {
         let state = world.state;
         let holdings = holdings(state);
@@ -37,14 +35,6 @@ impl Leader {
             .iter()
             .map(|(id, node)| self.node_status(world, *id, node, held_by(id)))
             .collect();
-        let monitors = state.monitors.iter().map(|(&id, monitor)| MonitorStatus {
-            name: monitor.name.clone(),
-            state: world.consensus.state_of(world.real_now, id),
-            id: id.0,
-            address: monitor.address,
-            slow: world.consensus.bottleneck_of(world.real_now, id),
-            version: world.consensus.version_of(world.real_now, id).map(Into::into),
-        });
         let alive =
             nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));
         let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
@@ -52,11 +42,11 @@ impl Leader {
             epoch: state.map.epoch.0,
             format: state.map.settings.format.0,
             unstarted: state.unstarted_nodes(),
-            map_history: world.history.weight() as u64,
-            log_bytes: world.consensus.log_bytes() as u64,
+            map_history: self.remarks.map_history,
+            log_bytes: self.remarks.log_bytes,
             groups: self.groups.count(state, &alive),
             bytes_copied: self.progress.bytes_copied(state),
-            monitors: monitors.collect(),
+            monitors: self.remarks.monitors.clone(),
             gateways: self.gateway_statuses(world),
             volumes: state.catalogue.count() as u64,
             snapshots: (state.catalogue.export_count() - state.forest.flattening.len()) as u64,
@@ -70,12 +60,11 @@ impl Leader {
             last_copies: names(state, self.last_copies(state)),
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
-            stale_guests: self.gateways.stale.list(world),
+            stale_guests: self.remarks.stale_guests.clone(),
             lost_blocks: self.lost_blocks(state),
-            warnings: (self.waits.warnings(world, &self.stalls, &self.health))
+            warnings: (self.remarks.warnings.iter().cloned())
                 .chain(warnings(state))
                 .chain(state.domain_warnings())
-                .chain(self.boots.twins.warnings(world))
                 .chain(reserve_warnings(state))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
@@ -106,7 +95,7 @@ impl Leader {
         holdings: Holdings,
     ) -> NodeStatus {
         let state = match node.state() {
-            _ if self.liveness.is_unheard(world.now, id) => NodeCondition::Down,
+            _ if self.remarks.unheard.contains(&id) => NodeCondition::Down,
             _ if node.faulty => NodeCondition::Sidelined,
             NodeState::Up if world.state.map.is_lagging(id) => NodeCondition::Lagging,
             NodeState::Up => NodeCondition::Up,
@@ -152,7 +141,7 @@ impl Leader {
             homes: holdings.homes,
             acting: holdings.acting,
             primaries: holdings.primaries,
-            disk: self.health.disk_figures(id),
+            disk: self.remarks.disks.get(&id).cloned().unwrap_or_default(),
             users: if state == NodeCondition::Down { Vec::new() } else { self.users(world, id) },
         }
     }
@@ -166,18 +155,6 @@ impl Leader {
         let describe =
             |user: &DiskUser| DiskUse { volume: user.volume.map(name), percent: user.percent };
         users.take(DiskUser::MAX_REPORTED).map(describe).collect()
-    }
-
-    /// Of each gateway that is up or has volumes open, with whether it is up.
-    pub(super) fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
-        let state = world.state;
-        let lanes = state.map.gateways.iter().filter_map(|(&id, &life)| {
-            let (lane, is_up) = (&state.gateways[&id], self.gateways.is_up(world.now, (id, life)));
-            let is_held = |volume: &_| state.holder(id, life, *volume).is_some();
-            let is_at_work = is_up || lane.volumes.iter().any(is_held);
-            is_at_work.then(|| (lane.name.clone(), lane.version, is_up))
-        });
-        lanes.collect()
     }
 
     /// One for each process, however many lanes it has.
@@ -194,7 +171,7 @@ impl Leader {
             let Some(&life) = state.map.gateways.get(&id) else { continue };
             let open = lane.volumes.iter().filter(|it| state.holder(id, life, **it).is_some());
             process.open_volumes += open.count().clamped::<u32>();
-            process.up |= self.gateways.is_up(world.now, (id, life));
+            process.up |= self.remarks.live_lanes.contains(&(id, life));
         }
         processes.into_values().collect()
     }

@@ -1,0 +1,61 @@
+//! The last word of each group's primary. The sequencer hears it, and passes on what has changed.
+
+use std::collections::BTreeSet;
+
+use ballast_map::{Epoch, Group, GroupId, Members};
+
+use crate::state::State;
+
+/// It counts only while its interval stands.
+#[derive(Clone, Default, PartialEq)]
+pub struct Heard {
+    pub interval: Epoch,
+    pub active: bool,
+    pub copying: Members,
+    pub needs_mending: bool,
+}
+
+#[derive(Default)]
+pub struct Reports {
+    /// By group.
+    heard: Vec<Heard>,
+    changed: BTreeSet<GroupId>,
+}
+
+impl Reports {
+    pub fn hear(&mut self, id: GroupId, heard: Heard) {
+        if std::mem::replace(self.place_of(id), heard.clone()) != heard {
+            self.changed.insert(id);
+        }
+    }
+
+    pub fn take_changes(&mut self) -> Vec<(GroupId, Heard)> {
+        let changed = std::mem::take(&mut self.changed).into_iter();
+        changed.map(|id| (id, self.heard[id.0 as usize].clone())).collect()
+    }
+
+    /// Keeps a copy up to date with [`Reports::take_changes`] of the original.
+    pub fn follow(&mut self, changes: Vec<(GroupId, Heard)>) {
+        changes.into_iter().for_each(|(id, heard)| *self.place_of(id) = heard);
+    }
+
+    fn place_of(&mut self, id: GroupId) -> &mut Heard {
+        let index = id.0 as usize;
+        self.heard.resize(self.heard.len().max(index + 1), Heard::default());
+        &mut self.heard[index]
+    }
+
+    pub fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
+        self.heard.get(id.0 as usize).filter(|heard| heard.interval == group.interval)
+    }
+
+    /// Whether a live primary has said nothing of some group in its present interval.
+    pub fn has_unreported(&self, state: &State) -> bool {
+        let mut groups = state.map.all_groups();
+        groups.any(|(id, it)| self.heard_of(id, it).is_none() && state.map.is_alive(it.primary()))
+    }
+
+    pub fn is_active(&self, id: GroupId, group: &Group) -> bool {
+        self.heard_of(id, group).is_some_and(|heard| heard.active)
+    }
+}
