@@ -144,7 +144,6 @@ impl Monitor {
         for (key, backup) in self.shadow.finish(finished, &mut self.consensus) {
             self.forwarder.answer(key, Ok(Reply::Backup(backup)));
         }
-        self.has_news = true;
     }
 
     /// The processor time that its thread has used so far, which tells being busy from being starved.
