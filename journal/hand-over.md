@@ -59,8 +59,40 @@ The review also found that a domain's start lifted the bar on *another* domain t
 ## Saved domains
 
 libvirt calls `release` alike for a shutdown and a save. If every release vouched for a saved image, then one could save, boot afresh, shut down and restore the old image onto a changed disk.
-The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. A new or renamed volume fits no saved domain. What is left is an older image of a domain that has been saved again:
-nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then. A reviewer found [two more ways](bugs/saved-1-stale-memory-was-restored.md), which are mended.
+The record names the job at `stopped`, so only a save vouches, and a restore that failed before its guest ran. A new or renamed volume fits no saved domain. A reviewer found [two more ways](bugs/saved-1-stale-memory-was-restored.md), which are mended.
+
+An older image of a domain that has been saved again is harder. Nothing in the XML of a domain that was booted afresh tells one run from another, and a hook cannot edit it then.
+
+| option | outcome |
+| --- | --- |
+| A child of the hook stamps each run with `virsh metadata` | Not built. `virsh restore --xml`, which a move between hosts needs, would lose the stamp. |
+| Refuse every restore once two images may exist | Not built. The second ordinary save and restore would need an operator. |
+| **Find the image among the daemon's open files, and compare its time with the start of the run that was last saved** | An old image that has been copied without its time still passes. |
+
+## Without the witness
+
+Where no witness runs, the first version let any write through if the source was quiet for 0.2 s. That guesses: an idle guest is quiet too. A copier that asks for no block status won, and so did any while the source was disconnected.
+
+| option | outcome |
+| --- | --- |
+| Always wait for the source to close or be detached | Not built. It is the simplest, but QEMU's source stays connected until somebody ends it, so every plain migration would stall its guest until then. |
+| The source remembers *where* it has read | Not built. A database reads a page and then writes it, so its first write would usually wait. |
+| **The source remembers *what* it has read, and where** | A copy can write nothing else, but for zeroes. A guest's write waits only if it puts back just what was read. It costs 1 MiB and a hash of each read, while a target stands. |
+
+That memory dies with the lane, and a lane that loses its client gives the volume back. Either is put on record, and the target then waits for the source's detach. The 0.2 s remain, but guard no data: they only fail a target whose source plainly runs.
+
+The hook refuses a migration that copies disks if a shared volume among them is not marked `<shareable/>`. On one gateway's bare name, a remote connection may not begin to write once an older one that has written asks for block status.
+We first left out "that has written", but a backup that reads a running VM's volume would then give that VM errors after a reconnection.
+
+## A false alarm about restores
+
+A reading suggested that a restore of the monitors could revive a source whose successor had written, since a hand-over does not wait for a node to hear of it, as `detach` does. We built that wait, and its test then passed without it.
+A node holds each request until it has the map of the volume's grant. So no successor reads or writes before some node knows of the end. The wait was removed, and the test stays.
+
+## What cannot be told
+
+A guest that reads A, writes B and writes A again sends the same bytes as a stale copy. So where two clients may both write, no rule refuses the one and allows the other.
+Local clients of one bare name are offered `MULTI_CONN`, and may rightly ask for block status on one connection and write on another.
 
 ## An independent attempt
 

@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use ballast_map::{Incarnation, Time, VolumeId};
-use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure, split_token};
+use ballast_wire::control::{
+    AttachError, DoorRequest, FromGateway, Grant, Limits, Tenure, split_token,
+};
 
 use crate::desertion::Request;
 use crate::doors::Entry;
@@ -62,6 +64,7 @@ impl Gateway {
         if let Some(Client { volume, outstanding, .. }) = self.lane.volumes.clients.remove(&client)
         {
             self.lane.volumes[volume].abandoned += outstanding;
+            self.lane.volumes[volume].doors.has_lost_client = true;
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.lane.volumes[volume].precedence.remove(client);
             self.commands.abandon_jobs(client);
@@ -304,6 +307,11 @@ impl Gateway {
             State::Detached if !volume.is_unused() => {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
+            }
+            State::Attached(grant) if volume.is_unused() && volume.doors.hides_a_source() => {
+                let request = DoorRequest::SourceLost(grant.volume);
+                self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);
+                return self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
             }
             State::Attached(grant) if volume.is_unused() && volume.presence.is_clear() => {
                 self.lane.volumes.debts.keep(

@@ -12,7 +12,9 @@ use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
 
 use crate::Gateway;
+use crate::copies::{Reads, marks};
 use crate::guest::{ClientId, Event};
+use crate::job::Kind;
 use crate::session::ASK_AGAIN;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::volume::{Client, Volume};
@@ -25,6 +27,10 @@ pub struct Doors {
     /// The serial of the last write that did not have to wait.
     pub last_write: u64,
     asking: Option<Asking>,
+    /// Kept while the grant says so.
+    pub reads: Option<Reads>,
+    /// The last client to go did not leave of its own accord.
+    pub has_lost_client: bool,
     /// The serials of the writes whose clients had gone when a door closed.
     pub draining: BTreeSet<u64>,
 }
@@ -57,12 +63,20 @@ pub struct Entry {
     pub has_written: bool,
     /// The revision under which it last asked which blocks are holes.
     pub mapped_at: u64,
+    /// That command's serial.
+    pub last_mapping: u64,
 }
 
 impl Entry {
     pub fn new(door: &Door, joined_at: Option<u64>) -> Self {
         let Door { id, may_write, .. } = *door;
-        Self { door: id, may_write, joined_at, has_written: false, mapped_at: 0 }
+        Self { door: id, may_write, joined_at, has_written: false, mapped_at: 0, last_mapping: 0 }
+    }
+
+    /// Whether it is a VM that has begun to copy its disk since `other` came. Clients and commands are
+    /// numbered in one sequence.
+    pub fn is_copying_to(&self, other: ClientId) -> bool {
+        self.has_written && self.last_mapping > other.0
     }
 
     /// Whether it is a VM that has begun to copy its disk since that revision. No guest can ask for
@@ -74,6 +88,11 @@ impl Entry {
 }
 
 impl Doors {
+    /// Whether the monitors would take a detach for the end of a migration's source, which may return.
+    pub fn hides_a_source(&self) -> bool {
+        self.has_lost_client && self.reads.is_some()
+    }
+
     pub fn awaits(&self, token: u64) -> bool {
         self.asking.as_ref().is_some_and(|it| it.token == token)
     }
@@ -119,6 +138,9 @@ impl Gateway {
 
     /// The volume has a new grant, in place of one with the `old` doors.
     pub(crate) fn follow_doors(&mut self, now: Time, slot: VolumeSlot, old: &[Door]) {
+        let volume = &mut self.lane.volumes[slot];
+        let is_watched = volume.grant().is_some_and(|it| it.watches_reads);
+        volume.doors.reads = is_watched.then(|| volume.doors.reads.take().unwrap_or_default());
         for client in self.lane.volumes[slot].clients.clone() {
             let Some(may_write) = self.door_of(client).map(|door| door.may_write) else {
                 self.close(now, client);
@@ -165,7 +187,15 @@ impl Gateway {
             asking.due = now + ASK_AGAIN;
             let (token, door) = (asking.token, first.door);
             let only_zeroes = parked.iter().all(|it| it.door != door || it.is_zeroes);
-            let request = DoorRequest::Write { token, volume: id, door, writer, only_zeroes };
+            let newest = parked.iter().rev().filter(|it| it.door == door && !it.is_zeroes);
+            let data =
+                newest.map(|it| self.commands.job(it.job)).filter_map(|job| match &job.kind {
+                    Kind::Write(data) if is_target => Some(marks(job.whole.start, data)),
+                    _ => None,
+                });
+            let marks = data.flatten().take(HandOver::MAX_MARKS).collect();
+            let request =
+                DoorRequest::Write { token, volume: id, door, writer, only_zeroes, marks };
             self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
         }
     }
@@ -191,7 +221,7 @@ impl Gateway {
 
     /// QEMU hands a guest over only once all its writes are answered, and never while it copies a disk.
     pub(crate) fn handle_hand_over(&mut self, question: HandOver) {
-        let HandOver { incarnation, volume: id, target, since } = question;
+        let HandOver { incarnation, volume: id, target, since, marks } = question;
         let volumes = &self.lane.volumes;
         let mut held = volumes.all.iter();
         let Some((slot, volume)) =
@@ -211,8 +241,10 @@ impl Gateway {
             .filter_map(source)
             .any(|it| it.is_copying_since(since))
             || self.commands.writes_of(VolumeSlot(slot)).any(|job| source(&job.client).is_some());
-        let request =
-            DoorRequest::Source { target, still_runs, last_write: volume.doors.last_write };
+        let Doors { last_write, ref reads, .. } = volume.doors;
+        let is_new_data =
+            reads.as_ref().is_some_and(|reads| marks.iter().any(|it| !reads.may_hold(*it)));
+        let request = DoorRequest::Source { target, still_runs, last_write, is_new_data };
         self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
     }
 }

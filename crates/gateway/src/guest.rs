@@ -65,6 +65,10 @@ pub enum Command {
 }
 
 impl Command {
+    pub(crate) fn is_write(&self) -> bool {
+        !matches!(self, Self::Read { .. } | Self::Status { .. } | Self::Flush)
+    }
+
     /// The bytes that it concerns, which may lie beyond the volume.
     pub fn range(&self) -> Range<u64> {
         let (offset, len) = match *self {

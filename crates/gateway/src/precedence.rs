@@ -4,6 +4,9 @@
 //! A proxy answers for its client, dead or alive, and may hold its last write for any time. So such a
 //! connection *yields*: it is closed where its write could undo a successor's. Its writes that are under
 //! way are guarded (`drain`), so a newer connection's cannot overtake them either.
+//!
+//! A newer connection is no successor if an older one has since begun to copy the disk of its running
+//! guest. It is then that copy's other end, and may not begin to write.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -193,9 +196,26 @@ impl Gateway {
         Some(Rank { number, is_overtaken: is_overtaken || written.newest(&(0..u64::MAX)) > number })
     }
 
+    /// Whether this command would begin to copy a volume onto itself, through its bare name.
+    pub(crate) fn is_self_copy(&self, client: ClientId, command: &Command) -> bool {
+        let clients = &self.lane.volumes.clients;
+        let Some(own) =
+            clients.get(&client).filter(|it| !it.entry.has_written && command.is_write())
+        else {
+            return false;
+        };
+        let volume = &self.lane.volumes[own.volume];
+        let is_remote =
+            |it| matches!(volume.precedence.ranks.get(it), Some((_, Yields::OnOverlap)));
+        let is_source = |it: &ClientId| clients[it].entry.is_copying_to(client);
+        volume.grant().is_some_and(|it| it.exclusive)
+            && is_remote(&client)
+            && volume.clients.iter().any(|it| *it < client && is_source(it))
+    }
+
     /// Closes the clients that must yield to this command, or its own client.
     pub(crate) fn enforce_precedence(&mut self, now: Time, client: ClientId, command: &Command) {
-        if matches!(command, Command::Read { .. } | Command::Status { .. } | Command::Flush) {
+        if !command.is_write() {
             return;
         }
         let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };

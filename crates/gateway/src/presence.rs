@@ -117,7 +117,11 @@ impl Gateway {
         for (_, volume) in &mut self.lane.volumes.all {
             volume.presence.origins.remove(&client);
         }
+        let slot = self.lane.volumes.clients.get(&client).map(|it| it.volume);
         self.close(now, client);
+        if let Some(slot) = slot {
+            self.lane.volumes[slot].doors.has_lost_client = false;
+        }
     }
 
     /// How many clients each volume has, unless it has lost one and the monitors are yet to hear of that.

@@ -820,6 +820,8 @@ pub struct Grant {
     pub exclusive: bool,
     /// The names by which the lane may serve it.
     pub doors: Vec<Door>,
+    /// A migration's target stands, so the lane must be able to answer a [`HandOver`].
+    pub watches_reads: bool,
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,
@@ -915,6 +917,18 @@ pub enum AttachError {
     /// A domain's UUID is empty, too long or not printable.
     #[error("no attachment can have such a holder")]
     BadHolder,
+    /// A domain has been saved again since its image was written.
+    #[error(
+        "this image is older than the domain's last save, and no longer fits the volume; restore the \
+         latest image, or if this is it and its file's time is wrong, run `ballast volume confirm`"
+    )]
+    OldImage,
+    /// Both sides of a migration can write a shared volume, so nothing else would stop a copy.
+    #[error(
+        "the migration could copy this shared volume onto itself; put <shareable/> in its <disk>, \
+         which libvirt then leaves alone"
+    )]
+    CopiesShared,
 }
 
 /// The name under which an attachment or an import opens its volume.

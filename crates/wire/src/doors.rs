@@ -52,13 +52,20 @@ pub enum DomainStep {
     /// It is about to come there by a live migration.
     Arrive,
     /// It is about to go on there from a saved image of its memory.
-    Restore,
+    Restore {
+        /// When that file was last written, in milliseconds since 1970, if the hook has found it.
+        written_ms: Option<u64>,
+    },
+    /// Its migration there has begun, and may copy this disk.
+    Copy,
     /// It has ended there.
     Release,
     /// It has ended there, and its memory is in a file from which it may go on.
     Save {
         /// It had not if its disk was plugged in while it ran, or if it started with no hook.
         was_attached: bool,
+        /// An image that was written before this time is of an earlier run.
+        began_ms: u64,
     },
     /// It has ended there because its live migration has succeeded.
     Depart {
@@ -113,7 +120,12 @@ pub enum DoorRequest {
         writer: Writer,
         /// All that waits there writes zeroes, as a mirror may before it has asked its source anything.
         only_zeroes: bool,
+        /// Stand for the newest data that waits there. At most [`HandOver::MAX_MARKS`].
+        marks: Vec<u64>,
     },
+    /// A client that may be a migration's source has gone without leaving. Repeated until the lane
+    /// need no longer [watch its reads](Grant::watches_reads).
+    SourceLost(VolumeId),
     /// Answers a [`HandOver`].
     Source {
         /// Echoes the question's.
@@ -122,12 +134,14 @@ pub enum DoorRequest {
         still_runs: bool,
         /// Changes with each write that it is sent.
         last_write: u64,
+        /// Whether the question had the mark of some data that it has not read.
+        is_new_data: bool,
     },
 }
 
 /// The target of a migration would write, so the source is asked whether its guest still runs.
 /// Repeated until [`DoorRequest::Source`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HandOver {
     /// The life that is asked.
     pub incarnation: Incarnation,
@@ -137,4 +151,11 @@ pub struct HandOver {
     pub target: Arrival,
     /// The revision at which the target was attached.
     pub since: u64,
+    /// Stand for what the target would write.
+    pub marks: Vec<u64>,
+}
+
+impl HandOver {
+    /// The most marks in one message.
+    pub const MAX_MARKS: usize = 64;
 }

@@ -2,14 +2,16 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::Duration;
 
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::Value;
 
 use crate::machine::{AWAIT_PROGRESS, Machine};
 use crate::qemu::vhost_device;
-use crate::raw::{EPERM, Raw, WRITE_ZEROES, header};
-use crate::{MIB, eventually, options, path_of, refused, sh};
+use crate::raw::{AFAR, DISCONNECT, EPERM, Raw, WRITE, WRITE_ZEROES, header};
+use crate::{MIB, eventually, noise, options, path_of, refused, sh};
 
 fn start() -> Cluster {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
@@ -157,14 +159,98 @@ fn zeroes_from_a_migrations_target_fail_if_its_source_goes_on_writing() {
     assert_eq!(source.write(0, b"kept"), 0);
     let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
     target.send(&header(WRITE_ZEROES, 0, 0, 1 << 20));
-    eventually("the refusal", || {
-        assert_eq!(source.write(4096, b"more"), 0);
-        (attachments(cluster)[1] == "target refused").then_some(())
-    });
+    write_until_the_target_is_refused(cluster, &mut source);
     assert_eq!(target.reply(), EPERM);
     cluster.run("volume detach disk --holder source").unwrap();
     assert_eq!(target.write(0, b"late"), EPERM);
     target.assert_holds(0, b"kept");
+}
+
+/// Sends a write, and sees that it has taken the volume from nobody a second later.
+fn write_in_vain(cluster: &Cluster, target: &mut Raw, data: &[u8]) {
+    target.send(&[&header(WRITE, 0, 0, 4096), data].concat());
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
+}
+
+fn write_until_the_target_is_refused(cluster: &Cluster, source: &mut Raw) {
+    eventually("the refusal", || {
+        assert_eq!(source.write(4096, b"more"), 0);
+        (attachments(cluster)[1] == "target refused").then_some(())
+    });
+}
+
+#[test]
+fn a_copy_of_what_an_idle_source_has_read_does_not_take_its_volume() {
+    let (cluster, old) = (&start(), noise(1, 4096));
+    let mut source = open(cluster, 0, &attach(cluster, "source"));
+    assert_eq!(source.write(0, &old), 0);
+    let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
+    source.assert_holds(0, &old);
+    assert_eq!(source.write(0, b"newer"), 0);
+    write_in_vain(cluster, &mut target, &old);
+    write_until_the_target_is_refused(cluster, &mut source);
+    assert_eq!(target.reply(), EPERM);
+    source.assert_holds(0, b"newer");
+}
+
+#[test]
+fn a_source_that_has_lost_its_connection_keeps_its_volume_and_one_that_has_left_does_not() {
+    for fate in ["reset", "gateway killed", "left"] {
+        let (cluster, old) = (&start(), noise(1, 4096));
+        let uri = cluster.uri(0, &attach(cluster, "source"));
+        let mut source = Raw::open_from_afar(&uri).unwrap();
+        assert_eq!(source.write(0, &old), 0);
+        let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
+        source.assert_holds(0, &old);
+        assert_eq!(source.write(0, b"newer"), 0);
+        match fate {
+            "reset" => drop(source),
+            "gateway killed" => {
+                cluster.kill("gateway-0").unwrap();
+                cluster.restart("gateway-0").unwrap();
+            }
+            _ => {
+                source.send(&header(DISCONNECT, 0, 0, 0));
+                assert_eq!(target.write(0, &old), 0);
+                continue;
+            }
+        }
+        let reconnect = || eventually("the gateway", || Raw::open_from_afar(&uri).ok());
+        let early = (fate == "gateway killed").then(reconnect);
+        write_in_vain(cluster, &mut target, &old);
+        let mut source = early.unwrap_or_else(reconnect);
+        write_until_the_target_is_refused(cluster, &mut source);
+        assert_eq!(target.reply(), EPERM);
+        source.assert_holds(0, b"newer");
+    }
+}
+
+#[test]
+fn a_vm_from_afar_cannot_mirror_a_bare_name_onto_itself() {
+    let cluster = &start();
+    drop(Raw::open_from_afar(&cluster.uri(0, "disk")));
+    let port = cluster.uri(0, "disk").split([':', '/']).nth(4).unwrap().to_owned();
+    let script = format!(
+        "import nbd, socket
+def connect():
+    it = nbd.NBD()
+    it.set_export_name('disk')
+    it.add_meta_context('base:allocation')
+    it.connect_socket(socket.create_connection(('127.0.0.1', {port}), None, ('{AFAR}', 0)).detach())
+    return it
+reader, source = connect(), connect()
+reader.block_status(4096, 0, lambda *_: 0)
+source.pwrite(b'older', 0)
+target = connect()
+source.block_status(4096, 0, lambda *_: 0)
+old = source.pread(5, 0)
+source.pwrite(b'newer', 0)
+try: target.pwrite(old, 0)
+except nbd.Error as error: print(error.errno)
+print(source.pread(5, 0).decode())"
+    );
+    assert_eq!(sh(cluster, &format!("/usr/bin/python3 -c \"{script}\"")).trim(), "EPERM\nnewer");
 }
 
 fn nbd_device(cluster: &Cluster, gateway: usize, export: &str) -> String {

@@ -241,6 +241,27 @@ fn a_saved_domain_is_restored_on_any_hypervisor_unless_its_volume_has_changed() 
 }
 
 #[test]
+fn only_the_latest_of_a_domains_saved_images_is_restored() {
+    let (cluster, host) = one_hypervisor();
+    let image = |name| cluster.scratch(name).display().to_string();
+    for name in ["first", "second"] {
+        host.boot(&cluster, example("protocol='nbd'")).run(&write(name));
+        host.run(&format!("save vm1 {}", image(name)));
+    }
+    for (old, latest) in [("first", "second"), ("second", "third")] {
+        for _ in 0..2 {
+            refused(
+                &mut host.virsh(&format!("restore {}", image(old))),
+                "older than the domain's last save",
+            );
+        }
+        host.run(&format!("restore {}", image(latest)));
+        host.console().run(&write(latest));
+        host.run(&format!("save vm1 {}", image("third")));
+    }
+}
+
+#[test]
 fn a_boot_that_fails_lets_in_no_image_that_was_out_of_date() {
     let (cluster, host) = one_hypervisor();
     let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());

@@ -118,6 +118,25 @@ fn a_migration_that_would_copy_the_volume_onto_itself_fails_and_the_guest_goes_o
     arrive(&cluster, &there, "gateway-1", AWAIT_PASSES);
 }
 
+#[test]
+fn a_migration_copies_no_shared_volume_and_moves_a_domain_whose_disk_is_marked_shareable() {
+    let (cluster, [here, there]) = two_hypervisors();
+    cluster.run("volume share vm1").unwrap();
+    let disk = example("protocol='nbd'");
+    let mut machine = here.boot(&cluster, disk);
+    machine.run(WRITE_PASSES);
+    refused(&mut here.migrate_with(&cluster, &there, disk, "--copy-storage-all"), "<shareable/>");
+    machine.run(AWAIT_PASSES);
+    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    there.console().run(AWAIT_PASSES);
+    there.run("destroy vm1");
+
+    let disk = &disk.replace("</disk>", "<shareable/></disk>");
+    here.boot(&cluster, disk).run(WRITE_PASSES);
+    output_of(&mut here.migrate_with(&cluster, &there, disk, "--copy-storage-all")).unwrap();
+    there.console().run(AWAIT_PASSES);
+}
+
 /// The test plays libvirt, since this one's QEMU neither begins a copy with zeroes nor has post-copy.
 /// In both cases the source stays connected and says nothing, so that only libvirt's record can tell.
 #[test]

@@ -78,7 +78,7 @@ impl Use {
         self.detach(directory, lanes).await?;
         let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
         // The monitors may have heard, though no answer has come.
-        if matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
+        if step != DomainStep::Copy && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
             notes::write(&self.note(directory, HELD)?, "yes")?;
         }
         outcome.with_context(|| format!("cannot attach {}", self.volume))

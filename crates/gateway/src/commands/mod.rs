@@ -117,7 +117,7 @@ impl Commands {
         };
         state.entry.has_written |= kind.is_write();
         if let Kind::Status(_) = kind {
-            state.entry.mapped_at = revision;
+            (state.entry.mapped_at, state.entry.last_mapping) = (revision, serial);
         }
         let must_ask = kind.is_write() && !state.entry.may_write;
         if kind.is_write() && !must_ask {
@@ -172,6 +172,10 @@ impl Commands {
 
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
+    }
+
+    pub fn job(&self, slot: JobSlot) -> &Job {
+        &self.jobs[slot.0]
     }
 
     pub fn job_mut(&mut self, slot: JobSlot) -> &mut Job {
@@ -241,6 +245,9 @@ impl Commands {
             return;
         };
         client.outstanding -= job.weight;
+        if let (Some(reads), Kind::Read(found)) = (&mut volume.doors.reads, &job.kind) {
+            reads.note(found);
+        }
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
         let earlier_parts = job.range.start - job.whole.start;
         let (bytes, latency) = (earlier_parts + job.data_len(), now - job.submitted);

@@ -361,7 +361,8 @@ fn block_status_shows_a_mirror_if_its_client_has_come_alone_and_not_if_it_has_jo
         // The target was attached before either client came.
         let Grant { volume, revision: since, .. } = grant();
         let target = Arrival { incarnation: INCARNATION, token: 9 };
-        let question = HandOver { incarnation: INCARNATION, volume, target, since };
+        let question =
+            HandOver { incarnation: INCARNATION, volume, target, since, marks: Vec::new() };
         rig.monitor_says(ToGateway::HandOver(question));
         assert!(rig.told(|it| matches!(it,
             FromGateway::Doors { request: DoorRequest::Source { still_runs, .. }, .. }

@@ -27,6 +27,7 @@ pub struct Rig {
 
 pub fn grant() -> Grant {
     Grant {
+        watches_reads: false,
         hosts: Vec::new(),
         view: None,
         volume: VolumeId(1),

@@ -4,7 +4,7 @@
 //! Only the leader knows who is silent, and what a migration's source has answered. A new leader
 //! finds both out again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
 use ballast_wire::control::{
@@ -26,6 +26,7 @@ pub struct Doors {
     steps: BTreeMap<Life, Step>,
     /// By the door at which each waits.
     writes: BTreeMap<(Life, VolumeId, u64), Write>,
+    lost_sources: BTreeSet<(VolumeId, GatewayId)>,
 }
 
 struct Step {
@@ -41,12 +42,14 @@ struct Write {
     since: Time,
     writer: Writer,
     only_zeroes: bool,
+    marks: Vec<u64>,
     /// The sources that have seen no sign of their guest, each as it first said so.
     quiet: BTreeMap<Life, Quiet>,
     next_question: Time,
 }
 
-/// One answer may fall between two of a guest's writes, so a source yields only with its next.
+/// One answer may fall between two of a guest's writes, so a source yields only with its next. Nor
+/// does it yield to what may be a copy of its own reads.
 struct Quiet {
     since: Time,
     last_write: u64,
@@ -72,25 +75,40 @@ impl Doors {
                     self.steps.insert(life, Step { token, name, holder, step, since });
                 }
             }
-            DoorRequest::Write { token, volume, door, writer, only_zeroes } => {
+            DoorRequest::Write { token, volume, door, writer, only_zeroes, mut marks } => {
+                marks.truncate(HandOver::MAX_MARKS);
                 match self.writes.get_mut(&(life, volume, door)) {
-                    Some(known) if known.token >= token => known.only_zeroes &= only_zeroes,
+                    Some(known) if known.token >= token => {
+                        known.only_zeroes &= only_zeroes;
+                        known.marks = marks;
+                    }
                     _ => {
                         let (quiet, next_question) = (BTreeMap::new(), since);
-                        let write =
-                            Write { token, since, writer, only_zeroes, quiet, next_question };
+                        let write = Write {
+                            token,
+                            since,
+                            writer,
+                            only_zeroes,
+                            marks,
+                            quiet,
+                            next_question,
+                        };
                         self.writes.insert((life, volume, door), write);
                     }
                 }
             }
-            DoorRequest::Source { target, still_runs, last_write } => {
+            DoorRequest::SourceLost(volume) => {
+                self.lost_sources
+                    .extend(state.holder(life.0, life.1, volume).map(|_| (volume, life.0)));
+            }
+            DoorRequest::Source { target, still_runs, last_write, is_new_data } => {
                 for (&(asker, volume, _), write) in &mut self.writes {
                     if (asker.1, write.token) == (target.incarnation, target.token)
                         && state.holder(life.0, life.1, volume).is_some()
                     {
                         let first = Quiet { since, last_write, has_yielded: false };
                         let quiet = write.quiet.entry(life).or_insert(first);
-                        quiet.has_yielded |= since - quiet.since >= REMIND_EVERY / 2;
+                        quiet.has_yielded |= is_new_data && since - quiet.since >= REMIND_EVERY / 2;
                         if still_runs || quiet.last_write != last_write {
                             write.writer = Writer::Mirror;
                         }
@@ -107,6 +125,15 @@ impl Doors {
         commands: &mut Vec<Command>,
     ) {
         let state = world.state;
+        self.lost_sources.retain(|&(id, lane)| {
+            let is_news = |it: &Volume| it.has_watched_target() && !it.is_mere_target(lane);
+            let is_news = state.catalogue.get(id).is_some_and(is_news);
+            match is_news {
+                true => commands.push(Command::Doors(id, DoorCommand::LoseSource(lane))),
+                false => gateways.announce(world, id),
+            }
+            is_news
+        });
         let mut turn = Turn { world, gateways, commands };
         self.steps.retain(|&(lane, life), step| {
             if !state.is_current(lane, life) || step.token < state.gateways[&lane].last_step {
@@ -181,7 +208,9 @@ impl Turn<'_, '_> {
             Some((Role::Target, _)) if write.writer == Writer::Guest => true,
             // Zeroes wait until the source is detached, or shows that it runs.
             Some((Role::Target, since)) => {
-                self.ask_sources(life, id, volume, since, write) && !write.only_zeroes
+                let is_sure =
+                    !write.only_zeroes && !volume.attachments.standing[&door].is_source_lost;
+                self.ask_sources(life, id, volume, since, write) && is_sure
             }
             Some(_) if !grant.exclusive && !volume.is_shared() => {
                 self.gateways.announce(self.world, id);
@@ -213,7 +242,8 @@ impl Turn<'_, '_> {
         if now >= write.next_question {
             write.next_question = now + REMIND_EVERY;
             for &(lane, incarnation) in &sources {
-                let question = HandOver { incarnation, volume: id, target, since };
+                let marks = write.marks.clone();
+                let question = HandOver { incarnation, volume: id, target, since, marks };
                 self.world.tell_gateway(lane, ToGateway::HandOver(question));
             }
         }

@@ -157,6 +157,7 @@ impl State {
             epoch: self.map.epoch,
             exclusive: !volume.is_shared() && !volume.is_beside(gateway),
             doors: self.doors(volume, gateway),
+            watches_reads: volume.has_watched_target() && !volume.is_mere_target(gateway),
             fence: volume.fence,
             taken_at: volume.takers.taken_from(gateway.number),
             limits: volume.limits,
@@ -326,6 +327,7 @@ impl State {
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
             self.lose_clients(id, volume);
+            self.lose_source(volume, id);
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;
             self.forest.note_fence(volume, self.step.epoch);
         }

@@ -56,6 +56,8 @@ pub struct Attachment {
     pub source: Option<u32>,
     /// It is a target whose source may be a domain that has been replaced. See [`super::domains`].
     pub may_be_stale: bool,
+    /// It is a target, and no lane knows all that its source has read, or that its source has left.
+    pub is_source_lost: bool,
     /// A restore cannot tell whether it has ended. See [`super::recall`].
     pub is_suspended: bool,
 }
@@ -184,6 +186,7 @@ impl State {
             since,
             source,
             may_be_stale: false,
+            is_source_lost: false,
             is_suspended: false,
         };
         let attachments = &mut self.volume_mut(id).attachments;

@@ -24,8 +24,9 @@ pub enum Saved {
     /// Format 7 stored it, or an operator has vouched for it.
     #[default]
     Unknown,
-    /// Nothing has changed it since this domain was saved, on this gateway's hypervisor.
-    Current(String, u32),
+    /// Nothing has changed it since this domain was saved, on this gateway's hypervisor. That run of
+    /// the domain began at this time, in milliseconds since 1970.
+    Current(String, u32, u64),
     Outdated,
 }
 
@@ -53,7 +54,7 @@ impl Attachments {
     fn fits_image(&self, holder: &str, gateway: u32) -> bool {
         match &self.saved {
             Saved::Unknown => true,
-            Saved::Current(domain, place) => {
+            Saved::Current(domain, place, _) => {
                 domain == holder && (*place == gateway || !self.images.contains(&gateway))
             }
             Saved::Outdated => false,
@@ -64,8 +65,8 @@ impl Attachments {
     fn track_images(&mut self, step: DomainStep, gateway: u32) {
         match (step, &self.saved) {
             (DomainStep::Save { .. }, _) => self.images.insert(gateway),
-            (DomainStep::Restore, Saved::Current(_, place)) => self.images.remove(place),
-            (DomainStep::Restore, _) => self.images.remove(&gateway),
+            (DomainStep::Restore { .. }, Saved::Current(_, place, _)) => self.images.remove(place),
+            (DomainStep::Restore { .. }, _) => self.images.remove(&gateway),
             _ => return,
         };
     }
@@ -84,6 +85,13 @@ impl State {
         holder: &str,
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
+        if step == DomainStep::Copy {
+            return if volume.is_shared() {
+                Err(AttachError::CopiesShared)
+            } else {
+                Ok(Hindrances::default())
+            };
+        }
         if !step.is_end() {
             self.check_no_other_shut_out(&volume.name, gateway, holder)?;
         }
@@ -104,8 +112,14 @@ impl State {
             return Ok(Hindrances { attachments, holders: Vec::new() });
         }
         let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
-        if step == DomainStep::Restore && !is_here && !all.fits_image(holder, gateway) {
-            return Err(AttachError::Changed);
+        if let (DomainStep::Restore { written_ms }, false) = (step, is_here) {
+            if !all.fits_image(holder, gateway) {
+                return Err(AttachError::Changed);
+            }
+            if matches!((written_ms, &all.saved), (Some(written), Saved::Current(.., began)) if written < *began)
+            {
+                return Err(AttachError::OldImage);
+            }
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
             lane.number != gateway && !it.is_beside && all.standing.is_empty()
@@ -143,6 +157,9 @@ impl State {
         let name = volume.name.clone();
         let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
+        if step == DomainStep::Copy {
+            return;
+        }
         self.volume_mut(id).attachments.track_images(step, gateway);
         // A domain is also released when it has failed to start, which says nothing of any other.
         if !step.is_end() || own.is_some() || self.has_shut_out(&name, gateway, &holder) {
@@ -184,8 +201,8 @@ impl State {
             None => is_free && is_alone && !was_attached,
         };
         match step {
-            DomainStep::Save { was_attached } if was_the_writer(was_attached) => {
-                volume.attachments.saved = Saved::Current(holder, gateway);
+            DomainStep::Save { was_attached, began_ms } if was_the_writer(was_attached) => {
+                volume.attachments.saved = Saved::Current(holder, gateway, began_ms);
                 // A lane that has it open must ask before it writes again.
                 self.revise_doors(id);
             }

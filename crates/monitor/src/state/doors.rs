@@ -27,9 +27,16 @@ pub enum DoorCommand {
     Write { lane: GatewayId, life: Incarnation, door: u64 },
     /// The source of this target still runs.
     Refuse(u64),
+    /// This lane has lost a client that may be a migration's source.
+    LoseSource(GatewayId),
 }
 
 impl Volume {
+    /// Whether some target's first write may yet be told from a copy by what its source has read.
+    pub fn has_watched_target(&self) -> bool {
+        self.attachments.standing.values().any(|it| it.role == Role::Target && !it.is_source_lost)
+    }
+
     fn has_owner_on(&self, gateway: u32) -> bool {
         self.attachments.standing.values().any(|it| it.is_owner() && it.gateway == Some(gateway))
     }
@@ -194,6 +201,15 @@ impl State {
                 }
             }
             DoorCommand::Refuse(number) => self.refuse_target(id, number),
+            DoorCommand::LoseSource(lane) => self.lose_source(id, lane),
+        }
+    }
+
+    pub(super) fn lose_source(&mut self, id: VolumeId, lane: GatewayId) {
+        let volume = self.volume_mut(id);
+        if volume.has_watched_target() && !volume.is_mere_target(lane) {
+            volume.attachments.standing.values_mut().for_each(|it| it.is_source_lost = true);
+            volume.revision += 1;
         }
     }
 

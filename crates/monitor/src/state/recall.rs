@@ -101,6 +101,7 @@ impl State {
             since,
             source,
             may_be_stale,
+            is_source_lost: true,
             is_suspended: false,
         };
         all.standing.insert(number, recalled);

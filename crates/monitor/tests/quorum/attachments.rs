@@ -54,7 +54,10 @@ impl Gateway {
 
     fn write(self, quorum: &mut Quorum, token: u64, grant: &Grant, writer: Writer) {
         let (volume, door) = (grant.volume, grant.doors[0].id);
-        self.tell(quorum, DoorRequest::Write { token, volume, door, writer, only_zeroes: false });
+        self.tell(
+            quorum,
+            DoorRequest::Write { token, volume, door, writer, only_zeroes: false, marks: vec![1] },
+        );
     }
 
     fn start_domain(quorum: &mut Quorum, number: u32) -> (Self, Grant) {

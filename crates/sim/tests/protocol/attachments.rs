@@ -156,6 +156,24 @@ fn a_target_writes_only_once_its_source_has_let_go() {
     s.end();
 }
 
+/// A restore of the monitors would otherwise bring the source's attachment back.
+#[test]
+fn a_target_writes_only_once_some_node_knows_that_its_source_has_ended() {
+    let (mut s, _) = attached(Script::exclusive());
+    let export = attach(&mut s, "new", AttachMode::Migrating).unwrap();
+    let target = s.open(gateway(1), &export);
+    s.run_for(seconds(1));
+    s.nodes().collect::<Vec<_>>().into_iter().for_each(|node| s.keep_in_the_dark(node));
+    let first = s.attempt(target, Intent::Write, block(0, 0));
+    s.run_for(seconds(1));
+    assert_eq!(*s.state_of(s.guest), ConnectionState::Closed);
+    assert!(!s.is_answered(first));
+    s.mend_all();
+    s.await_answer(first);
+    assert!(s.history.request(first).done().is_some());
+    s.end();
+}
+
 #[test]
 fn an_attached_volume_is_written_with_every_monitor_down() {
     let (mut s, export) = attached(Script::exclusive());

@@ -60,6 +60,13 @@ impl Disk<'_> {
         !is_backing && self.setting("readonly").is_none() && !self.export.contains('@')
     }
 
+    /// Whether `--copy-storage-all` copies it, unless other disks are named.
+    pub fn is_copied(&self) -> bool {
+        self.transport == Transport::Nbd
+            && self.is_writable()
+            && self.setting("shareable").is_none()
+    }
+
     /// Refuses a disk that would not survive a restart of the gateway. libvirt drops what it does not
     /// know without a word, so only here can it be seen what is left of the operator's XML.
     pub fn check(&self) -> anyhow::Result<()> {

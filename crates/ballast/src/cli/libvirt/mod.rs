@@ -107,7 +107,13 @@ impl Domain<'_> {
     /// A note that a failed restore has left can only make the next start stricter.
     fn expect_restore(&self) -> anyhow::Result<()> {
         self.arrival().forget();
-        notes::write(&self.note("restoring"), "yes").context("has its gateway started?")
+        let written_ms = serde_json::to_string(&daemon::image_written_ms(self.uuid))?;
+        notes::write(&self.note("restoring"), &written_ms).context("has its gateway started?")
+    }
+
+    /// Of the image that is being loaded.
+    fn image_written_ms(&self) -> Option<u64> {
+        notes::read(&self.note("loading"))?.parse().ok()
     }
 
     /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
@@ -117,7 +123,7 @@ impl Domain<'_> {
         let is_restoring = fs::rename(self.note("restoring"), self.note("loading")).is_ok();
         let step = match self.arrival().is_believed(self.xml)? {
             true => DomainStep::Arrive,
-            false if is_restoring => DomainStep::Restore,
+            false if is_restoring => DomainStep::Restore { written_ms: self.image_written_ms() },
             false => DomainStep::Start,
         };
         for disk in self.disks {
@@ -134,7 +140,12 @@ impl Domain<'_> {
 
     /// QEMU runs by now, and a migration's source has yet to send it anything.
     fn watch_arrival(&self) -> anyhow::Result<()> {
-        let Some(Record { path, pid }) = self.arrival().confirm()? else { return Ok(()) };
+        let Some(record) = self.arrival().confirm()? else { return Ok(()) };
+        for disk in self.disks.iter().filter(|it| it.is_copied() && record.copies_storage()) {
+            let used = Use { volume: disk.volume().into(), uuid: self.uuid.into() };
+            used.begin(&disk.directory, DomainStep::Copy)?;
+        }
+        let Record { path, pid } = record;
         // The gateway is another user. The directory decides who may connect.
         rustix::process::umask(Mode::empty());
         for disk in self.disks.iter().filter(|it| it.transport == Transport::Nbd) {
@@ -161,6 +172,7 @@ impl Domain<'_> {
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
         _ = fs::remove_file(note);
+        let loaded_ms = self.image_written_ms().unwrap_or(0);
         let was_loading = fs::remove_file(self.note("loading")).is_ok();
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
@@ -173,9 +185,11 @@ impl Domain<'_> {
             let step = match ending {
                 _ if !named.contains(it) => DomainStep::Release,
                 Some(Ending::Migrated) => DomainStep::Depart { was_attached },
-                Some(Ending::Saved) => DomainStep::Save { was_attached },
+                Some(Ending::Saved { began_ms }) => DomainStep::Save { was_attached, began_ms },
                 // A restore that has failed may be tried again. A boot that has failed vouches for no image.
-                None if was_attached && was_loading => DomainStep::Save { was_attached },
+                None if was_attached && was_loading => {
+                    DomainStep::Save { was_attached, began_ms: loaded_ms }
+                }
                 None | Some(Ending::Final) => DomainStep::Release,
             };
             it.1.clone().end(it.0, step)

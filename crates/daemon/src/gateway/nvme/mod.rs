@@ -286,15 +286,18 @@ fn allows(grant: &Option<Grant>, host: &str, export: &str) -> bool {
 /// A host that is reconnecting gives up, and fails its requests, unless it is told to try again.
 fn refusal(error: OpenError) -> anyhow::Error {
     use AttachError::{
-        Attached, BadHolder, Barred, BoundTo, Changed, Ended, Forbidden, HostNotAllowed, Importing,
-        InUse, Lapsed, NoQuorum, NotImporting, SourceRuns, Suspended, Undrained, Unknown,
+        Attached, BadHolder, Barred, BoundTo, Changed, CopiesShared, Ended, Forbidden,
+        HostNotAllowed, Importing, InUse, Lapsed, NoQuorum, NotImporting, OldImage, SourceRuns,
+        Suspended, Undrained, Unknown,
     };
     let status = match error {
         OpenError::Attach(
             Unknown | Forbidden | HostNotAllowed | NotImporting | Ended | BoundTo(_) | Barred(_),
         ) => Status::InvalidHost,
         OpenError::Attach(InUse(_) | Lapsed | Undrained(_) | NoQuorum | Importing)
-        | OpenError::Attach(Attached(_) | Changed | SourceRuns | Suspended | BadHolder)
+        | OpenError::Attach(
+            Attached(_) | Changed | SourceRuns | Suspended | BadHolder | OldImage | CopiesShared,
+        )
         | OpenError::Crowded => Status::Busy,
     };
     anyhow::Error::new(error).context(status)

@@ -140,8 +140,10 @@ impl Vms {
             Deed::StartDomain | Deed::Restore => {
                 let image = if deed == Deed::Restore { Some(self.image?) } else { None };
                 let (vm, mut steps) = self.add(Kind::Domain, anywhere);
-                steps
-                    .push(Step::Hook(vm, image.map_or(DomainStep::Start, |_| DomainStep::Restore)));
+                steps.push(Step::Hook(
+                    vm,
+                    image.map_or(DomainStep::Start, |_| DomainStep::Restore { written_ms: None }),
+                ));
                 steps.extend(image.map(|from| Step::CopyMemory { from, to: vm }));
                 ([steps, self.boot(vm)].concat(), vec![Step::End(vm, DomainStep::Release)])
             }
@@ -149,7 +151,7 @@ impl Vms {
             Deed::ShutDown => (self.shut_down(newest?), Vec::new()),
             Deed::Save => {
                 let vm = self.pick(|it| it.kind == Kind::Domain)?;
-                let save = Step::End(vm, DomainStep::Save { was_attached: true });
+                let save = Step::End(vm, DomainStep::Save { was_attached: true, began_ms: 0 });
                 let [halt, wait] = halt(vm);
                 (vec![halt, wait, save], vec![Step::Set(vm, Activity::Running)])
             }
