@@ -68,6 +68,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [nvme-tokens](nvme-tokens.md) | tokens in NVMe's names, and Cinder's attachments | |
 | | [migration](migration.md) | who shares a volume while its VM moves | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
+| | [alarms](alarms.md) | one figure for space, three states of health, and who gave each order | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
 | | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | in part, [format-8](format-8.md) |

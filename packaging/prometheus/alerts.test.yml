@@ -7,7 +7,7 @@ tests:
     input_series:
       - {series: 'ballast_monitor_quorum{instance="a"}', values: 1x30}
       - {series: 'ballast_monitor_quorum{instance="b"}', values: 0x30}
-      - {series: 'ballast_node_out_seconds{node="n", rack="r", state="sidelined"}', values: 20 80 stale}
+      - {series: 'ballast_node_out_seconds{node="n", rack="r", state="sidelined", ordered="false"}', values: 20 80 stale}
       - {series: 'ballast_groups{state="stalled"}', values: 0 3 0x28}
       - {series: 'ballast_groups{state="moving"}', values: 9x30}
       - {series: ballast_credential_expiry_timestamp_seconds, values: 31536000x30}
@@ -31,16 +31,19 @@ tests:
       - {series: 'ballast_groups{state="one_copy"}', values: 2x30}
       - {series: 'ballast_groups{state="moving"}', values: 2x30}
       - {series: ballast_copied_bytes_total, values: 5x30}
-      - {series: 'ballast_node_out_seconds{node="a", rack="r", state="down"}', values: 0+60x30}
-      - {series: 'ballast_node_out_seconds{node="b", rack="r", state="sidelined"}', values: 0+60x30}
-      - {series: ballast_disk_free_bytes, values: 10x30}
-      - {series: ballast_disk_capacity_bytes, values: 100x30}
+      - {series: 'ballast_down_seconds{scope="node"}', values: 0+60x30}
+      - {series: 'ballast_down_seconds{scope="host"}', values: 0+60x30}
+      - {series: 'ballast_down_seconds{scope="rack"}', values: 0+60x30}
+      - {series: 'ballast_node_out_seconds{node="b", rack="r", state="sidelined", ordered="false"}', values: 0+60x30}
+      - {series: 'ballast_findings{kind="full"}', values: 1x30}
+      - {series: 'ballast_findings{kind="nearly_full"}', values: 1x30}
+      - {series: 'ballast_findings{kind="no_room_for_loss"}', values: 1x30}
       - {series: 'ballast_gateway_request_duration_seconds_bucket{le="0.002048"}', values: 0+950x30}
       - {series: ballast_gateway_request_duration_seconds_count, values: 0+1000x30}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 16}]
     alert_rule_test:
       - alertname: BallastSlowDisk
         eval_time: 5m

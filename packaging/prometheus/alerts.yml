@@ -1,18 +1,19 @@
 # Alerts for one cluster. Each `runbook` is a section of docs/operating/runbook.md.
+# Only the leading monitor describes the cluster. `max by (job)` keeps an alert going when another takes over.
 groups:
   - name: ballast
     rules:
       - alert: BallastLostBlocks
-        expr: ballast_lost_blocks > 0
+        expr: max by (job) (ballast_lost_blocks) > 0
         labels: {severity: critical}
         annotations: {summary: "Some blocks have no good copy left. `ballast status` names them.", runbook: lost-blocks}
       - alert: BallastGroupsStalled
-        expr: ballast_groups{state="stalled"} > 0
+        expr: max by (job) (ballast_groups{state="stalled"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} groups take no writes, and tenants are waiting.", runbook: stalled-groups}
       - alert: BallastOneCopy
-        expr: ballast_groups{state="one_copy"} > 0
+        expr: max by (job) (ballast_groups{state="one_copy"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} groups are down to one copy.", runbook: dead-node}
@@ -21,34 +22,51 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The monitors have no quorum, so no failure can be handled.", runbook: lost-quorum}
+      - alert: BallastFull
+        expr: max by (job) (ballast_findings{kind="full"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The cluster is full, and writes that need new space get ENOSPC.", runbook: full-cluster}
       - alert: BallastMonitorAbsent
-        expr: ballast_monitors_absent > 0
+        expr: max by (job) (ballast_monitors_absent) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A monitor is not voting.", runbook: lost-quorum}
       - alert: BallastGatewaySilent
-        expr: ballast_gateways_silent > 0
+        expr: max by (job) (ballast_gateways_silent) > 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "A gateway went silent with volumes open. `ballast status` names it.", runbook: dead-gateway}
+      - alert: BallastRackDown
+        expr: max by (job, rack) (ballast_down_seconds{scope="rack"}) > 120
+        labels: {severity: critical}
+        annotations: {summary: "All of rack {{ $labels.rack }} is down.", runbook: dead-host-or-rack}
+      - alert: BallastHostDown
+        expr: max by (job, host, rack) (ballast_down_seconds{scope="host"}) > 120
+        labels: {severity: warning}
+        annotations: {summary: "All of host {{ $labels.host }} in {{ $labels.rack }} is down.", runbook: dead-host-or-rack}
       - alert: BallastNodeDown
-        expr: max by (job, node, rack) (ballast_node_out_seconds{state="down"}) > 120
+        expr: max by (job, node, rack) (ballast_down_seconds{scope="node"}) > 120
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} in {{ $labels.rack }} is down.", runbook: dead-node}
       - alert: BallastSlowDisk
-        expr: max by (job, node, rack) (ballast_node_out_seconds{state="sidelined"}) > 120
+        expr: max by (job, node, rack) (ballast_node_out_seconds{state="sidelined", ordered="false"}) > 120
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} in {{ $labels.rack }} stays sidelined.", runbook: slow-disk}
       - alert: BallastRepairStuck
-        expr: ballast_groups{state="moving"} > 0 and ignoring (state) increase(ballast_copied_bytes_total[10m]) == 0
+        expr: max by (job) (ballast_groups{state="moving"}) > 0 and max by (job) (increase(ballast_copied_bytes_total[10m])) == 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Repair has work to do, and copies nothing.", runbook: dead-node}
       - alert: BallastDiskNearlyFull
-        expr: ballast_disk_free_bytes / ballast_disk_capacity_bytes < 0.15
+        expr: max by (job) (ballast_findings{kind="nearly_full"}) > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The disk at {{ $labels.instance }} is over 85% full.", runbook: full-cluster}
+        annotations: {summary: "Tenants have used over 85% of what they can store. `ballast df` says which disk fills first.", runbook: full-cluster}
+      - alert: BallastNoRoomForLoss
+        expr: max by (job) (ballast_findings{kind="no_room_for_loss"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "If a host or rack were lost, its copies would not fit on the other disks.", runbook: full-cluster}
       # Choose the bucket that your disks can meet: 0.002048, 0.004096, 0.016384 or 0.065536.
       - alert: BallastTenantsLate
         expr: >-

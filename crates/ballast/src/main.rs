@@ -7,7 +7,7 @@ use clap::Parser;
 
 fn main() -> ExitCode {
     match Cli::parse().run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(status) => status,
         Err(error) => {
             ballast::output::note(format!("error: {error:#}"));
             ExitCode::FAILURE

@@ -540,7 +540,7 @@ mod tests {
             let now = Time(0) + TICK * turn;
             if monitor.leader.is_some() {
                 let order = Order::RaiseFormat { format, without: Vec::new() };
-                let commands = vec![Command::Order(Key(turn.into()), order)];
+                let commands = vec![Command::Order(Key(turn.into()), order, None)];
                 let entry = encode_record(monitor.format(), &Proposal { unix_ms: 0, commands });
                 monitor.consensus.propose(entry);
             }

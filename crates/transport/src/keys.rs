@@ -250,10 +250,10 @@ impl Keys {
         }
     }
 
-    /// Drops the tickets for these certificates, and all tickets if one is a monitor's. A secret that
+    /// These are all that are revoked. Drops their tickets, and all tickets if one is a monitor's. A secret that
     /// one of them has seen is replaced.
     pub fn revoke(&mut self, serials: &BTreeSet<u64>, random: &mut Random) {
-        self.revoked.extend(serials);
+        self.revoked.clone_from(serials);
         self.tickets.retain(|_, ticket| !serials.contains(&ticket.peer_serial));
         if self.monitors.extract_if(.., |serial| serials.contains(serial)).count() > 0 {
             self.withdrawn.extend(self.tickets.drain().map(|(node, _)| node));

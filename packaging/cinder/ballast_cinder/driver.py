@@ -46,7 +46,6 @@ OPTIONS = [
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 NQN_PREFIX = "nqn.2027-01.local.ballast:"
-COPIES = 3
 # In seconds: how long a gateway may take to close a volume, or be found dead.
 CLOSE_LIMIT = 15
 # And how long Cinder may take to record a connector, once the driver has accepted it.
@@ -91,15 +90,15 @@ class BallastDriver(driver.VolumeDriver):
     @_translated
     def _update_volume_stats(self):
         status = self._client.get("status")
-        capacity, used = status["capacity_bytes"], status["used_bytes"]
+        stored, writable = status["space"]["stored_bytes"], status["space"]["writable_bytes"]
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "ballast",
             "vendor_name": "Ballast",
             "driver_version": self.VERSION,
             "storage_protocol": constants.NVMEOF_TCP,
             "backend_state": "up",
-            "total_capacity_gb": round(capacity / COPIES / units.Gi, 2),
-            "free_capacity_gb": round(max(capacity - used, 0) / COPIES / units.Gi, 2),
+            "total_capacity_gb": round((stored + writable) / units.Gi, 2),
+            "free_capacity_gb": round(writable / units.Gi, 2),
             "provisioned_capacity_gb": round(status["provisioned_bytes"] / units.Gi, 2),
             "total_volumes": status["volumes"],
             "reserved_percentage": self.configuration.reserved_percentage,

@@ -7,7 +7,7 @@ use ballast_monitor::admin::{
 use serde::{Deserialize, Serialize};
 
 use super::Options;
-use super::status::events_after;
+use super::events::events_after;
 use crate::output::note;
 
 #[derive(clap::Args)]

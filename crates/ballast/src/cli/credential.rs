@@ -54,6 +54,10 @@ pub enum Credential {
         #[arg(long, conflicts_with = "name")]
         serial: Option<u64>,
     },
+    /// Take back a node or gateway that was revoked; it reconnects by itself
+    ///
+    /// Its latest credential becomes good again. If that may have been stolen, issue a new one instead.
+    Reinstate { name: String },
     /// End every join token; members that have joined keep their credentials
     WithdrawTokens,
     /// Replace the cluster's signing key, in three steps; see docs/operating/deploy.md
@@ -81,6 +85,10 @@ impl Credential {
             }
             Self::RenewDaemons => renew_daemons(options),
             Self::Revoke { name, serial } => revoke(options, &options.client()?, name, serial),
+            Self::Reinstate { name } => {
+                options.client()?.order(&["holders", &name, "reinstate"], &())?;
+                options.done(format!("{name} is a member again, and reconnects by itself."))
+            }
             Self::WithdrawTokens => {
                 options.client()?.delete(&["tokens"])?;
                 options.done("No token admits anybody now.".into())

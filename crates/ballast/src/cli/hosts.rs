@@ -1,18 +1,14 @@
-//! The cluster by rack and host: `tree`, `df`, `gateway list` and `maintenance`.
+//! The cluster by rack and host: `tree`, `gateway list` and `maintenance`.
 
 use std::collections::BTreeMap;
 
 use anyhow::ensure;
-use ballast_cast::Cast;
 use ballast_daemon::api::Client;
 use ballast_daemon::units::{count, show_size};
-use ballast_map::COPIES;
-use ballast_monitor::admin::{
-    GatewayStatus, HostOrder, NodeCondition, NodeStatus, Status, StopAdvice,
-};
+use ballast_monitor::admin::{GatewayStatus, HostOrder, NodeCondition, NodeStatus, StopAdvice};
 
 use super::node::{self, Wait};
-use super::output::{fields, table};
+use super::output::table;
 use super::wait::{self, Progress};
 use super::{Options, patiently};
 
@@ -119,7 +115,13 @@ pub enum Gateway {
 impl Gateway {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let row = |it: &GatewayStatus| {
-            let state = if it.up { "up" } else { "down" };
+            let state = if it.revoked {
+                "revoked"
+            } else if it.up {
+                "up"
+            } else {
+                "down"
+            };
             [it.name.clone(), state.into(), it.open_volumes.to_string(), it.version.release.clone()]
         };
         options.show(&options.client()?.status()?.gateways, |all| {
@@ -167,37 +169,4 @@ fn leaf(it: &NodeStatus) -> [String; 7] {
     let [path, model, serial] = [&it.drive.path, &it.drive.model, &it.drive.serial].map(known);
     let (used, size) = (show_size(it.used_bytes), show_size(it.capacity_bytes));
     [format!("    {}", it.name), node::state(it), used, size, path, model, serial]
-}
-
-/// How much tenants could store in all, with every copy counted once.
-pub fn room_for_data(status: &Status) -> u64 {
-    status.capacity_bytes / COPIES.exact::<u64>()
-}
-
-pub fn df(options: &Options) -> anyhow::Result<()> {
-    let status = options.client()?.status()?;
-    let Status { capacity_bytes, used_bytes, provisioned_bytes, .. } = status;
-    let (room, stored) = (room_for_data(&status), used_bytes / COPIES.exact::<u64>());
-    let percent = |node: &&NodeStatus| node.used_bytes * 100 / node.capacity_bytes.max(1);
-    let fullest = status.nodes.iter().max_by_key(percent);
-    let json = serde_json::json!({
-        "capacity_bytes": capacity_bytes, "used_bytes": used_bytes,
-        "provisioned_bytes": provisioned_bytes, "free_for_data_bytes": room.saturating_sub(stored),
-    });
-    options.show(&json, |_| {
-        let [capacity, used, provisioned, stored, room] =
-            [capacity_bytes, used_bytes, provisioned_bytes, stored, room].map(show_size);
-        fields(&[
-            ("disks", format!("{used} of {capacity} used, counting every copy")),
-            ("data", format!("{stored} of {room} used, counting one copy of three")),
-            (
-                "provisioned",
-                format!("{provisioned}; `ballast volume usage NAME` shows what one takes"),
-            ),
-            (
-                "fullest node",
-                fullest.map_or("none".into(), |it| format!("{}, at {}%", it.name, percent(&it))),
-            ),
-        ])
-    })
 }

@@ -6,9 +6,12 @@ mod bench;
 mod credential;
 mod daemon;
 mod demo;
+mod df;
+mod events;
 mod hosts;
 mod libvirt;
 mod manual;
+mod moment;
 mod monitor;
 mod node;
 mod nvme;
@@ -24,6 +27,7 @@ mod volume;
 mod wait;
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -110,7 +114,7 @@ enum Command {
         #[arg(long)]
         wait: bool,
     },
-    /// Say only what is wrong, and fail if anything needs attention now
+    /// Say only what is wrong. Exit with 0 if healthy, 3 if degraded, and 1 if failing or unreachable
     Health,
     /// Show the racks, their hosts and their nodes, with each disk's path, model and serial number
     Tree {
@@ -118,16 +122,12 @@ enum Command {
         #[arg(value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Show how much space is used, free and promised
+    /// Show what tenants can still write, and whether the loss of a host would fit
     Df,
     /// Watch nodes and volumes, live; q leaves
     Top(top::Top),
-    /// List recent verdicts, failovers and orders
-    Events {
-        /// Go on printing them as they happen
-        #[arg(long, short)]
-        follow: bool,
-    },
+    /// List verdicts, failovers, and orders with who gave them
+    Events(events::Events),
     /// Make, change and inspect volumes
     #[command(subcommand)]
     Volume(volume::Volume),
@@ -199,12 +199,12 @@ pub(crate) fn parse_time(text: &str) -> Result<Duration, &'static str> {
 
 impl Cli {
     /// Carries out the command.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
         let options = &self.options;
-        match self.command {
+        let outcome = match self.command {
             Command::Up(args) => local::up(&args),
             Command::Status { wait } => status::status(options, wait),
-            Command::Events { follow } => status::events(options, follow),
+            Command::Events(events) => events.run(options),
             Command::Volume(command) => command.run(options),
             Command::Snapshot(command) => command.run(options),
             Command::Vhost(command) => command.run(options),
@@ -222,9 +222,9 @@ impl Cli {
             Command::Start { names } => {
                 options.done(local::start_again(options.cluster()?, &names)?)
             }
-            Command::Health => status::health(options),
+            Command::Health => return status::health(options),
             Command::Tree { names } => hosts::tree(options, &names),
-            Command::Df => hosts::df(options),
+            Command::Df => df::df(options),
             Command::Maintenance(command) => command.run(options),
             Command::Gateway(command) => command.run(options),
             Command::Upgrade(command) => command.run(options),
@@ -234,6 +234,7 @@ impl Cli {
             Command::Daemon(daemon) => daemon.run(),
             Command::Completions { shell } => manual::completions(shell),
             Command::ManPages { directory } => manual::man_pages(&directory),
-        }
+        };
+        outcome.map(|()| ExitCode::SUCCESS)
     }
 }

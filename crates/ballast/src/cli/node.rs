@@ -8,9 +8,9 @@ use ballast_monitor::admin::{
     DiskFigures, Explanation, HostOrder, NodeCondition, NodeOrder, NodeStatus,
 };
 
+use super::events::describe_event;
 use super::hosts::{self, Places};
 use super::output::{confirm, confirm_loss, fields, table, word};
-use super::status::describe_event;
 use super::{Options, wait};
 use crate::local::{self, DiskArgs};
 
@@ -203,8 +203,7 @@ impl Targets {
             nodes.extend(hosts::advice(&client, &others)?.nodes);
         }
         nodes.iter().try_for_each(|name| client.order(&["nodes", name], &NodeOrder::Remove))?;
-        let outcome =
-            format!("Removed for good: {}. Revoke each one's credential.", nodes.join(", "));
+        let outcome = format!("Removed for good, with credentials revoked: {}.", nodes.join(", "));
         self.wait.finish(options, outcome)
     }
 }
@@ -260,8 +259,13 @@ fn list(nodes: &[NodeStatus]) -> String {
 
 pub fn explain(explanation: &Explanation) -> String {
     let Explanation { node, peers, accusers, history, .. } = explanation;
-    let accusers: Vec<_> =
-        accusers.iter().map(|it| format!("{} ({} ms late)", it.name, it.late_ms)).collect();
+    let accusers: Vec<_> = accusers
+        .iter()
+        .map(|it| {
+            let name = if it.name == node.name { "its own timing of its disk" } else { &it.name };
+            format!("{name} ({} ms late)", it.late_ms)
+        })
+        .collect();
     let facts = fields(&[
         ("node", format!("{}, on {} in {}, at {}", node.name, node.host, node.rack, node.address)),
         ("disk", drive(node)),

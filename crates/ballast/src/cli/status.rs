@@ -1,18 +1,19 @@
-//! `status`, `events` and `scrub`: the cluster as a whole.
+//! `status`, `health` and `scrub`: the cluster as a whole.
 
-use std::thread;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use ballast_daemon::api::{Client, Report, ScrubRound};
+use ballast_daemon::api::{Health, Report, ScrubRound};
 use ballast_daemon::units::{count, show_seconds, show_size};
-use ballast_monitor::admin::{
-    Event, NodeCondition, NodeStatus, RepairProgress, ScrubProgress, Status,
-};
+use ballast_monitor::admin::{NodeCondition, NodeStatus, RepairProgress, ScrubProgress, Status};
 
 use super::Options;
 use super::output::{fields, word};
 use super::wait::{self, Progress};
-use crate::output::Reader;
+use crate::output::note;
+
+/// The exit status of `health` for a degraded cluster. Any failure has 1, and wrong usage 2.
+const DEGRADED: u8 = 3;
 
 pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
     let client = options.client()?;
@@ -23,24 +24,30 @@ pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
     options.show(&report, |report| verdict(report) + "\n" + &summary(&report.status))
 }
 
-pub fn health(options: &Options) -> anyhow::Result<()> {
+pub fn health(options: &Options) -> anyhow::Result<ExitCode> {
     let report: Report = options.client()?.get(&["status"])?;
     options.show(&report.findings, |_| verdict(&report))?;
-    anyhow::ensure!(report.findings.iter().all(|it| !it.urgent), "the cluster needs attention now");
-    Ok(())
+    match report.health {
+        Health::Healthy => Ok(ExitCode::SUCCESS),
+        Health::Degraded => {
+            note("warning: the cluster is degraded");
+            Ok(DEGRADED.into())
+        }
+        Health::Failing => anyhow::bail!("the cluster needs attention now"),
+    }
 }
 
-fn verdict(Report { findings, status, .. }: &Report) -> String {
-    let Some(worst) = findings.first() else {
-        return match status.groups.degraded {
-            0 => "Healthy: all data is served, and has three copies.\n".into(),
-            _ => {
-                "Healthy: all data is served. Some has two copies while a node lags for a moment.\n"
-                    .into()
-            }
-        };
+fn verdict(Report { findings, status, health }: &Report) -> String {
+    let headline = match health {
+        Health::Healthy if status.groups.degraded == 0 => {
+            "Healthy: all data is served, and has three copies."
+        }
+        Health::Healthy => {
+            "Healthy: all data is served. Some has two copies while a node lags for a moment."
+        }
+        Health::Degraded => "Degraded: the cluster is serving, but needs attention soon.",
+        Health::Failing => "Failing: the cluster needs attention now.",
     };
-    let headline = if worst.urgent { "Needs attention now." } else { "Serving, but not whole." };
     findings.iter().fold(format!("{headline}\n"), |mut text, finding| {
         text += &format!("\n{} {}\n", if finding.urgent { "!" } else { "-" }, finding.what);
         for line in [&finding.effect, &finding.advice].into_iter().filter(|line| !line.is_empty()) {
@@ -55,7 +62,6 @@ fn summary(status: &Status) -> String {
     let monitors = status.monitors.iter().map(|it| format!("{} ({})", it.name, word(it.state)));
     let open: u32 = status.gateways.iter().map(|gateway| gateway.open_volumes).sum();
     let gateways = count(status.gateways.iter().filter(|gateway| gateway.up).count(), "gateway");
-    let (used, capacity) = (show_size(status.used_bytes), show_size(status.capacity_bytes));
     let groups = status.groups;
     let having = |test: fn(&NodeStatus) -> bool| status.nodes.iter().filter(|it| test(it)).count();
     let mut lines = vec![
@@ -94,7 +100,7 @@ fn summary(status: &Status) -> String {
                 count(status.snapshots.try_into().unwrap_or(usize::MAX), "snapshot")
             ),
         ),
-        ("space", format!("{used} of {capacity} used, counting every copy")),
+        ("space", super::df::summary(&status.space)),
         ("versions", super::upgrade::summary(status)),
     ];
     lines.extend((groups.moving > 0).then(|| ("repair", describe_repair(&status.repair))));
@@ -159,31 +165,4 @@ pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
          been verified. Each node does that when it is back; `ballast status` shows which are out"
     );
     Ok(())
-}
-
-pub fn events_after(client: &Client, number: u64) -> anyhow::Result<Vec<Event>> {
-    Ok(client.get(&["events", &number.to_string()])?)
-}
-
-pub fn events(options: &Options, follow: bool) -> anyhow::Result<()> {
-    let client = options.client()?;
-    let mut events = events_after(&client, 0)?;
-    let mut last = 0;
-    loop {
-        let reader =
-            options.show_part(&events, |events| events.iter().map(describe_event).collect())?;
-        last = events.drain(..).next_back().map_or(last, |event| event.number);
-        if !follow || reader == Reader::Gone {
-            return Ok(());
-        }
-        while events.is_empty() {
-            thread::sleep(Duration::from_millis(250));
-            events = events_after(&client, last)?;
-        }
-    }
-}
-
-pub fn describe_event(event: &Event) -> String {
-    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.unix_ms));
-    format!("{time}  {:10}  {:10}  {}\n", word(event.kind), event.subject, event.detail)
 }

@@ -364,7 +364,7 @@ impl Create {
     /// Said only by the command that crosses the line. The volumes exist whether or not this works.
     fn remark_on_room(&self, client: &Client, volumes: &[NewVolume]) {
         let Ok(status) = client.status() else { return };
-        let (room, promised) = (super::hosts::room_for_data(&status), status.provisioned_bytes);
+        let (room, promised) = (status.space.usable_bytes(), status.provisioned_bytes);
         let added = volumes.iter().fold(0_u64, |sum, it| sum.saturating_add(it.size));
         if promised > room && (promised.saturating_sub(added) <= room || added > room) {
             let [promised, room] = [promised, room].map(show_size);

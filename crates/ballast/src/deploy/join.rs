@@ -139,6 +139,11 @@ impl JoinArgs {
         if is_finished {
             let is_same = self.begun(&name).is_some() && (known.is_some() || disk.is_none());
             ensure!(is_same, "{} already exists, for another disk or cluster", config.display());
+            ensure!(
+                !self.is_revoked(&name),
+                "{name} has joined, and has been revoked. A token cannot take it back: \
+                 run `ballast credential reinstate {name}` as an admin"
+            );
         } else {
             if is_removed && !self.dry_run {
                 self.forget(&name)?;
@@ -227,6 +232,12 @@ impl JoinArgs {
         let Some(node) = self.node(name) else { return Ok(false) };
         let answer = self.ask_if_removed(node);
         answer.with_context(|| format!("cannot tell whether {name} is still a member"))
+    }
+
+    /// A finished join may be repeated with a token that has expired, or while the monitors are away.
+    fn is_revoked(&self, name: &str) -> bool {
+        let path = ["join", &self.token.secret, "revoked", name];
+        self.token.client().is_ok_and(|client| client.post(&path, &()).unwrap_or(false))
     }
 
     fn ask_if_removed(&self, node: NodeId) -> anyhow::Result<bool> {

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use ballast_store::Config;
 use ballast_store::testing::areas;
-use ballast_verify::cluster::Options;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::{MIB, eventually, io, options, qemu_io, refused};
 
-#[test]
-fn an_operator_accepts_old_copies_of_blocks_that_have_lost_their_checksums() {
+/// The first 256 KiB of the volume `disk` are lost, and node-2 has an old copy of them.
+pub fn with_lost_blocks() -> Cluster {
     let cluster = Options { nodes: 3, disk_size: 256 * MIB, ..options() }.start().unwrap();
     let uri = cluster.create_volume("disk", 4 * MIB).unwrap();
     io(&uri, "write -P 1 0 256k");
@@ -33,6 +33,13 @@ fn an_operator_accepts_old_copies_of_blocks_that_have_lost_their_checksums() {
     }
     ["node-0", "node-1", "node-2"].into_iter().for_each(|node| cluster.restart(node).unwrap());
     refused(&mut qemu_io(&uri, "read 0 256k"), "");
+    cluster
+}
+
+#[test]
+fn an_operator_accepts_old_copies_of_blocks_that_have_lost_their_checksums() {
+    let cluster = with_lost_blocks();
+    let uri = cluster.uri(0, "disk");
     let status = || String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
     eventually("the advice", || status().contains("ballast volume accept-old").then_some(()));
     io(&uri, "write -P 3 8k 4k");

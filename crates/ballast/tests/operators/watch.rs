@@ -1,11 +1,11 @@
 //! Metrics, alerts and the dashboard, with a real Prometheus and a real browser.
 
-use std::fs;
 use std::process::Command;
 
 use ballast_verify::cluster::{Cluster, output_of};
 use serde_json::Value;
 
+use crate::prometheus::{Prometheus, packaged};
 use crate::{Background, LIMIT, REPOSITORY, eventually, path_of, sh, start};
 
 fn load(cluster: &Cluster) -> Background {
@@ -34,43 +34,19 @@ fn prometheus_scrapes_every_daemon_and_finds_all_that_alerts_and_panels_ask_for(
             &format!("set -o pipefail; curl -sf --noproxy '*' {url} | promtool check metrics"),
         );
     }
-    let targets: Vec<_> = urls.iter().map(|url| url.split('/').nth(2).unwrap()).collect();
-    let config = format!(
-        "scrape_configs: [{{job_name: ballast, scrape_interval: 1s, static_configs: [{{targets: {targets:?}}}]}}]"
-    );
-    fs::write(cluster.scratch("prometheus.yml"), config).unwrap();
-    let _prometheus = Background::start(
-        Command::new("prometheus")
-            .args([
-                "--config.file=prometheus.yml",
-                "--storage.tsdb.path=data",
-                "--web.listen-address=127.0.0.9:9099",
-                "--log.level=error",
-            ])
-            .current_dir(cluster.scratch("")),
-    );
-    let finds = |query: &str| {
-        let mut promtool = Command::new("promtool");
-        let found = output_of(promtool.args(["query", "instant", "http://127.0.0.9:9099", query]));
-        found.ok().filter(|series| series.contains("=>"))
-    };
-    eventually("every target", || finds(&format!("sum(up) == {}", urls.len())));
-
-    let packaged = |path| fs::read_to_string(format!("{REPOSITORY}/packaging/{path}")).unwrap();
+    let prometheus = Prometheus::watch(&cluster);
     let grafana: Value = packaged("grafana/ballast.json").parse().unwrap();
     let panels = grafana["panels"].as_array().unwrap();
     for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
         let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
-        eventually(&query, || finds(&query));
+        prometheus.wait_for(&query);
     }
     cluster.kill("node-2").unwrap();
-    eventually("the dead node", || {
-        finds(r#"ballast_node_out_seconds{node="node-2", state="down"}"#)
-    });
+    prometheus.wait_for(r#"ballast_node_out_seconds{node="node-2", state="down"}"#);
     let alerts = packaged("prometheus/alerts.yml");
     let words = alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("ballast_")) {
-        eventually(metric, || finds(metric));
+        prometheus.wait_for(metric);
     }
 }
 

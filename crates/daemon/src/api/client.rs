@@ -12,7 +12,7 @@ use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::{Method, Request, Response, StatusCode};
 use ballast_cast::Cast;
 use ballast_map::{Format, MonitorId};
-use ballast_monitor::admin::Status;
+use ballast_monitor::admin::{Event, EventFilter, Status};
 use ballast_runtime::trust::ANY_MONITOR;
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
@@ -120,6 +120,18 @@ impl Client {
     /// Reads the resource at `path`.
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, ClientError> {
         Ok(serde_json::from_slice(&self.send(Method::GET, path, Vec::new())?)?)
+    }
+
+    /// Reads the events that pass `filter`.
+    pub fn events(&self, filter: &EventFilter) -> Result<Vec<Event>, ClientError> {
+        self.found()?;
+        let mut request = request_for(Method::GET, &["events"], Vec::new())?;
+        let query = serde_urlencoded::to_string(filter).expect("a filter has only plain fields");
+        *request.uri_mut() = format!("{}?{query}", request.uri())
+            .parse()
+            .map_err(|error| ClientError::Refused(format!("{error}")))?;
+        let answer = self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?;
+        Ok(serde_json::from_slice(&outcome_of(answer)?)?)
     }
 
     /// Posts `body` to `path`, and returns the answer.

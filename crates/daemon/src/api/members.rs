@@ -28,8 +28,10 @@ use crate::config::CREDENTIAL_LIFETIME;
 const MAX_JOIN_BYTES: usize = 16 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
-    let for_strangers =
-        OpenApiRouter::new().routes(routes!(join)).routes(routes!(is_removed_for_join));
+    let for_strangers = OpenApiRouter::new()
+        .routes(routes!(join))
+        .routes(routes!(is_removed_for_join))
+        .routes(routes!(is_shut_out));
     OpenApiRouter::new()
         .merge(for_strangers.layer(DefaultBodyLimit::max(MAX_JOIN_BYTES)))
         .routes(routes!(list_tokens, add_token, withdraw_tokens))
@@ -39,6 +41,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
+        .routes(routes!(reinstate))
         .routes(routes!(add_monitor))
         .routes(routes!(remove_monitor_leaving_one))
         .routes(routes!(remove_monitor))
@@ -115,7 +118,7 @@ async fn join(
     // In a task of its own, so that a stranger who hangs up does not get another turn any sooner.
     let join = tokio::spawn(async move {
         let _turn = turn;
-        certify(&api, Some(hash(&secret)), application).await
+        certify(&api, Some(hash(&secret)), application, Request::Order).await
     });
     join.await.expect("a panic ends the process")
 }
@@ -136,14 +139,29 @@ async fn is_removed_for_join(
     ask_in_turn(&api, Request::Query(query)).await.map(respond)
 }
 
+/// Whether all of a member's credentials have been revoked, with a token's secret instead of a credential
+#[utoipa::path(post, path = "/v1/join/{secret}/revoked/{name}", responses((status = OK, body = bool)))]
+async fn is_shut_out(
+    State(api): State<Arc<Api>>,
+    Path((secret, name)): Path<(String, String)>,
+) -> Answer {
+    let query = Query::IsShutOut { name, token: hash(&secret) };
+    ask_in_turn(&api, Request::Query(query)).await.map(respond)
+}
+
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
-    certify(session.as_sponsor().await?, None, application).await
+    certify(session.as_sponsor().await?, None, application, |order| session.sign(order)).await
 }
 
 /// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
-async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -> Answer {
+async fn certify(
+    api: &Api,
+    token: Option<[u8; 32]>,
+    application: Application,
+    request: impl FnOnce(Order) -> Request,
+) -> Answer {
     let Application { role, name, public_key } = application;
     let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
     if token.is_some() && member_role(role).is_none() {
@@ -181,7 +199,7 @@ async fn certify(api: &Api, token: Option<[u8; 32]>, application: Application) -
         }
     };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
-    let (number, serial) = match (api.ask)(super::new_key(), Request::Order(order)).await? {
+    let (number, serial) = match (api.ask)(super::new_key(), request(order)).await? {
         Reply::Enrolled(Enrolled { number, serial }) => (number.into(), serial),
         _ => (0, serial),
     };
@@ -280,6 +298,13 @@ async fn revoke(session: Session, Path(serial): Path<u64>) -> Answer {
 #[utoipa::path(delete, path = "/v1/holders/{name}", responses((status = OK)))]
 async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
     session.order(Order::RevokeHolder { name }).await
+}
+
+/// Take back a node or gateway that has been revoked, by making its latest certificate good again
+#[utoipa::path(post, path = "/v1/holders/{name}/reinstate", responses((status = OK)))]
+async fn reinstate(session: Session, Path(name): Path<String>) -> Answer {
+    session.as_sponsor().await?;
+    session.order(Order::Reinstate { name }).await
 }
 
 /// A request to add a monitor whose certificate has been signed.

@@ -9,6 +9,7 @@ mod routes;
 mod server;
 mod session;
 
+pub use crate::diagnosis::Health;
 pub use client::{Client, ClientError};
 pub use line::Line;
 pub use members::{Application, Certified, CredentialInUse, NewMonitor, NewToken, RenewalRequest};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::Path;
+use axum::extract::{Path, Query as Parameters};
 use axum::response::IntoResponse;
 use axum::{Json, Router};
 use ballast_monitor::admin::*;
@@ -17,7 +17,7 @@ use super::members;
 use super::server::Api;
 use super::session::{Answer, Session, respond};
 use crate::config::Ports;
-use crate::diagnosis::Finding;
+use crate::diagnosis::{Finding, Health, diagnose};
 
 const INTRODUCTION: &str = "Served by every monitor, on the port after its own, over TLS with a \
     client certificate. Any monitor answers any request, and never from stale state. Send \
@@ -38,6 +38,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(status))
         .routes(routes!(activity))
         .routes(routes!(events))
+        .routes(routes!(find_events))
         .routes(routes!(metrics_targets))
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
@@ -90,6 +91,16 @@ pub struct Report {
     pub status: Status,
     /// What is wrong, the worst first.
     pub findings: Vec<Finding>,
+    /// What the worst of them makes of the cluster.
+    pub health: Health,
+}
+
+impl Report {
+    pub(crate) fn of(status: Status) -> Self {
+        let findings = diagnose(&status);
+        let health = findings.first().map_or(Health::Healthy, |worst| worst.health);
+        Self { status, findings, health }
+    }
 }
 
 /// The state of the whole cluster
@@ -108,6 +119,12 @@ async fn activity(session: Session) -> Answer {
 #[utoipa::path(get, path = "/v1/events/{after}", responses((status = OK, body = Vec<Event>)))]
 async fn events(session: Session, Path(after): Path<u64>) -> Answer {
     session.query(Query::Events { after }).await
+}
+
+/// Search all the events that are kept, by time, name or giver; oldest first
+#[utoipa::path(get, path = "/v1/events", params(EventFilter), responses((status = OK, body = Vec<Event>)))]
+async fn find_events(session: Session, Parameters(filter): Parameters<EventFilter>) -> Answer {
+    session.query(Query::FindEvents(filter)).await
 }
 
 #[derive(Serialize, ToSchema)]

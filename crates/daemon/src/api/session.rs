@@ -19,7 +19,6 @@ use super::error::ApiError;
 use super::routes::{Report, ScrubRound};
 use super::server::Api;
 use super::{KEY_HEADER, RESTORE_HEADER};
-use crate::diagnosis::diagnose;
 use crate::http::Caller;
 
 pub type Answer = Result<Response, ApiError>;
@@ -173,7 +172,15 @@ impl Session {
                 return Err(ApiError::OtherRestore(last));
             }
         }
-        self.request(Request::Order(order)).await
+        self.request(self.sign(order)).await
+    }
+
+    /// Puts the caller's name to an order.
+    pub(super) fn sign(&self, order: Order) -> Request {
+        match &self.identity {
+            Some(caller) => Request::OrderBy(caller.name.clone(), order),
+            None => Request::Order(order),
+        }
     }
 
     /// Passes a request to the leader, under the caller's idempotency key.
@@ -189,9 +196,7 @@ fn is_secret(query: &Query) -> bool {
 pub(super) fn respond(reply: Reply) -> Response {
     match reply {
         Reply::Done | Reply::Enrolled(_) => Json(json!({})).into_response(),
-        Reply::Status(status) => {
-            Json(Report { findings: diagnose(&status), status: *status }).into_response()
-        }
+        Reply::Status(status) => Json(Report::of(*status)).into_response(),
         Reply::Activity(activity) => Json(activity).into_response(),
         Reply::Certificates(certificates) => Json(certificates).into_response(),
         Reply::Tokens(tokens) => Json(tokens).into_response(),

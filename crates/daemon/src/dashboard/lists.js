@@ -62,6 +62,6 @@ export function gatewayList({gateways}) {
   const isMissed = it => !it.up && it.open_volumes > 0;
   const ordered = gateways.toSorted(byName(it => it.name)).sort((a, b) => isMissed(b) - isMissed(a));
   return list('Gateways', ordered, it => it.name, ['Gateway', 'State', 'Open volumes', 'Version'], it => [
-    it.name, it.up ? 'up' : isMissed(it) ? tagged('bad', 'silent') : 'stopped', number(it.open_volumes), it.version.release,
+    it.name, it.revoked ? tagged('warn', 'revoked') : it.up ? 'up' : isMissed(it) ? tagged('bad', 'silent') : 'stopped', number(it.open_volumes), it.version.release,
   ]);
 }

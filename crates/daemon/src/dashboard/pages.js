@@ -30,16 +30,19 @@ const isNode = name => status.nodes.some(node => node.name === name);
 
 const eventTable = (events, most) => table(['Time', 'Who', 'What'], events.slice(-most).reverse().map(event => [
   clock(event.unix_ms), isNode(event.subject) ? link('node', event.subject) : event.subject,
-  [event.kind, event.detail].filter(Boolean).join(': '),
+  [event.kind, event.detail].filter(Boolean).join(': ') + (event.by ? ` (by ${event.by})` : ''),
 ]), 'Nothing has happened.');
 
 const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], volumes.slice(0, 6).map(volume => [
   link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us), latency(volume.p99_us),
 ]), 'No volume is busy.');
 
-function health({findings, nodes, monitors, gateways, groups, volumes, snapshots, provisioned_bytes, used_bytes, capacity_bytes}, now) {
-  const [kind, title] = !findings.length ? ['good', `Healthy: all data is served${groups.degraded ? ', while a node lags for a moment' : ', and has three copies'}`]
-    : findings[0].urgent ? ['bad', 'Needs attention now'] : ['warn', 'Serving, but not whole'];
+function health({health, findings, nodes, monitors, gateways, groups, volumes, snapshots, provisioned_bytes, space}, now) {
+  const [kind, title] = {
+    healthy: ['good', `Healthy: all data is served${groups.degraded ? ', while a node lags for a moment' : ', and has three copies'}`],
+    degraded: ['warn', 'Degraded: the cluster is serving, but needs attention soon'],
+    failing: ['bad', 'Failing: the cluster needs attention now'],
+  }[health];
   const share = (page, all, test) => html('a', {href: `#/${page}`}, `${number(all.filter(test).length)} of ${number(all.length)}`);
   return card(kind, title,
     findings.map(it => html('p', {}, withCode(it.what), ' ', html('span', {class: 'soft'}, withCode(`${it.effect} ${it.advice}`)))),
@@ -53,7 +56,8 @@ function health({findings, nodes, monitors, gateways, groups, volumes, snapshots
       ['volumes', html('a', {href: '#/volumes'}, number(volumes))],
       ['snapshots', number(snapshots)],
       ['provisioned', size(provisioned_bytes)],
-      [`used of ${size(capacity_bytes)}`, size(used_bytes)],
+      ['stored', size(space.stored_bytes)],
+      ['can still be written', size(space.writable_bytes)],
     ]));
 }
 
@@ -95,7 +99,7 @@ async function node(name) {
     card({up: 'good', lagging: 'good', sidelined: 'warn', down: 'bad'}[node.state],
       `${name}: ${node.state} for ${duration(node.seconds_in_state)}${node.draining ? ', draining' : ''}`,
       node.reason && html('p', {}, `Why: ${node.reason}.`),
-      accusers.length > 0 && html('p', {}, `Accused by ${accusers.map(it => it.name).join(', ')}.`),
+      accusers.length > 0 && html('p', {}, `Accused by ${accusers.map(it => it.name === name ? 'its own timing of its disk' : it.name).join(', ')}.`),
       seconds_to_return !== null && html('p', {}, `It returns after ${duration(seconds_to_return)} more without a fault.`),
       html('p', {class: 'soft'}, 'On ', link('host', node.host), ` in ${node.rack}, at ${node.address}, running ${node.version.release}. `,
         `Its disk is ${[node.drive.path, node.drive.model, node.drive.serial].filter(Boolean).join(', ')}.`),

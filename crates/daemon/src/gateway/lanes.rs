@@ -44,11 +44,14 @@ pub enum OpenError {
     Attach(#[from] AttachError),
     #[error("the gateway has too many connections")]
     Crowded,
+    #[error("this gateway has been revoked; `ballast credential reinstate {0}` takes it back")]
+    Revoked(String),
 }
 
 pub struct Lanes {
     pub identity: Identity,
     pub route: Route,
+    keyring: Keyring,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
@@ -93,6 +96,7 @@ impl Lanes {
             (0..count).map(|lane| spawn(config, keyring, lane, pool.clone(), route, files.next()));
         Ok(Self {
             identity: keyring.identity().clone(),
+            keyring: keyring.clone(),
             route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
@@ -175,6 +179,9 @@ impl Lanes {
             {
                 self.report_ended(volume.clone(), lost).await?;
                 self.claim(volume, opener, origin).await
+            }
+            Err(OpenError::Attach(AttachError::NoQuorum)) if self.keyring.is_shut_out() => {
+                Err(OpenError::Revoked(self.identity.name.clone()))
             }
             result => result,
         }

@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use ballast_monitor::admin::{MonitorState, NodeCondition, Query, Reply, Status};
+use ballast_monitor::admin::{LossOutcome, MonitorState, NodeCondition, Query, Reply, Status};
 use tokio::time::timeout;
 
 use super::Page;
 use super::usage::Counts;
-use crate::api::{Ask, Line};
+use crate::api::{Ask, Health, Line, Report};
+use crate::diagnosis::{self, outages::Outages};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -44,6 +45,9 @@ pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
     if let Some(status) = status {
         describe_data(&mut page, &status);
         describe_members(&mut page, &status);
+        describe_space(&mut page, &status);
+        describe_outages(&mut page, &status);
+        describe_health(&mut page, &Report::of(*status));
     }
     page
 }
@@ -84,7 +88,13 @@ fn describe_members(page: &mut Page, status: &Status) {
     page.family("node_out_seconds", "How long each node has been sidelined or down.");
     for (state, word) in &states[2..] {
         for node in nodes(*state) {
-            let labels = [("node", &*node.name), ("rack", &node.rack), ("state", word)];
+            let ordered = (node.in_maintenance || node.sidelined_by_operator).to_string();
+            let labels = [
+                ("node", &*node.name),
+                ("rack", &node.rack),
+                ("state", word),
+                ("ordered", &ordered),
+            ];
             page.sample(&labels, node.seconds_in_state);
         }
     }
@@ -96,4 +106,45 @@ fn describe_members(page: &mut Page, status: &Status) {
     page.single("gateways_silent", "Gateways that went silent with volumes open.", missed.count());
     let absent = status.monitors.iter().filter(|monitor| !monitor.votes());
     page.single("monitors_absent", "Monitors that are down or catching up.", absent.count());
+}
+
+fn describe_space(page: &mut Page, Status { space, .. }: &Status) {
+    page.single("stored_bytes", "What tenants have stored, counting one copy.", space.stored_bytes);
+    page.single("writable_bytes", "What they can still write before ENOSPC.", space.writable_bytes);
+    page.family(
+        "loss_fits",
+        "Whether the copies on any one host, or rack, could be rebuilt elsewhere.",
+    );
+    for loss in &space.losses {
+        page.sample(&[("of", loss.scope())], u8::from(loss.outcome == LossOutcome::Fits));
+    }
+}
+
+fn describe_outages(page: &mut Page, status: &Status) {
+    let Outages { racks, hosts, nodes } = Outages::of(status);
+    page.family("down_seconds", "How long each rack, other host and other node has been down.");
+    for rack in racks {
+        page.sample(&[("scope", "rack"), ("rack", rack.name)], rack.seconds());
+    }
+    for host in hosts {
+        let labels = [("scope", "host"), ("rack", &host.nodes[0].rack), ("host", host.name)];
+        page.sample(&labels, host.seconds());
+    }
+    for it in nodes {
+        let labels =
+            [("scope", "node"), ("rack", &it.rack), ("host", &it.host), ("node", &it.name)];
+        page.sample(&labels, it.seconds_in_state);
+    }
+}
+
+fn describe_health(page: &mut Page, report: &Report) {
+    use Health::{Degraded, Failing, Healthy};
+    page.family("health", "The verdict of `ballast health`.");
+    for (state, word) in [(Healthy, "healthy"), (Degraded, "degraded"), (Failing, "failing")] {
+        page.sample(&[("state", word)], u8::from(report.health == state));
+    }
+    page.family("findings", "What `ballast health` finds, by kind.");
+    for kind in diagnosis::kinds() {
+        page.sample(&[("kind", kind)], report.findings.iter().filter(|it| it.kind == kind).count());
+    }
 }

@@ -95,6 +95,7 @@ impl Request {
         match self {
             Self::Query(query) => query.check_bounds(),
             Self::Order(order) => order.check_bounds(),
+            Self::OrderBy(giver, order) => check_length(giver).and(order.check_bounds()),
             Self::DeclareMonitorLost(name) => check_length(name),
             Self::Found => Ok(()),
         }
@@ -110,6 +111,12 @@ impl Query {
             Self::Snapshots { volume } | Self::Usage { volume } => check_length(volume),
             Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
             Self::OkToStop { nodes } => check_places(nodes),
+            Self::IsShutOut { name, .. } => check_length(name),
+            Self::FindEvents(filter) => {
+                // A snapshot's name has two parts.
+                let names = filter.name.iter().chain(&filter.by).flat_map(|it| it.splitn(2, '@'));
+                check_places(&names.map(String::from).collect::<Vec<_>>())
+            }
             Self::Status
             | Self::Volumes
             | Self::Settings
@@ -156,6 +163,7 @@ impl Order {
             Self::Volume { name, .. }
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }
+            | Self::Reinstate { name }
             | Self::RevokeHolder { name } => check_length(name),
             Self::Snapshot { volume, name, order } => {
                 if let SnapshotOrder::Clone(names) = order {

@@ -5,7 +5,9 @@
 //! keep to what postcard can carry: no serde tags, flattening or skipped fields.
 
 mod bounds;
+mod events;
 pub mod schema;
+mod space;
 mod view;
 
 use std::net::SocketAddr;
@@ -19,6 +21,9 @@ use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
+pub use events::{Event, EventFilter, EventKind};
+pub(crate) use space::tenants_limit;
+pub use space::{Loss, LossOutcome, Space};
 pub use view::*;
 
 /// Drawn at random by the client, which may put a date in the upper half. An order that is retried
@@ -63,6 +68,8 @@ pub enum Request {
     DeclareMonitorLost(String),
     /// If no monitor has any state, they make a new cluster. Answered once there is a leader.
     Found,
+    /// A change, with the name in the credential of whoever gives it, for the record.
+    OrderBy(String, Order),
 }
 
 /// Changes nothing. Each is answered by the [`Reply`] of the same name.
@@ -146,6 +153,15 @@ pub enum Query {
     Backup {
         /// Without this it is refused if the nodes have shown the state to be outdated.
         even_if_outdated: bool,
+    },
+    /// The events that meet some conditions, however old. Answered by [`Reply::Events`].
+    FindEvents(EventFilter),
+    /// Whether all of a member's credentials have been revoked. Answered by [`Reply::IsRevoked`].
+    IsShutOut {
+        /// Its name.
+        name: String,
+        /// The hash of a token, from a machine that is joining.
+        token: [u8; 32],
     },
 }
 
@@ -263,6 +279,11 @@ pub enum Order {
         token: u64,
         /// What to do.
         step: ImportStep,
+    },
+    /// Takes back a node or gateway that has been revoked, by making its latest certificate good again.
+    Reinstate {
+        /// The name in the certificate.
+        name: String,
     },
 }
 

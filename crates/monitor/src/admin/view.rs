@@ -8,7 +8,7 @@ use ballast_wire::control::{Drive, Limits};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schema;
+use super::{Event, Space, schema};
 
 /// The whole cluster, as the leading monitor sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -43,6 +43,10 @@ pub struct Status {
     pub capacity_bytes: u64,
     /// How much of that capacity holds data.
     pub used_bytes: u64,
+    /// What tenants have stored, and can still write.
+    pub space: Space,
+    /// Why the copies on the nodes that are down cannot all be rebuilt elsewhere, if they cannot.
+    pub rebuild_obstacle: Option<String>,
     /// How far catch-up, rebuild and rebalance have come.
     pub repair: RepairProgress,
     /// How far the latest scrub has come.
@@ -324,6 +328,8 @@ pub struct GatewayStatus {
     pub name: String,
     /// Whether the leader hears from it.
     pub up: bool,
+    /// Whether all its credentials have been revoked.
+    pub revoked: bool,
     /// How many volumes it has open.
     pub open_volumes: u32,
     /// Of its program.
@@ -333,7 +339,7 @@ pub struct GatewayStatus {
 impl GatewayStatus {
     /// One that was stopped in good order has closed its volumes.
     pub fn is_missed(&self) -> bool {
-        !self.up && self.open_volumes > 0
+        !self.up && !self.revoked && self.open_volumes > 0
     }
 }
 
@@ -573,59 +579,6 @@ pub struct Settings {
     /// What no two copies of a group may share.
     #[schema(value_type = schema::FailureDomain)]
     pub failure_domain: FailureDomain,
-}
-
-/// Something that happened to the cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Event {
-    /// Rises by one with each event. Only the latest few thousand are kept.
-    pub number: u64,
-    /// Milliseconds since 1970, by the leading monitor's clock.
-    pub unix_ms: u64,
-    /// What sort of thing happened.
-    pub kind: EventKind,
-    /// The name of the node, gateway or monitor that it is about, if any.
-    pub subject: String,
-    /// What happened and why, in plain words.
-    pub detail: String,
-}
-
-/// The sorts of event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EventKind {
-    /// The cluster's first groups were made.
-    Founded,
-    /// Every group became two.
-    Split,
-    /// A node started, and was given an incarnation.
-    Booted,
-    /// A node was found dead, or its disk has failed.
-    Down,
-    /// A node that was down has been heard from again.
-    Up,
-    /// A node is stopping in good order.
-    Leaving,
-    /// A node was taken out of its acting sets as slow or faulty.
-    Sidelined,
-    /// A sidelined node may act again.
-    Readmitted,
-    /// Two daemons cannot reach each other, though both reach the monitors.
-    Cut,
-    /// Primaries have moved, to avoid a path that is slow.
-    Detour,
-    /// A cut or a detour has ended.
-    Healed,
-    /// A node has been away for so long that its copies are being rebuilt elsewhere.
-    Rebuilding,
-    /// A gateway stopped answering, and its volumes were taken from it.
-    Takeover,
-    /// An operator's order.
-    Ordered,
-    /// A guest that has been shut out of its volume goes on trying.
-    StaleGuest,
-    /// A node's host or rack was decided by its address.
-    Relabelled,
 }
 
 /// A certificate that the cluster has signed.

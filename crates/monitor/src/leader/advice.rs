@@ -39,6 +39,10 @@ impl Leader {
                 Reply::IsRemoved(state.is_removed(NodeId(*node)))
             }
             Query::LastRestore => Reply::LastRestore(state.answers.last_restore()),
+            Query::IsShutOut { name, token } => {
+                state.check_token(world.unix_ms, token)?;
+                Reply::IsRevoked(state.is_shut_out(name))
+            }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup { .. } => Reply::BackupDue { index: world.consensus.applied() },
             _ => return self.errands.ask(key, query).transpose(),

@@ -563,7 +563,13 @@ impl Leader {
     fn log_events(&mut self, state: &State) {
         let first = state.events.partition_point(|event| event.number <= self.last_event);
         for event in state.events.range(first..) {
-            tracing::info!(subject = event.subject, detail = event.detail, "{:?}", event.kind);
+            tracing::info!(
+                subject = event.subject,
+                detail = event.detail,
+                by = event.by,
+                "{:?}",
+                event.kind
+            );
             self.last_event = event.number;
         }
     }

@@ -26,14 +26,21 @@ const MAX_WAITING: usize = 512;
 pub struct Operator {
     /// Of the orders in the proposal that is being made.
     order_bytes: usize,
-    waiting: BTreeMap<(Key, MonitorId), (Time, Request)>,
+    /// Each with when it came, and who gave it.
+    waiting: BTreeMap<(Key, MonitorId), (Time, Request, Option<String>)>,
+    /// Of the request that is being looked at.
+    giver: Option<String>,
 }
 
 impl Operator {
     pub fn accept(&mut self, world: &mut World, from: MonitorId, key: Key, request: Request) {
+        let (request, giver) = match request {
+            Request::OrderBy(giver, order) => (Request::Order(order), Some(giver)),
+            other => (other, None),
+        };
         if let Err(error) = world.check_joined(&request) {
             world.admin_messages.push((from, AdminMessage::Answer(key, Err(error))));
-        } else if let Some((_, waiting)) = self.waiting.get(&(key, from)) {
+        } else if let Some((_, waiting, _)) = self.waiting.get(&(key, from)) {
             let reply = if *waiting == request {
                 AdminMessage::Working(key)
             } else {
@@ -41,7 +48,7 @@ impl Operator {
             };
             world.admin_messages.push((from, reply));
         } else if self.waiting.len() < MAX_WAITING {
-            self.waiting.insert((key, from), (world.now, request));
+            self.waiting.insert((key, from), (world.now, request, giver));
         }
     }
 }
@@ -62,7 +69,9 @@ impl Leader {
                 leader.censuses.pursue(world, key, query).transpose()
             }
             Request::Query(query) => leader.answer(world, key, query),
-            Request::Order(order) => leader.pursue(world, key, order, since, commands),
+            Request::Order(order) | Request::OrderBy(_, order) => {
+                leader.pursue(world, key, order, since, commands)
+            }
             Request::Found => Some(Ok(Reply::Done)),
             Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
                 "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
@@ -109,7 +118,8 @@ impl Leader {
     ) {
         self.operator.order_bytes = 0;
         let mut waiting = std::mem::take(&mut self.operator.waiting);
-        waiting.retain(|&(key, from), (since, request)| {
+        waiting.retain(|&(key, from), (since, request, giver)| {
+            self.operator.giver.clone_from(giver);
             let answer = answer(self, world, key, *since, request);
             answer
                 .map(|answer| world.admin_messages.push((from, AdminMessage::Answer(key, answer))))
@@ -158,7 +168,7 @@ impl Leader {
                 }
                 if !world.consensus.is_change_known() {
                     // It does nothing the second time, but any entry will do.
-                    commands.push(Command::Order(key, given.clone()));
+                    commands.push(Command::Order(key, given.clone(), self.operator.giver.clone()));
                     return None;
                 }
             }
@@ -210,7 +220,7 @@ impl Leader {
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
-            commands.push(Command::Order(key, given.clone()));
+            commands.push(Command::Order(key, given.clone(), self.operator.giver.clone()));
         }
         None
     }
@@ -240,12 +250,12 @@ impl Leader {
 fn must_follow(order: &Order, command: &Command) -> bool {
     matches!(
         (order, command),
-        (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }))
+        (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }, _))
             | (
                 Order::Revoke { .. } | Order::RevokeHolder { .. },
-                Command::Order(_, Order::Revoke { .. } | Order::RevokeHolder { .. })
+                Command::Order(_, Order::Revoke { .. } | Order::RevokeHolder { .. }, _)
             )
-            | (Order::Hosts { .. }, Command::Order(_, Order::Hosts { .. }))
+            | (Order::Hosts { .. }, Command::Order(_, Order::Hosts { .. }, _))
             | (Order::RaiseFormat { .. }, Command::Boot(..) | Command::BootGateway { .. })
     )
 }

@@ -127,7 +127,7 @@ fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
     use NodeCommand::{Faulty, Leaving, Sideline};
     match command {
         Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
-        Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }) => {
+        Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }, _) => {
             state.find_node(name).ok()
         }
         _ => None,

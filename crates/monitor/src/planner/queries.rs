@@ -42,6 +42,7 @@ impl Planner {
             Query::Events { after } => Reply::Events(
                 state.events.iter().filter(|it| it.number > *after).cloned().collect(),
             ),
+            Query::FindEvents(filter) => Reply::Events(state.find_events(filter)),
             _ => unreachable!("the sequencer answers it"),
         })
     }

@@ -9,7 +9,7 @@ use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Planner, World};
-use crate::admin::{DiskUse, GatewayStatus, LostBlock, NodeCondition, NodeStatus, Status};
+use crate::admin::{DiskUse, GatewayStatus, LostBlock, NodeCondition, NodeStatus, Space, Status};
 use crate::state::{Node, Presence, State};
 
 const MAX_LOST_BLOCKS: usize = 256;
@@ -53,6 +53,11 @@ impl Planner {
             provisioned_bytes: state.catalogue.provisioned_bytes(),
             capacity_bytes: nodes.iter().map(|node| node.capacity_bytes).sum(),
             used_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
+            space: Space {
+                losses: state.worst_losses(),
+                ..Space::of(&nodes, state.map.groups.len(), state.map.settings.reserve_percent)
+            },
+            rebuild_obstacle: state.rebuild_obstacle(),
             nodes,
             repair: self.progress.repair(world, &self.groups),
             scrub: self.progress.scrub(state),
@@ -160,10 +165,12 @@ impl Planner {
     /// One for each process, however many lanes it has.
     fn gateway_statuses(&self, world: &World) -> Vec<GatewayStatus> {
         let (state, mut processes) = (world.state, BTreeMap::new());
+        let revoked = state.revoked_names();
         for (&id, lane) in &state.gateways {
             let fresh = || GatewayStatus {
                 name: lane.name.clone(),
                 up: false,
+                revoked: revoked.contains(&lane.name),
                 open_volumes: 0,
                 version: lane.version.into(),
             };

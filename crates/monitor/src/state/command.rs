@@ -66,7 +66,8 @@ pub enum Command {
     Gateway(GatewayId, Incarnation, GatewayCommand),
     Doors(VolumeId, DoorCommand),
     Layers(LayerCommand),
-    Order(Key, Order),
+    /// With the name of whoever gave it, unless a daemon did.
+    Order(Key, Order, Option<String>),
     /// Gateways' proofs, for groups whose members have gone silent.
     Deposit(Vec<Proof>),
     /// The gateway with this number has proof that these lost clients of a name have ended.

@@ -87,7 +87,7 @@ impl Members {
 }
 
 impl State {
-    fn number_of(&self, role: Role, name: &str) -> Option<u32> {
+    pub(super) fn number_of(&self, role: Role, name: &str) -> Option<u32> {
         let booted = match role {
             Role::Monitor => self.find_monitor(name).ok().map(|id| id.0.clamped::<u32>()),
             Role::Node => self.find_node(name).ok().map(|id| id.0),
@@ -293,6 +293,11 @@ impl State {
 
     fn live_token(&self, unix_ms: u64, hash: &[u8; 32], role: Role) -> Option<&Token> {
         self.members.tokens.get(hash).filter(|it| it.role == role && it.expires_ms > unix_ms)
+    }
+
+    pub fn check_token(&self, unix_ms: u64, hash: &[u8; 32]) -> Result<(), Error> {
+        let token = self.members.tokens.get(hash).filter(|it| it.expires_ms > unix_ms);
+        token.map(drop).ok_or(Error::BadToken)
     }
 
     pub fn check_node_token(&self, unix_ms: u64, hash: &[u8; 32]) -> Result<(), Error> {

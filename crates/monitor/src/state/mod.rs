@@ -8,6 +8,7 @@ mod accept;
 mod answers;
 mod attach;
 mod attachments;
+mod audit;
 mod bars;
 mod catalogue;
 mod command;
@@ -31,11 +32,13 @@ mod orders;
 mod passes;
 mod plan;
 mod recall;
+mod reinstate;
 mod replay;
 mod reserve;
 mod restore;
 mod settle;
 mod snapshots;
+mod space;
 mod stamps;
 mod takers;
 #[cfg(test)]
@@ -76,8 +79,6 @@ pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
 
-const EVENTS_KEPT: usize = 4096;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
     pub map: Arc<Map>,
@@ -102,6 +103,8 @@ pub struct State {
     pub forest: tree::Forest,
     pub members: members::Members,
     pub events: VecDeque<Event>,
+    #[serde(default)]
+    old_events: audit::OldEvents,
     /// By incarnations that are over.
     pub bytes_copied_before: u64,
     /// A node has shown that this state lacks part of the true history.
@@ -166,6 +169,8 @@ impl Default for Policy {
 #[derive(Clone, Debug, Default)]
 struct Step {
     unix_ms: u64,
+    /// Who gave the order that is being carried out.
+    giver: Option<String>,
     /// The epoch that this entry leads to, if it changes the map.
     epoch: Epoch,
     changes: Vec<Change>,
@@ -297,7 +302,9 @@ impl State {
             Command::StaleGuest(guest) => {
                 self.record(EventKind::StaleGuest, guest.volume.clone(), guest.to_string())
             }
-            Command::Order(key, order) => self.take_order(key, &order),
+            Command::Order(key, order, giver) => {
+                self.audit(&order, giver, |state| state.take_order(key, &order))
+            }
             Command::Deposit(proofs) => self.deposit(proofs),
         }
     }
@@ -340,13 +347,6 @@ impl State {
     fn next_incarnation(&mut self) -> Incarnation {
         self.last_incarnation.0 += 1;
         self.last_incarnation
-    }
-
-    fn record(&mut self, kind: EventKind, subject: String, detail: impl Into<String>) {
-        let number = self.events.back().map_or(1, |event| event.number + 1);
-        let event =
-            Event { number, unix_ms: self.step.unix_ms, kind, subject, detail: detail.into() };
-        push_bounded(&mut self.events, event, EVENTS_KEPT);
     }
 }
 

@@ -298,7 +298,8 @@ impl State {
                 let mark = node.progress.mark.max(progress.mark);
                 let bytes_copied = node.progress.bytes_copied.max(progress.bytes_copied);
                 let marked_in = node.progress.marked_in.max(progress.marked_in);
-                node.progress = Progress { mark, marked_in, bytes_copied, ..progress };
+                self.note_filling(id, progress.used_segments);
+                self.node_mut(id).progress = Progress { mark, marked_in, bytes_copied, ..progress };
             }
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;

@@ -15,18 +15,18 @@ use crate::admin::{
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
 
 impl State {
-    /// An order that must wait is left to be given again.
-    pub(super) fn take_order(&mut self, key: Key, given: &Order) {
+    /// An order that must wait is left to be given again. Says whether it was carried out.
+    pub(super) fn take_order(&mut self, key: Key, given: &Order) -> bool {
         let order = self.resolve(given);
         let must_wait = order.as_ref().is_ok_and(|order| self.must_wait(order));
         if must_wait || self.answers.fate_of(self.step.unix_ms, key, given) != Fate::New {
-            return;
+            return false;
         }
         self.answers.take(self.step.unix_ms, key, given);
         let order = order.and_then(|order| self.check_spares_import(given, &order).map(|()| order));
         let answer = match order.map(Cow::into_owned) {
             Ok(Order::Snapshot { volume, name, order: SnapshotOrder::Create }) => {
-                let Err(error) = self.begin_snapshot(key, &volume, &name) else { return };
+                let Err(error) = self.begin_snapshot(key, &volume, &name) else { return true };
                 Err(error)
             }
             // With no holder to wait for, the snapshot is published at once.
@@ -42,7 +42,9 @@ impl State {
                 .and_then(|()| self.obey(order.clone())),
             order => order.and_then(|order| self.obey(order)),
         };
+        let is_done = answer.is_ok();
         self.answers.give(key, answer);
+        is_done
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Answer {
@@ -107,6 +109,7 @@ impl State {
             Order::Certify(certificate) => self.certify(certificate),
             Order::Revoke { serial } => self.revoke(serial),
             Order::RevokeHolder { name } => self.revoke_holder(name)?,
+            Order::Reinstate { name } => self.reinstate(name)?,
         }
         Ok(Reply::Done)
     }

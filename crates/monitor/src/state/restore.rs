@@ -423,7 +423,8 @@ mod tests {
     /// All in one entry.
     fn give(state: &mut State, orders: impl IntoIterator<Item = Order>) {
         let keys = (0..).map(|number| Key::dated(state.entries, number));
-        let commands = keys.zip(orders).map(|(key, order)| Command::Order(key, order)).collect();
+        let commands =
+            keys.zip(orders).map(|(key, order)| Command::Order(key, order, None)).collect();
         state.apply(Proposal { unix_ms: 0, commands });
     }
 

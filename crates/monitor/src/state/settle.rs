@@ -158,6 +158,8 @@ impl State {
         let pending = self.forest.trees.get_mut(&id).and_then(|tree| tree.pending.take());
         let Some(Pending { key, .. }) = pending else { return };
         let error = Error::Refused(format!("no snapshot was taken: {reason}"));
+        let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
+        self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
         self.answers.give(key, Err(error));
         self.note_garbage(id);
         self.change(Change::Layers(id));

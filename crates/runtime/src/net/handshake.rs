@@ -2,7 +2,8 @@
 //!
 //! The acceptor says hello only after it has checked the dialler's certificate, so a dialler never
 //! trusts messages to a link that is about to be refused. A node that has been removed, and so revoked,
-//! is told that instead, or it would try for ever.
+//! is told that instead, or it would try for ever. Any other holder of a revoked certificate is told so
+//! too, and goes on trying, since it may be reinstated.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -26,6 +27,10 @@ pub enum HandshakeError {
     NotAMember(Identity),
     #[error("a monitor says that this node is no longer a member")]
     Dismissed,
+    #[error(
+        "this daemon's credential has been revoked. To take it back, run `ballast credential reinstate {0}`"
+    )]
+    ShutOut(String),
     #[error("the peer does not speak Ballast's protocol")]
     NotBallast,
     #[error(
@@ -51,6 +56,7 @@ impl Hello {
     const LEN: usize = 7;
     /// In place of one.
     const DISMISSAL: &[u8; Self::LEN] = b"REMOVED";
+    const REVOCATION: &[u8; Self::LEN] = b"REVOKED";
 
     fn encode(&self) -> [u8; Self::LEN] {
         [b'B', b'L', b'S', b'T', self.newest.0, self.in_use.0, self.lane]
@@ -76,6 +82,8 @@ pub struct Handshake {
     pub stream: TcpStream,
     tls: Connection,
     lane: u8,
+    /// In the certificate that we have shown, which may since have been replaced.
+    own: Identity,
     /// Known once TLS has shaken hands, which is when we say hello.
     identity: Option<Identity>,
     /// As much of the peer's as has come.
@@ -96,13 +104,15 @@ impl Handshake {
         lane: u8,
         peer: Peer,
     ) -> Result<Self, HandshakeError> {
+        let own = keyring.identity();
         let tls = ClientConnection::new(keyring.client_config(), server_name_of(peer))?.into();
-        Ok(Self { stream, tls, lane, identity: None, hello: Vec::new() })
+        Ok(Self { stream, tls, lane, own, identity: None, hello: Vec::new() })
     }
 
     pub fn accept(stream: TcpStream, keyring: &Keyring, lane: u8) -> Result<Self, HandshakeError> {
+        let own = keyring.identity();
         let tls = ServerConnection::new(keyring.server_config())?.into();
-        Ok(Self { stream, tls, lane, identity: None, hello: Vec::new() })
+        Ok(Self { stream, tls, lane, own, identity: None, hello: Vec::new() })
     }
 
     /// Goes as far as it can without waiting. It is spent once it has greeted or failed.
@@ -113,6 +123,13 @@ impl Handshake {
                 if self.hello == Hello::DISMISSAL && identity.role == Role::Monitor {
                     keyring.dismiss();
                     return Err(HandshakeError::Dismissed);
+                }
+                let is_refused = self.hello == Hello::REVOCATION;
+                if identity.role == Role::Monitor {
+                    keyring.set_refused(is_refused.then_some(self.own.serial));
+                }
+                if is_refused {
+                    return Err(HandshakeError::ShutOut(self.own.name.clone()));
                 }
                 let peer = member(&identity, Hello::decode(&self.hello, keyring.format())?.lane)?;
                 return Ok(Some(Greeting { peer, identity }));
@@ -144,8 +161,10 @@ impl Handshake {
     fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<(), HandshakeError> {
         if self.identity.is_none() {
             let identity = keyring.identify(self.tls.peer_certificates());
-            if matches!(&identity, Err(TrustError::Revoked(it)) if keyring.is_former_node(it)) {
-                self.tls.writer().write_all(Hello::DISMISSAL)?;
+            if let Err(TrustError::Revoked(peer)) = &identity {
+                let word =
+                    if keyring.is_former_node(peer) { Hello::DISMISSAL } else { Hello::REVOCATION };
+                self.tls.writer().write_all(word)?;
                 self.flush()?;
             }
             let identity = self.identity.insert(identity?);
@@ -201,7 +220,11 @@ mod tests {
     #[test]
     fn the_hello_is_pinned() {
         let hello = Hello { newest: Format(9), in_use: Format(8), lane: 3 }.encode();
-        let samples = [("hello", hello), ("dismissal", *Hello::DISMISSAL)];
+        let samples = [
+            ("hello", hello),
+            ("dismissal", *Hello::DISMISSAL),
+            ("revocation", *Hello::REVOCATION),
+        ];
         ballast_shape::pin_bytes("hello", samples.map(|(label, it)| (label.into(), it.into())));
     }
 }

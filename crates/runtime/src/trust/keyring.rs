@@ -30,6 +30,10 @@ struct Shared {
     /// Those of the latest map.
     nodes: Mutex<Vec<NodeId>>,
     is_dismissed: AtomicBool,
+    /// The epoch of the map that `revoked` is from.
+    revoked_in: AtomicU64,
+    /// The serial number of ours that a monitor has refused as revoked, unless one has let us in since.
+    refused: Mutex<Option<u64>>,
 }
 
 /// What the map says about renewing this credential.
@@ -60,6 +64,8 @@ impl Keyring {
             format: 0.into(),
             nodes: Mutex::default(),
             is_dismissed: false.into(),
+            revoked_in: 0.into(),
+            refused: Mutex::default(),
         })))
     }
 
@@ -83,8 +89,7 @@ impl Keyring {
         Ok(())
     }
 
-    /// Each reactor closes the links that these concern in its next turn. Nothing is ever taken back:
-    /// a gateway's lanes share a keyring, and one of them may hold an older map than the others.
+    /// Each reactor closes the links that these concern in its next turn.
     pub fn revoke(&self, serials: &BTreeSet<u64>) {
         let mut revoked = lock(&self.0.revoked);
         if !serials.is_subset(&revoked) {
@@ -97,7 +102,7 @@ impl Keyring {
     /// that the cluster now uses, in which case the daemon must stop.
     pub fn follow(&self, map: &Map) -> Result<(), UnknownFormat> {
         *lock(&self.0.nodes) = map.nodes.keys().copied().collect();
-        self.revoke(&map.settings.revoked);
+        self.follow_revocations(map);
         if !map.monitors.is_empty() {
             self.0.format.fetch_max(map.settings.format.0, Ordering::Relaxed);
             let monitors = map.monitors.values().copied().collect();
@@ -107,6 +112,26 @@ impl Keyring {
             *orders = Some(Orders { renew_before_ms, monitors });
         }
         map.settings.format.check()
+    }
+
+    /// Only the newest map counts: a gateway's lanes share a keyring, and one of them may be behind.
+    fn follow_revocations(&self, map: &Map) {
+        let mut revoked = lock(&self.0.revoked);
+        let is_newest = self.0.revoked_in.fetch_max(map.epoch.0, Ordering::Relaxed) <= map.epoch.0;
+        if is_newest && *revoked != map.settings.revoked {
+            revoked.clone_from(&map.settings.revoked);
+            self.0.revocations.fetch_add(1, Ordering::Release);
+        }
+    }
+
+    pub(crate) fn set_refused(&self, serial: Option<u64>) {
+        *lock(&self.0.refused) = serial;
+    }
+
+    /// Whether the monitors say that this process's own credential has been revoked.
+    pub fn is_shut_out(&self) -> bool {
+        let serial = self.identity().serial;
+        *lock(&self.0.refused) == Some(serial)
     }
 
     /// The format that the cluster uses, or zero until the process has had a map.

@@ -298,7 +298,8 @@ fn refusal(error: OpenError) -> anyhow::Error {
         | OpenError::Attach(
             Attached(_) | Changed | SourceRuns | Suspended | BadHolder | OldImage | CopiesShared,
         )
-        | OpenError::Crowded => Status::Busy,
+        | OpenError::Crowded
+        | OpenError::Revoked(_) => Status::Busy,
     };
     anyhow::Error::new(error).context(status)
 }

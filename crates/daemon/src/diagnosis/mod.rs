@@ -1,9 +1,12 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
+pub mod outages;
+mod space;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_monitor::admin::{Bottleneck, GroupCounts, NodeCondition, NodeStatus, ShutOut, Status};
+use ballast_monitor::admin::{Bottleneck, NodeCondition, NodeStatus, ShutOut, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,12 +14,27 @@ use crate::units::{count, show_seconds};
 
 /// A shorter lag is no news.
 const LONG_LAG_SECONDS: u64 = 2;
-const NEARLY_FULL_PERCENT: u64 = 85;
 const MAX_NAMES: usize = 5;
+
+/// How a cluster is, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// All data is served, and has all its copies. There may be things worth knowing.
+    Healthy,
+    /// All data is served, but something is down, slow or nearly full.
+    Degraded,
+    /// Tenants' requests wait or fail, or one more fault could lose data.
+    Failing,
+}
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
-    /// Tenants notice it now, or one more fault could lose data.
+    /// Names the sort of finding, for scripts. The words may change, and this does not.
+    pub kind: String,
+    /// What this alone makes of the cluster.
+    pub health: Health,
+    /// Whether that is `failing`.
     pub urgent: bool,
     pub what: String,
     pub effect: String,
@@ -24,40 +42,64 @@ pub struct Finding {
 }
 
 fn finding(what: String, effect: impl Into<String>, advice: impl Into<String>) -> Finding {
-    Finding { urgent: false, what, effect: effect.into(), advice: advice.into() }
+    let (effect, advice) = (effect.into(), advice.into());
+    Finding { kind: NOTE.into(), health: Health::Degraded, urgent: false, what, effect, advice }
 }
 
 fn urgent(what: String, effect: impl Into<String>, advice: impl Into<String>) -> Finding {
-    Finding { urgent: true, ..finding(what, effect, advice) }
+    Finding { health: Health::Failing, urgent: true, ..finding(what, effect, advice) }
+}
+
+fn notice(what: String, effect: impl Into<String>, advice: impl Into<String>) -> Finding {
+    Finding { health: Health::Healthy, ..finding(what, effect, advice) }
+}
+
+type Check = fn(&Status) -> Option<Finding>;
+
+/// The kind of the findings that the monitor has put into words itself.
+const NOTE: &str = "note";
+
+/// Each with the kind of what it finds.
+const CHECKS: &[(&str, Check)] = &[
+    ("lost_blocks", lost_blocks),
+    ("no_copy", no_copy),
+    ("salvageable", salvageable),
+    ("last_copies", last_copies),
+    ("awaited", awaited),
+    ("stalled", stalled),
+    ("one_copy", one_copy),
+    ("full", space::full),
+    ("rack_down", outages::racks),
+    ("host_down", outages::hosts),
+    ("gateway_silent", gateways),
+    ("stale_guests", stale_guests),
+    ("node_down", outages::nodes),
+    ("sidelined", sidelined),
+    ("replaced", replaced),
+    ("set_aside", set_aside),
+    ("maintenance", maintenance),
+    ("lagging", lagging),
+    ("two_copies", degraded),
+    ("nearly_full", space::nearly_full),
+    ("monitor_absent", monitors),
+    ("monitor_slow", slow_monitors),
+    ("no_room_for_loss", space::no_room_for_loss),
+    ("gateway_revoked", revoked_gateways),
+    ("unstarted", unstarted),
+];
+
+/// Every kind that a finding can have.
+pub fn kinds() -> impl Iterator<Item = &'static str> {
+    CHECKS.iter().map(|(kind, _)| *kind).chain([NOTE])
 }
 
 pub fn diagnose(status: &Status) -> Vec<Finding> {
-    let checks = [
-        lost_blocks,
-        no_copy,
-        salvageable,
-        last_copies,
-        awaited,
-        stalled,
-        one_copy,
-        gateways,
-        stale_guests,
-        down,
-        unstarted,
-        sidelined,
-        replaced,
-        set_aside,
-        maintenance,
-        lagging,
-        degraded,
-        full,
-        monitors,
-        slow_monitors,
-    ];
-    let mut findings: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
-    findings
-        .extend(status.warnings.iter().map(|warning| finding(format!("Note: {warning}."), "", "")));
-    findings.sort_by_key(|finding| !finding.urgent);
+    let checked = CHECKS
+        .iter()
+        .filter_map(|&(kind, check)| Some(Finding { kind: kind.into(), ..check(status)? }));
+    let notes = status.warnings.iter().map(|warning| finding(format!("Note: {warning}."), "", ""));
+    let mut findings: Vec<_> = checked.chain(notes).collect();
+    findings.sort_by_key(|finding| Reverse(finding.health));
     findings
 }
 
@@ -213,33 +255,21 @@ fn stale_guests(status: &Status) -> Option<Finding> {
     ))
 }
 
-fn down(status: &Status) -> Option<Finding> {
-    let GroupCounts { one_copy, no_copy, .. } = status.groups;
-    let are_disks_spare =
-        one_copy + no_copy == 0 && status.last_copies.is_empty() && status.awaited.is_empty();
-    let (effect, otherwise) = if are_disks_spare {
-        (
-            "Other nodes serve the data, which is rebuilt elsewhere after `rebuild-after`.",
-            "A blank disk will do. If it is gone for good, drain it and then remove it.",
-        )
-    } else {
-        ("Some data has no other copy, or only one.", "Keep its disk as it is.")
-    };
-    Some(finding(
+/// One that holds nothing has simply been retired.
+fn revoked_gateways(status: &Status) -> Option<Finding> {
+    let revoked = status.gateways.iter().filter(|it| it.revoked && it.open_volumes > 0);
+    Some(notice(
         format!(
-            "Down: {}.",
-            nodes_that(status, |it| it.state == NodeCondition::Down && !it.in_maintenance)?
+            "Gateways that were revoked with volumes open: {}.",
+            list(revoked.map(|it| it.name.clone()))?
         ),
-        effect,
-        format!(
-            "Restart it: `systemctl restart ballast-node@NAME`, or under `ballast up`, \
-             `ballast start NAME`. {otherwise}"
-        ),
+        "Their VMs can neither read nor write.",
+        "Start those VMs elsewhere. To take a gateway back: `ballast credential reinstate NAME`",
     ))
 }
 
 fn unstarted(status: &Status) -> Option<Finding> {
-    Some(finding(
+    Some(notice(
         format!("Joined, but never started: {}.", list(status.unstarted.iter().cloned())?),
         "The cluster has no use of these disks.",
         "Start each, and read its log if it fails. `ballast node remove NAME` forgets one.",
@@ -307,22 +337,12 @@ fn sidelined(status: &Status) -> Option<Finding> {
     ))
 }
 
-fn full(status: &Status) -> Option<Finding> {
-    let percent = |node: &NodeStatus| node.used_bytes * 100 / node.capacity_bytes.max(1);
-    let nodes = status.nodes.iter().filter(|node| percent(node) >= NEARLY_FULL_PERCENT);
-    let nodes = nodes.map(|node| format!("{} ({}%)", node.name, percent(node)));
-    Some(finding(
-        format!("Nearly full: {}.", list(nodes)?),
-        "When a disk is full, first writes to thin volumes get ENOSPC. Overwrites and reads go on.",
-        "Add nodes, or trim or delete volumes.",
-    ))
-}
-
 fn monitors(status: &Status) -> Option<Finding> {
     let absent = status.monitors.iter().filter(|monitor| !monitor.votes());
     Some(finding(
         format!("Monitors that are not voting: {}.", list(absent.map(|it| it.name.clone()))?),
-        "None yet. Without a majority, open volumes go on but no failed node is replaced.",
+        "Tenants notice nothing while a majority vote. Without one, open volumes go on, but no \
+         failed node is replaced.",
         "Restart any that is down. One that is catching up needs most of the others to be up.",
     ))
 }
@@ -337,7 +357,7 @@ fn slow_monitors(status: &Status) -> Option<Finding> {
     });
     Some(finding(
         format!("Monitors that are slow or hung: {}.", list(slow)?),
-        "None while a majority are prompt. A slow monitor leaves the lead to them.",
+        "Tenants notice nothing while a majority are prompt. A slow monitor leaves the lead to them.",
         "Look at that machine. If its disk is failing, replace the monitor.",
     ))
 }
@@ -391,7 +411,7 @@ fn list(mut items: impl Iterator<Item = String>) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use ballast_monitor::admin::LostBlock;
+    use ballast_monitor::admin::{GroupCounts, LostBlock};
 
     use super::*;
 

@@ -1,0 +1,70 @@
+//! What the placement says about room: whether a loss would fit, and when a disk fills.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{COPIES, FailureDomain, NodeId, SEGMENT_SIZE};
+
+use super::{Node, State};
+use crate::admin::{EventKind, Loss, LossOutcome, tenants_limit};
+
+/// A disk at its limit crosses it again after every trim, which is no news.
+const FULL_AGAIN_AFTER_MS: u64 = 3600 * 1000;
+
+impl State {
+    /// The worst loss of a host, and of a rack if racks are the failure domains.
+    pub fn worst_losses(&self) -> Vec<Loss> {
+        let host = self.worst_loss(FailureDomain::Host, |node| &node.host);
+        let by_rack = self.policy.failure_domain == FailureDomain::Rack;
+        let rack = by_rack.then(|| self.worst_loss(FailureDomain::Rack, |node| &node.rack));
+        host.into_iter().chain(rack.flatten()).collect()
+    }
+
+    /// Trying each place would take the square of the fleet's size. So it tries the largest, and the
+    /// one that leaves its failure domain smallest.
+    fn worst_loss(&self, of: FailureDomain, place: fn(&Node) -> &String) -> Option<Loss> {
+        let (mut places, mut domains) = (BTreeMap::new(), BTreeMap::new());
+        for node in self.nodes.values().filter(|node| node.takes_data()) {
+            let (domain, size) = (self.domain_of(node), u64::from(node.capacity_segments));
+            *places.entry((place(node), domain)).or_insert(0) += size;
+            *domains.entry(domain).or_insert(0) += size;
+        }
+        let sized = || places.iter().map(|(&(name, it), &size)| (name, size, domains[it] - size));
+        let largest = sized().max_by_key(|&(_, size, _)| size)?;
+        let narrowest = sized().min_by_key(|&(.., left)| left)?;
+        let losses = [narrowest, largest].map(|(name, _, left)| {
+            let outcome = if domains.len() - usize::from(left == 0) < COPIES {
+                LossOutcome::TooFewDomains
+            } else if self.check_room_on(|id| place(&self.nodes[&id]) != name).is_ok() {
+                LossOutcome::Fits
+            } else {
+                LossOutcome::NoRoom
+            };
+            Loss { of, name: name.clone(), outcome }
+        });
+        losses.into_iter().max_by_key(|loss| loss.outcome)
+    }
+
+    /// Why the copies on the nodes that are down cannot all be rebuilt on the rest, if they cannot.
+    pub fn rebuild_obstacle(&self) -> Option<String> {
+        let is_gone = |node: &Node| !node.state().is_alive() && !node.in_maintenance;
+        self.nodes.values().find(|node| is_gone(node) && node.takes_data())?;
+        self.check_room_on(|id| !is_gone(&self.nodes[&id])).err()
+    }
+
+    /// Records an event if a node's disk, with so many segments used, has just become full for tenants.
+    pub(super) fn note_filling(&mut self, id: NodeId, used_segments: u32) {
+        let (node, bytes) = (&self.nodes[&id], |segments| u64::from(segments) * SEGMENT_SIZE);
+        let limit =
+            tenants_limit(bytes(node.capacity_segments), self.map.settings.reserve_percent, 0);
+        if bytes(node.progress.used_segments) >= limit || bytes(used_segments) < limit {
+            return;
+        }
+        let since = self.step.unix_ms.saturating_sub(FULL_AGAIN_AFTER_MS);
+        let mut recent = self.events.iter().rev().take_while(|event| event.unix_ms >= since);
+        if !recent.any(|event| event.kind == EventKind::Full && event.subject == node.name) {
+            let detail =
+                "its disk is full for tenants, so writes that need new space on it get ENOSPC";
+            self.record(EventKind::Full, node.name.clone(), detail);
+        }
+    }
+}
