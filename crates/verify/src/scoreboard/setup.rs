@@ -243,10 +243,11 @@ impl Load {
         Workload { pace: Pace::Rate(rate), sizes, burst_factor: self.bursts, lull, seed, ..usual }
     }
 
-    /// How many threads the generator needs.
+    /// How many threads the generator needs. Each stays awake for its arrivals, at the cluster's expense.
     pub(super) fn threads(&self) -> usize {
         if self.peak_share.is_some() || self.rate > FEW_THREADS_RATE {
-            MANY_THREADS
+            let processors = std::thread::available_parallelism().map_or(1, usize::from);
+            (processors / 4).clamp(FEW_THREADS, MANY_THREADS)
         } else {
             FEW_THREADS
         }

@@ -13,6 +13,7 @@ mod client;
 mod contract;
 mod faults;
 mod guest;
+mod laggards;
 mod mistakes;
 mod overload;
 mod races;
@@ -30,12 +31,13 @@ pub use trial::Trial;
 
 use super::{Play, Result, Scenario, scenario};
 
-pub const FAMILIES: [&[Scenario]; 15] = [
+pub const FAMILIES: [&[Scenario]; 16] = [
     big_groups::ALL,
     busy::ALL,
     overload::ALL,
     storms::ALL,
     races::ALL,
+    laggards::ALL,
     snapshots::ALL,
     mistakes::ALL,
     rewinds::ALL,

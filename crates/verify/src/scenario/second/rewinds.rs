@@ -37,7 +37,7 @@ fn copy_disks(trial: &Trial, names: &[String], signal: Signal) -> Result<Vec<Bac
 
 /// Copies that lack only writes which reached all three, or nothing if a node lagged meanwhile. A
 /// write that only two disks took would be lost rightly.
-fn copy_before_writes(
+pub fn copy_before_writes(
     trial: &Trial,
     names: &[String],
     signal: Signal,

@@ -22,7 +22,7 @@ pub const ALL: &[Scenario] = &[
     second("salvage", "the only copy left is an old one", salvage).on_three_nodes(),
 ];
 
-fn wait_for_groups(trial: &Trial, count: u64, seconds: u64) -> Result {
+pub fn wait_for_groups(trial: &Trial, count: u64, seconds: u64) -> Result {
     trial.wait_until("a split", seconds, |status| status.groups.total >= count).map(drop)
 }
 
