@@ -83,6 +83,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [wrong-answers](wrong-answers.md) | the 418 wrong answers | |
 | | [measuring-stick](measuring-stick.md) | the load generator | |
 | | [scoreboard](scoreboard.md) | one table of incidents and targets | |
+| | [loaded-scoreboard](loaded-scoreboard.md) | a busy cluster with big groups as its ordinary setting | |
 | | [baseline](baseline.md) | the first commit that served | |
 | | [last-figures](last-figures.md) | rerunning the first benchmarks | [scoreboard](scoreboard.md) |
 | **the code** | [housekeeping](housekeeping.md) | words, casts, one harness, and a model of old disks | |
