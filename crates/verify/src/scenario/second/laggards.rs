@@ -119,6 +119,8 @@ fn and_two_rewound(trial: &Trial) -> Result {
         let copy = || copy_before_writes(trial, &two, Signal::TERM);
         let saved = wait_for("a moment without a lag", HEALING_LIMIT, copy)?;
         make_lag(trial, &laggard[0])?;
+        trial.signal(&two, Signal::STOP)?;
+        trial.go()?;
         let rebooted = [two, trial.gateways()].concat();
         trial.power_off(&rebooted)?;
         if laggard_dies {
@@ -126,7 +128,6 @@ fn and_two_rewound(trial: &Trial) -> Result {
         }
         saved.iter().try_for_each(Backup::restore)?;
         trial.restart(&rebooted)?;
-        trial.go()?;
         sleep(3.0);
         trial.perform(format!("disk {} heal", laggard[0]))?;
         if laggard_dies {
