@@ -37,8 +37,10 @@ fn examine(message: &Message) {
                 blocks.verify(&ChecksumKey::default(), ChunkKey::default());
             }
         }
-        Message::Map(MapMessage::Delta(delta, _)) => _ = Map::default().apply(delta),
-        Message::Map(MapMessage::Whole(map, _)) => _ = map.is_well_formed(),
+        Message::Map(MapMessage::Steps(steps)) => {
+            _ = Map::default().apply_all(&steps.decode().unwrap_or_default());
+        }
+        Message::Map(MapMessage::Whole(packed)) => _ = packed.open(),
         _ => {}
     }
 }

@@ -359,8 +359,8 @@ impl Gateway {
 
     fn handle_map(&mut self, now: Time, from: Peer, message: MapMessage) {
         let term = self.lane.feed.term();
-        if self.lane.feed.handle(now, from, message, &mut self.lane.out).is_some() {
-            self.in_flight.handle_map(self.lane.feed.map());
+        if let Some(news) = self.lane.feed.handle(now, from, message, &mut self.lane.out) {
+            self.in_flight.handle_map(self.lane.feed.map(), &news);
             self.lane.volumes.due = now;
         }
         if self.lane.feed.term() > term {
@@ -418,7 +418,7 @@ impl Machine for Gateway {
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
         self.lane.feed.handle_disconnect(peer);
         if let Peer::Node(node) = peer {
-            self.in_flight.handle_disconnect(&self.lane, now, node);
+            self.in_flight.handle_disconnect(&mut self.lane, now, node);
         }
     }
 

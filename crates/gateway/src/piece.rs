@@ -62,6 +62,7 @@ pub enum Work {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Alarm {
     Hedge(Time),
+    Watch(Time),
     Retry(Time),
 }
 
@@ -134,9 +135,7 @@ impl Piece {
 
     /// Whether `map` has brought news that the latest try will not be answered.
     pub fn is_overtaken(&self, map: &Map) -> bool {
-        let (group, node) = (self.group(map), self.latest().0);
-        let may_read = self.is_read() && group.acting.contains(&node) && !map.is_passed_over(node);
-        self.interval != group.interval || !(may_read || node == map.contact(group))
+        self.interval != self.group(map).interval
     }
 
     pub fn sent_to(&self, node: NodeId) -> Option<Time> {

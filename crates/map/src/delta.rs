@@ -54,7 +54,7 @@ pub enum Change {
     Frozen(VolumeId, u32),
     /// Only the gateways with these numbers have good passes for the volume or snapshot.
     Bearers(VolumeId, BTreeSet<u32>),
-    /// It names its own epoch, since a summary spans many.
+    /// A volume's layers were rewritten in this epoch.
     Rewrite(Epoch, Rewrite),
 }
 
@@ -85,21 +85,24 @@ pub enum DeltaError {
 impl Map {
     /// Moves to the next epoch. On an error the map is unchanged.
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
-        if delta.epoch != self.epoch.next() {
-            return Err(DeltaError::OutOfOrder { from: self.epoch, to: delta.epoch });
-        }
-        self.apply_summary(delta)
+        self.apply_all(std::slice::from_ref(delta))
     }
 
-    /// Moves on by any number of epochs. On an error the map is unchanged.
-    pub fn apply_summary(&mut self, delta: &Delta) -> Result<(), DeltaError> {
-        if delta.epoch <= self.epoch {
-            return Err(DeltaError::OutOfOrder { from: self.epoch, to: delta.epoch });
+    /// Moves on by one epoch for each delta. On an error the map is unchanged.
+    pub fn apply_all(&mut self, deltas: &[Delta]) -> Result<(), DeltaError> {
+        let (mut epoch, mut groups) = (self.epoch, self.groups.len());
+        for delta in deltas {
+            if delta.epoch != epoch.next() {
+                return Err(DeltaError::OutOfOrder { from: epoch, to: delta.epoch });
+            }
+            epoch = delta.epoch;
+            let after = delta.changes.iter().try_fold(groups, groups_after);
+            groups = after.ok_or(DeltaError::Malformed(epoch))?;
         }
-        let groups = delta.changes.iter().try_fold(self.groups.len(), groups_after);
-        groups.ok_or(DeltaError::Malformed(delta.epoch))?;
-        self.epoch = delta.epoch;
-        delta.changes.iter().for_each(|change| self.change(change));
+        for delta in deltas {
+            self.epoch = delta.epoch;
+            delta.changes.iter().for_each(|change| self.change(change));
+        }
         Ok(())
     }
 

@@ -28,9 +28,7 @@ pub use id::{
 pub use index::Index;
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use leaves::{Leaves, Lineup};
-pub use map::{
-    COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Roles, Settings,
-};
+pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Settings};
 pub use placement::FailureDomain;
 pub use rewrites::{ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing};
 pub use tally::{LEAP, Recall, Tally};

@@ -178,30 +178,11 @@ pub struct Learner {
     pub wanted: bool,
 }
 
-/// Which of a group's nodes act, and since when. This is all that a lag, a death or a return changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roles {
-    /// The group.
-    pub group: GroupId,
-    /// The epoch at which its interval began.
-    pub interval: Epoch,
-    /// The primary first.
-    pub acting: Members,
-}
-
 /// What the monitor tells every node and gateway, besides membership.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
     pub isolation: bool,
-    /// The cluster is too large to tell everyone of every lag. A process is sent summaries, and its
-    /// map may be out of date about the [`Roles`] in any group that does not [inform](Group::informs) it.
-    // Off at first. Gain: with 300 nodes, 200 gateways and 100 lags a second, the monitors sent 5.9
-    // MB/s instead of 159, and p99 was 0.75 ms instead of 1.13 s (simulated: journal/return.md,
-    // "Telling a large cluster"). It is off in a small cluster, which can tell everyone everything:
-    // a gateway with old roles pays one more round trip. Nobody sets it by hand. The first lag
-    // turns it on, once nodes and lanes are more than `max_broadcast`.
-    pub summaries: bool,
     /// How much of each disk is kept from tenants for second copies, if that is more than it always holds back.
     pub reserve_percent: u8,
     /// Raised to ask for every copy to be verified now.
@@ -223,7 +204,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             isolation: true,
-            summaries: false,
             reserve_percent: 0,
             scrub_round: 0,
             given_up: Epoch(0),
@@ -266,33 +246,6 @@ impl Map {
         self.state_of(node).is_alive()
     }
 
-    /// Nothing if there is no such group.
-    pub fn roles(&self, group: GroupId) -> Option<Roles> {
-        let Group { interval, acting, .. } = self.group(group)?.clone();
-        Some(Roles { group, interval, acting })
-    }
-
-    /// The group with `roles`, if they are news from before this epoch that a summary left out.
-    pub fn recast(&self, roles: &Roles) -> Option<Group> {
-        let known = self.group(roles.group)?;
-        let acting = roles.acting.clone();
-        let is_news = known.interval < roles.interval && roles.interval <= self.epoch;
-        let is_possible =
-            |(at, node): (usize, &NodeId)| known.informs(*node) && !acting[..at].contains(node);
-        let is_possible = acting.len() >= 2 && acting.iter().enumerate().all(is_possible);
-        (is_news && is_possible).then(|| known.with_roles(acting, roles.interval))
-    }
-
-    /// Whether `node` has died, and this map may not say who has taken over its roles.
-    pub fn is_passed_over(&self, node: NodeId) -> bool {
-        self.settings.summaries && !self.is_alive(node)
-    }
-
-    /// Whom to ask about `group` first: its primary, or else a live node that knows who that is.
-    pub fn contact(&self, group: &Group) -> NodeId {
-        group.informed().find(|node| !self.is_passed_over(*node)).unwrap_or(group.primary())
-    }
-
     /// Three acting members, all at home and alive.
     pub fn is_clean(&self, group: &Group) -> bool {
         group.acting.is_full()
@@ -304,13 +257,6 @@ impl Group {
     /// The member that orders the group's writes.
     pub fn primary(&self) -> NodeId {
         self.acting[0]
-    }
-
-    /// The same nodes, of which these act and the others follow the log.
-    pub fn with_roles(&self, acting: Members, interval: Epoch) -> Self {
-        let rest = self.nodes().filter(|node| !acting.contains(node)).take(COPIES);
-        let learners = rest.map(|node| Learner { node, wanted: false }).collect();
-        Self { acting, learners, interval, ..self.clone() }
     }
 
     /// The node's entry among the learners, if it is one.
@@ -339,14 +285,6 @@ impl Group {
     /// Whether `node` is one of [`Group::informed`].
     pub fn informs(&self, node: NodeId) -> bool {
         self.involves(node) || self.home.contains(&node) || self.former_holders.contains(&node)
-    }
-
-    /// Whether the two differ at most in the roles of the same informed nodes.
-    pub fn has_same_nodes(&self, other: &Self) -> bool {
-        self.home == other.home
-            && self.former_holders == other.former_holders
-            && self.nodes().all(|node| other.informs(node))
-            && other.nodes().all(|node| self.informs(node))
     }
 
     /// Whether the node is a member or a learner.

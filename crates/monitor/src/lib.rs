@@ -7,14 +7,13 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod admin;
+mod announcement;
 mod applier;
-mod archive;
 mod backup;
 mod consensus;
 mod durable;
 mod forward;
 mod health;
-mod history;
 mod leader;
 mod monitor;
 #[cfg(test)]
@@ -72,8 +71,6 @@ pub struct Founding {
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
     pub max_copies_per_node: u32,
-    /// With more nodes and gateway lanes than this, the first lag turns summaries on for good.
-    pub max_broadcast: u32,
 }
 
 impl Default for Founding {
@@ -83,7 +80,6 @@ impl Default for Founding {
             expected_nodes: 0,
             failure_domain: FailureDomain::Host,
             max_copies_per_node: 180,
-            max_broadcast: 256,
         }
     }
 }

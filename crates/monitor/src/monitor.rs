@@ -1,21 +1,19 @@
 //! One monitor: feeds the log to the state, and while it leads, the world to the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
-use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox};
+use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
 use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
+use crate::announcement::{Announcement, fresh_start};
 use crate::applier::{Applied, Applier, decode_backup, encode_state};
-use crate::archive::Archive;
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
-use crate::history::History;
 use crate::leader::{Leader, World};
 use crate::seekers::Seekers;
 use crate::shadow::{Finished, Job, Shadow};
@@ -38,8 +36,10 @@ pub struct Monitor {
     state: State,
     applier: Applier,
     shadow: Shadow,
-    history: History,
-    archive: Archive,
+    signer: Signer,
+    history: Ring,
+    /// Those who keep a quiet link to this monitor, to hear if it is elected.
+    standbys: BTreeSet<Peer>,
     leader: Option<Leader>,
     forwarder: Forwarder,
     seekers: Seekers,
@@ -94,8 +94,9 @@ impl Monitor {
             state: State::default(),
             applier: Applier::default(),
             shadow: Shadow::default(),
-            history: History::new(&State::default()),
-            archive: Archive::default(),
+            signer: Signer::new(Default::default()),
+            history: Ring::default(),
+            standbys: BTreeSet::new(),
             leader: None,
             forwarder: Forwarder::default(),
             seekers: Seekers::default(),
@@ -237,15 +238,15 @@ impl Monitor {
                 Committed::Snapshot(bytes) => {
                     self.applier.load(&mut self.state, &bytes);
                     self.shadow.start_over();
-                    self.history = History::new(&self.state);
+                    self.restart_history();
                 }
                 Committed::Entry(bytes) => {
                     match self.applier.apply(&mut self.state, &bytes) {
                         Applied::Step(None) => {}
-                        Applied::Step(Some(delta)) => self.handle_delta(now, delta),
+                        Applied::Step(Some(delta)) => self.handle_delta(&delta),
                         Applied::Conversion => {
                             tracing::info!("the state has been converted from format 7");
-                            self.history = History::new(&self.state);
+                            self.restart_history();
                         }
                     }
                     self.leader.iter_mut().for_each(Leader::handle_applied);
@@ -288,6 +289,8 @@ impl Monitor {
         if let Some(term) = term {
             tracing::info!(term, epoch = %self.state.map.epoch, "leading");
             self.leader = Some(Leader::new(now, term, &self.state));
+            let redirect = self.redirect();
+            self.outbox.extend(self.standbys.iter().map(|peer| (*peer, redirect.clone())));
         }
     }
 
@@ -333,17 +336,16 @@ impl Monitor {
         }
     }
 
-    /// The archivists are sent it first, before any answer that names its epoch.
-    fn handle_delta(&mut self, now: Time, delta: Delta) {
-        self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, &delta));
-        let step = Arc::new(delta.clone());
-        self.history.push(delta, &self.state);
-        let step = (step, self.history.signature(self.state.map.epoch));
-        self.archive.push(now, step, &self.archivists(), &mut self.outbox);
+    /// The state has been replaced.
+    fn restart_history(&mut self) {
+        (self.signer, self.history) = (Signer::new(self.state.map_key), Ring::default());
+        self.history.push(&fresh_start(&self.signer, &self.state), 0);
     }
 
-    fn archivists(&self) -> Vec<NodeId> {
-        self.leader.iter().flat_map(|it| it.archivists(&self.state)).collect()
+    fn handle_delta(&mut self, delta: &Delta) {
+        let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);
+        self.history.push(&steps, Ring::capacity_for(&self.state.map));
+        self.leader.iter_mut().for_each(|it| it.handle_delta(delta, &audience));
     }
 
     fn redirect(&self) -> Message {
@@ -363,9 +365,6 @@ impl Monitor {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
-        if let Some(leader) = self.leader.as_ref().filter(|it| !it.is_stopped()) {
-            self.archive.tick(now, &self.archivists(), leader.common_epoch(), &mut self.outbox);
-        }
         self.claim_name(now);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
@@ -441,9 +440,7 @@ impl Machine for Monitor {
                 }
             }
             (Peer::Monitor(_), _) => {}
-            (Peer::Node(node), Message::Map(MapMessage::Archived(epoch))) => {
-                self.archive.handle_kept(node, epoch);
-            }
+            (_, Message::Map(MapMessage::Standby)) => _ = self.standbys.insert(from),
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
             }
@@ -461,6 +458,7 @@ impl Machine for Monitor {
     }
 
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
+        self.standbys.remove(&peer);
         match peer {
             Peer::Monitor(id) => self.consensus.handle_disconnect(now, id),
             _ => self.lead(now, |leader, world| leader.handle_disconnect(world, peer)),

@@ -9,8 +9,9 @@ use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::replica::Urgency;
-use ballast_wire::{MapFeed, MapMessage, Message, Outbox, Position};
+use ballast_wire::{MapFeed, Message, Outbox, Position};
 
+use crate::absences::Absences;
 use crate::config::Config;
 use crate::health::Health;
 use crate::news::News;
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub pass_key: PassKey,
     pub store: Store,
     pub feed: MapFeed,
+    pub absences: Absences,
     pub out: Outbox,
     pub notices: Notices,
     pub peers: Peers,
@@ -74,6 +76,7 @@ impl Context {
             feed: MapFeed::new(config.monitors.clone())
                 .of_node(store.label().node, store.signature().cloned()),
             store,
+            absences: Absences::default(),
             out: Outbox::new(),
             notices: Notices::default(),
             peers: Peers::default(),
@@ -161,20 +164,17 @@ impl Context {
     }
 
     pub fn refuse_as_stale(&mut self, receipt: Receipt) {
-        let (map, id) = (self.map(), self.map().group_of(receipt.key));
-        // Among so many epochs a gateway always lacks the latest, and would ask the leader for it.
-        let group = map.group(id).filter(|_| map.settings.summaries);
-        let needed = group.map_or(map.epoch, |group| group.interval);
-        self.tell_roles(Peer::Gateway(receipt.gateway), [id]);
+        let id = self.map().group_of(receipt.key);
+        self.tell_if_behind(receipt.gateway.into(), id, receipt.epoch);
+        let needed = self.map().group(id).map_or(self.map().epoch, |group| group.interval);
         self.refuse(receipt, Refusal::Stale(needed));
     }
 
-    /// `to` has shown that it is behind about these groups, and the monitor may never tell it.
-    pub fn tell_roles(&mut self, to: Peer, groups: impl IntoIterator<Item = GroupId>) {
-        let groups = groups.into_iter().take_while(|_| self.map().settings.summaries);
-        let roles: Vec<_> = groups.filter_map(|id| self.map().roles(id)).collect();
-        if !roles.is_empty() {
-            self.out.push_back((to, Message::Map(MapMessage::Roles(roles))));
+    /// Passes the map on to `peer`, if the group has begun an interval since the epoch that it `named`.
+    pub fn tell_if_behind(&mut self, peer: Peer, group: GroupId, named: Epoch) {
+        let interval = self.map().group(group).map(|group| group.interval);
+        if let Some(interval) = interval.filter(|interval| *interval > named) {
+            self.feed.tell(peer, interval, &mut self.out);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, Epoch, NodeId, Peer, Time, mix};
+use ballast_map::{Epoch, Peer, Time};
 use ballast_wire::Message;
 use rustc_hash::FxHashMap;
 
@@ -28,14 +28,6 @@ pub(crate) struct Early {
     needs: Epoch,
     since: Time,
     bytes: usize,
-}
-
-/// Another acting member of this chunk's group, and not always the same. A gateway passes on no map,
-/// so if no monitor answers, that is who is asked for the one that a request names.
-pub(crate) fn fellow_of(cx: &Context, key: ChunkKey) -> Option<NodeId> {
-    let acting = &cx.map().group(cx.map().group_of(key))?.acting;
-    let others = acting.iter().copied().filter(|node| *node != cx.id);
-    others.min_by_key(|node| mix(cx.now.0 ^ u64::from(node.0)))
 }
 
 impl Held {

@@ -23,12 +23,14 @@ impl Node {
         }
         self.cx.store.keep_signature(self.cx.feed.signature());
         self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
+        self.cx.absences.follow(self.cx.feed.map(), news);
         match news {
             MapNews::Everything => {
                 self.cx.store.keep_all_deletions(self.cx.feed.map());
                 self.review_everything();
             }
             MapNews::Delta(delta) => {
+                crate::spread::pass_on(&mut self.cx, delta);
                 self.cx.store.keep_deletions(&delta.deleted(), self.cx.feed.map());
                 delta.changes.iter().for_each(|change| self.review(change));
                 self.note_trouble(delta);

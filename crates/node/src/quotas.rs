@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GroupId, Map, NodeId, Time};
+use ballast_map::{GroupId, Map, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::control::{QuotaWanted, unasked_share};
 
@@ -29,8 +29,6 @@ const REFUSAL_LASTS: Duration = Duration::from_millis(100);
 pub(crate) struct Quotas {
     all: BTreeMap<NodeId, Quota>,
     to_ask: BTreeSet<NodeId>,
-    /// The nodes that are not acting in all their home groups, as of that epoch.
-    behind: (Epoch, BTreeSet<NodeId>),
 }
 
 #[derive(Default)]
@@ -64,20 +62,6 @@ pub(crate) enum Verdict {
 }
 
 impl Quotas {
-    /// Whether `node` has yet to catch up with some group. Those that it has caught up with must then
-    /// leave room for it. A map that travels in summaries does not tell.
-    pub fn is_behind(&mut self, map: &Map, node: NodeId) -> bool {
-        if map.settings.summaries {
-            return false;
-        }
-        if self.behind.0 != map.epoch {
-            let groups = map.groups.iter();
-            let absent = groups.flat_map(|it| it.home.iter().filter(|n| !it.acting.contains(n)));
-            self.behind = (map.epoch, absent.copied().collect());
-        }
-        self.behind.1.contains(&node)
-    }
-
     /// Whether a group at home on `node` may grow. `share` is [`left_of_stored_share`].
     pub fn check(&mut self, now: Time, node: NodeId, share: impl FnOnce() -> u32) -> Verdict {
         let quota = self.all.entry(node).or_insert_with(Quota::advance);

@@ -30,9 +30,8 @@ impl Senders {
         }
     }
 
-    /// Whether `from` may say this. Of a list of roles, only those that may be heard are left.
-    pub fn admit(&mut self, cx: &Context, from: Peer, message: &mut Message) -> bool {
-        let map = cx.map();
+    /// Whether `from` may say this.
+    pub fn admit(&mut self, cx: &Context, from: Peer, message: &Message) -> bool {
         match (from, message) {
             (_, Message::Ping { .. }) => true,
             // Its pass is checked next, so that it can be refused.
@@ -44,16 +43,11 @@ impl Senders {
             (Peer::Node(node), Message::Replica(envelope)) => {
                 self.admit_envelope(cx, node, envelope)
             }
-            // Of its own groups a node hears from the monitor alone, and never in this way.
-            (Peer::Node(_) | Peer::Monitor(_), Message::Map(MapMessage::Roles(roles))) => {
-                let is_foreign = |id| map.group(id).is_some_and(|it| !it.informs(cx.id));
-                roles.retain(|it| is_foreign(it.group) && it.interval <= map.epoch);
-                true
-            }
             (Peer::Monitor(_), Message::ToNode(_) | Message::Map(_)) => true,
-            (_, Message::Map(MapMessage::Subscribe { .. })) => true,
-            // The feed believes it only if the monitors have signed it.
-            (Peer::Node(_), Message::Map(MapMessage::Delta(..))) => true,
+            (_, Message::Map(MapMessage::Behind { .. })) => true,
+            (Peer::Gateway(_), Message::Map(MapMessage::Watch { .. })) => true,
+            // The feed believes them only if the monitors have signed them.
+            (_, Message::Map(MapMessage::Steps(_))) => true,
             _ => false,
         }
     }

@@ -33,11 +33,6 @@ fn main() {
         ..Profile::default()
     };
     let mut load = Load::attach(&mut cluster, profile);
-    // In a large cluster the first lag turns summaries on, which costs everyone a whole map.
-    for is_lagging in [true, false] {
-        cluster.order_lag(NodeId(0), is_lagging);
-        load.run(&mut cluster, seconds(1));
-    }
     println!(
         "| lags a second | epochs a second | at the monitors: messages a second | MB a second | p99 | longest |"
     );

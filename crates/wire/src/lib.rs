@@ -27,6 +27,7 @@ mod packed;
 pub mod relay;
 pub mod replica;
 mod requests;
+mod ring;
 pub mod send_queue;
 mod serial;
 pub mod share;
@@ -46,13 +47,14 @@ pub use decay::Decay;
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position};
 pub use machine::{Machine, Outbox, Tempo};
-pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews};
+pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews, WATCH_FOR};
 pub use old_disks::Marker;
 pub use packed::Packed;
 pub use requests::{RequestId, Requests};
+pub use ring::Ring;
 pub use serial::Serial;
-pub use signature::{MapKey, Reach, Signature, Signer};
-pub use steps::{archivists, weight};
+pub use signature::{Chain, MapKey, Reach, Signature, Signer};
+pub use steps::Steps;
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
 pub use waits::{Debt, Delay, Stake, Waits};
@@ -116,7 +118,10 @@ impl Message {
             Self::Request(request) => request.payload_mut(),
             Self::Reply(reply) => reply.payload_mut(),
             Self::Replica(envelope) => envelope.body.payload_mut(),
-            Self::Consensus(bytes) | Self::Map(MapMessage::Packed(Packed(bytes))) => Some(bytes),
+            Self::Consensus(bytes)
+            | Self::Map(
+                MapMessage::Whole(Packed(bytes)) | MapMessage::Steps(Steps { bytes, .. }),
+            ) => Some(bytes),
             _ => None,
         }
     }

@@ -1,21 +1,26 @@
-//! News of the map that is too large to encode again for each of those who are sent it.
+//! The whole map, which is too large to encode again for each of those who are sent it.
 
-use ballast_map::Format;
+use ballast_map::{Format, Map};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{self, PREFIX_LEN};
-use crate::{MapMessage, Message};
+use crate::Steps;
+use crate::frame::{Encoded, serialize};
 
-/// A [`MapMessage::Whole`] or [`MapMessage::Delta`], as a frame of its own.
+/// A format, a map, and the last few steps that led to it, which its receiver can pass on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Packed(#[serde(skip)] pub(crate) Bytes);
 
+impl Encoded for Map {}
+
 impl Packed {
-    /// Encodes a whole map or a delta.
-    pub fn of(format: Format, news: MapMessage) -> Self {
-        let mut bytes = Vec::new();
-        frame::encode(format, Message::Map(news), &mut bytes);
+    /// Encodes `map` in the format that it names.
+    pub fn of(map: &Map, latest: &Steps) -> Self {
+        let format = map.settings.format.or_newest();
+        let mut bytes = vec![format.0];
+        map.write(format, &mut bytes);
+        serialize(latest, &mut bytes);
+        bytes.extend_from_slice(&latest.bytes);
         Self(bytes.into())
     }
 
@@ -24,11 +29,14 @@ impl Packed {
         self.0.len()
     }
 
-    pub(crate) fn open(&self) -> Option<MapMessage> {
-        let (prefix, head) = self.0.split_at_checked(PREFIX_LEN)?;
-        match frame::decode(frame::format_of(prefix), head, Bytes::new()) {
-            Ok(Message::Map(news)) => Some(news),
-            _ => None,
-        }
+    /// Nothing unless both parts are well formed, and end at the same epoch.
+    pub fn open(&self) -> Option<(Map, Steps)> {
+        let (&format, rest) = self.0.split_first()?;
+        Format(format).check().ok()?;
+        let (map, rest) = Map::read(Format(format), rest).ok()?;
+        let (steps, rest) = postcard::take_from_bytes(rest).ok()?;
+        let steps = Steps { bytes: self.0.slice_ref(rest), ..steps };
+        (map.is_well_formed() && steps.epoch() == map.epoch && steps.decode().is_some())
+            .then_some((map, steps))
     }
 }

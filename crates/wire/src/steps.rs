@@ -1,86 +1,197 @@
-//! The latest steps of the map, which a node keeps for peers that cannot reach a monitor.
+//! Steps of the map as the monitors have encoded them. Nobody encodes one again, since it is those
+//! very bytes that are signed.
 //!
-//! A step is kept for as long as any live node may lack it. With summaries most nodes never see the
-//! steps themselves, so the leader sends each to a few [`archivists`], before anyone can name its epoch.
+//! A step is its length, its format, its epoch's stamp and its changes. Its place tells its epoch.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballast_map::{Change, Delta, Epoch, GroupId, Map, NodeId};
+use ballast_map::{Change, Delta, Epoch, Format, Map};
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 
-use crate::{LARGE_NEWS, MapMessage, Signature};
+use crate::frame::{Encoded, serialize};
+use crate::{Chain, Signature};
 
-/// So many are sent in one answer, and are kept for gateways though every live node has them.
-const BATCH: usize = 32;
-/// The most that those may weigh.
-const MAX_SPARE_WEIGHT: usize = 8 * LARGE_NEWS;
-/// About 20 MB, for a node that is alive and never moves on.
-const MAX_WEIGHT: usize = 1 << 17;
-const SIGNATURE_WEIGHT: usize = 4;
-
-/// The nodes that hold the steps which others were not sent. Every node knows a group's home, however
-/// old its roles, and a home spans the failure domains.
-pub fn archivists(map: &Map) -> impl Iterator<Item = NodeId> {
-    map.group(GroupId(0)).into_iter().flat_map(|group| group.home.iter().copied())
+/// Consecutive steps, under the signature of the last. If there are none, it only names an epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Steps {
+    /// The epoch that they lead on from.
+    pub after: Epoch,
+    /// Of the epoch that they lead to.
+    pub signature: Arc<Signature>,
+    /// What [`Steps::encode`] has made of each.
+    #[serde(skip)]
+    pub bytes: Bytes,
 }
 
-/// Roughly how many groups' worth of bytes a delta is.
-pub fn weight(delta: &Delta) -> usize {
-    let of = |change: &Change| if let Change::Found(groups) = change { groups.len() } else { 1 };
-    delta.changes.iter().map(of).sum::<usize>().max(1)
-}
-
-/// There may be gaps among them.
-#[derive(Default)]
-pub(crate) struct Steps {
-    kept: BTreeMap<Epoch, (Arc<Delta>, Arc<Signature>)>,
-    weight: usize,
-}
+impl Encoded for Change {}
 
 impl Steps {
-    pub fn insert(&mut self, delta: Arc<Delta>, signature: Arc<Signature>) {
-        self.weight += weight(&delta) + SIGNATURE_WEIGHT;
-        if let Some((old, _)) = self.kept.insert(delta.epoch, (delta, signature)) {
-            self.weight -= weight(&old) + SIGNATURE_WEIGHT;
-        }
+    /// One step. The stamp makes its chain differ from that of the same changes in another history.
+    pub fn encode(format: Format, stamp: u32, changes: &[Change]) -> Bytes {
+        let format = format.or_newest();
+        let mut body = vec![format.0];
+        body.extend(stamp.to_le_bytes());
+        changes.iter().for_each(|change| change.write(format, &mut body));
+        let mut step = Vec::new();
+        serialize(&body.len(), &mut step);
+        step.extend_from_slice(&body);
+        step.into()
     }
 
-    /// Every live node has the epoch `common`.
-    pub fn trim(&mut self, common: Epoch) {
-        loop {
-            let is_ample = self.kept.len() > BATCH || self.weight > MAX_SPARE_WEIGHT;
-            let must_go = |epoch| is_ample && epoch <= common || self.weight > MAX_WEIGHT;
-            let Some(oldest) = self.kept.first_entry().filter(|it| must_go(*it.key())) else {
-                return;
-            };
-            self.weight -= weight(&oldest.remove().0) + SIGNATURE_WEIGHT;
-        }
+    /// Only says that there is this epoch.
+    pub fn none(signature: Arc<Signature>) -> Self {
+        Self { after: signature.reach().epoch, signature, bytes: Bytes::new() }
     }
 
-    /// The next few that lead on from `have`. The asker comes back for more.
-    pub fn after(&self, have: Epoch) -> Vec<MapMessage> {
-        let epochs = (1..=BATCH as u64).map_while(|step| have.0.checked_add(step));
-        let steps = epochs.map_while(|epoch| self.kept.get(&Epoch(epoch)).cloned());
-        steps.map(|(delta, signature)| MapMessage::Delta(delta, signature)).collect()
+    /// The one that they claim to lead to.
+    pub fn epoch(&self) -> Epoch {
+        self.signature.reach().epoch
     }
+
+    /// Each step's bytes. Whatever is not a whole step comes as one more.
+    pub(crate) fn each(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let beyond = postcard::take_from_bytes::<&[u8]>(rest).map_or(0, |(_, it)| it.len());
+            rest.split_off(..rest.len() - beyond).filter(|step| !step.is_empty())
+        })
+    }
+
+    /// Those that lead on from `have`, unless there is a gap before them.
+    pub(crate) fn skip_to(mut self, have: Epoch) -> Option<Self> {
+        let known = usize::try_from(have.0.checked_sub(self.after.0)?).ok()?;
+        self.bytes.advance(self.each().take(known).map(<[u8]>::len).sum());
+        Some(Self { after: have, ..self })
+    }
+
+    /// Whether the monitors that signed `map` with `last` went on from it by just these steps.
+    pub(crate) fn are_genuine(&self, map: &Map, last: &Signature) -> bool {
+        // The signature comes first, since it bounds how many hashes a forger can call for.
+        self.signature.is_genuine(map) && self.follow(last)
+    }
+
+    /// Whether they carry the chain of `last` on to that of their own signature.
+    pub(crate) fn follow(&self, last: &Signature) -> bool {
+        let count = usize::try_from(self.epoch().0.saturating_sub(self.after.0)).unwrap_or(0);
+        let mut steps = self.each();
+        steps.by_ref().take(count).fold(last.chain(), Chain::then) == self.signature.chain()
+            && steps.next().is_none()
+    }
+
+    /// Nothing if any is malformed, or of a format that this program does not know.
+    pub fn decode(&self) -> Option<Vec<Delta>> {
+        let mut epoch = self.after;
+        let deltas = self.each().map(|step| {
+            epoch = Epoch(epoch.0.checked_add(1)?);
+            Some(Delta { epoch, changes: decode_changes(step)? })
+        });
+        deltas.collect::<Option<_>>().filter(|_| epoch == self.epoch())
+    }
+}
+
+fn decode_changes(step: &[u8]) -> Option<Vec<Change>> {
+    let body: &[u8] = postcard::from_bytes(step).ok()?;
+    let (&[format, ..], mut rest) = body.split_first_chunk::<{ 1 + size_of::<u32>() }>()?;
+    Format(format).check().ok()?;
+    let mut changes = Vec::new();
+    while !rest.is_empty() {
+        let (change, beyond) = Change::read(Format(format), rest).ok()?;
+        changes.push(change);
+        rest = beyond;
+    }
+    Some(changes)
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
+    use ballast_map::VolumeId;
+
     use super::*;
+    use crate::{MapKey, Reach, Signer};
+
+    /// Makes and signs steps as the monitors do.
+    #[derive(Clone)]
+    pub struct Author {
+        pub map: Map,
+        pub signature: Arc<Signature>,
+        pub stamp: u32,
+    }
+
+    impl Author {
+        pub fn new() -> Self {
+            let (key, epoch) = (MapKey::default(), Epoch(1));
+            let map = Map { epoch, public_key: Some(key.public()), ..Map::default() };
+            let reach = Reach { epoch, ..Reach::default() };
+            Self { map, signature: Signer::new(key).sign(reach, Chain::default()).into(), stamp: 0 }
+        }
+
+        /// Makes a step of each change.
+        pub fn write(&mut self, changes: impl IntoIterator<Item = Change>) -> Steps {
+            let (after, mut chain, mut bytes) = (self.map.epoch, self.signature.chain(), vec![]);
+            for change in changes {
+                let delta = Delta { epoch: self.map.epoch.next(), changes: vec![change] };
+                self.map.apply(&delta).unwrap();
+                let step = Steps::encode(Format::NEWEST, self.stamp, &delta.changes);
+                chain = chain.then(&step);
+                bytes.extend(step);
+            }
+            let reach = Reach { epoch: self.map.epoch, ..Reach::default() };
+            self.signature = Signer::new(MapKey::default()).sign(reach, chain).into();
+            Steps { after, signature: self.signature.clone(), bytes: bytes.into() }
+        }
+    }
+
+    pub fn deletions(ids: impl IntoIterator<Item = u64>) -> impl Iterator<Item = Change> {
+        ids.into_iter().map(|id| Change::DeleteVolume(VolumeId(id)))
+    }
 
     #[test]
-    fn a_step_is_kept_until_every_live_node_has_it_but_not_without_bound() {
-        let mut steps = Steps::default();
-        let mut extend = |epochs: std::ops::Range<u64>, common| {
-            for epoch in epochs.map(Epoch) {
-                steps.insert(Arc::new(Delta { epoch, changes: Vec::new() }), Arc::default());
-                steps.trim(Epoch(common));
-            }
-            (steps.kept.len(), steps.after(Epoch(common)).len())
+    fn one_signature_covers_all_the_steps_that_a_reader_lacks() {
+        let mut author = Author::new();
+        let (mut reader, all) = (author.clone(), author.write(deletions(1..6)));
+        reader.write(deletions(1..3));
+        let rest = all.skip_to(reader.map.epoch).unwrap();
+        assert!(rest.are_genuine(&reader.map, &reader.signature));
+        rest.decode().unwrap().iter().for_each(|delta| reader.map.apply(delta).unwrap());
+        assert_eq!(reader.map, author.map);
+        assert_eq!(rest.skip_to(Epoch(2)), None);
+    }
+
+    #[test]
+    fn steps_that_are_altered_dropped_added_or_reordered_are_not_genuine() {
+        let reader = Author::new();
+        let genuine = reader.clone().write(deletions([1, 2, 3]));
+        let passes = |bytes: Bytes| {
+            Steps { bytes, ..genuine.clone() }.are_genuine(&reader.map, &reader.signature)
         };
-        assert_eq!(extend(1..1001, 100), (900, BATCH));
-        assert_eq!(extend(1001..1002, 1000), (BATCH, 1));
-        assert_eq!(extend(1002..50_000, 1000), (MAX_WEIGHT / (1 + SIGNATURE_WEIGHT), 0));
+        assert!(passes(genuine.bytes.clone()));
+        for ids in [&[1, 2][..], &[2, 3], &[1, 2, 3, 4], &[2, 1, 3], &[1, 9, 3], &[]] {
+            assert!(!passes(reader.clone().write(deletions(ids.to_vec())).bytes), "{ids:?}");
+        }
+        for bit in 0..genuine.bytes.len() * 8 {
+            let mut bytes = genuine.bytes.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(!passes(bytes.into()), "bit {bit}");
+        }
+        let public_key = Some(MapKey::from_seed(&[1; 32]).public());
+        assert!(!genuine.are_genuine(&Map { public_key, ..reader.map }, &reader.signature));
+    }
+
+    #[test]
+    fn steps_do_not_lead_on_from_the_same_changes_in_another_history() {
+        let (mut ours, mut theirs) = (Author::new(), Author { stamp: 1, ..Author::new() });
+        ours.write(deletions([1]));
+        theirs.write(deletions([1]));
+        assert!(!theirs.write(deletions([2])).are_genuine(&ours.map, &ours.signature));
+    }
+
+    #[test]
+    fn every_change_is_pinned() {
+        ballast_shape::pin(
+            "step",
+            |format, change: Change| Steps::encode(format, 7, &[change]).to_vec(),
+            |_, step| decode_changes(step).unwrap().remove(0),
+        );
     }
 }

@@ -16,7 +16,7 @@ use super::groups::Groups;
 use crate::lane::Lane;
 
 const OFFER_EVERY: Duration = Duration::from_secs(1);
-/// A summary may be out of date about which of a group's nodes are its members, but there are so many.
+/// The lane's map may be out of date about which of a group's nodes are its members, but there are so many.
 const MIN_MEMBERS: usize = 2;
 
 #[derive(Default)]

@@ -6,12 +6,11 @@
 //!
 //! A try names the interval that this lane's map shows, and that map is at least as new as every
 //! write that the lane has seen acknowledged. So under the lease one member's answer is enough.
-//! A try may also name a later epoch that every node has, since the node then judges it by that map.
-//! No later try names an earlier one.
 
 mod deposits;
 mod groups;
 mod hedge;
+mod heirs;
 mod liveness;
 mod overdue;
 mod relays;
@@ -30,7 +29,7 @@ use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::{KeptProofs, Proof};
 use ballast_wire::share::SMALL_COST;
-use ballast_wire::{Blocks, Message, Position};
+use ballast_wire::{Blocks, MapNews, Message, Position};
 use rustc_hash::FxHashMap;
 
 use self::groups::Groups;
@@ -60,6 +59,7 @@ pub struct InFlight {
     offers: deposits::Offers,
     steering: Steering,
     hedging: Hedging,
+    heirs: heirs::Heirs,
     transits: Transits,
     liveness: Liveness,
     overdue: Overdue,
@@ -132,18 +132,17 @@ impl InFlight {
             (piece.interval, piece.tries) = (group.interval, 0);
             piece.asked.clear();
         }
-        let member = piece.is_read().then(|| self.steering.choose(now, map, piece));
         let node =
-            member.filter(|it| !map.is_passed_over(*it)).unwrap_or_else(|| map.contact(group));
-        let may_answer = |node: &NodeId| group.acting.contains(node) && !map.is_passed_over(*node);
-        piece.asked.retain(|(asked, _)| *asked != node && may_answer(asked));
+            if piece.is_read() { self.steering.choose(now, map, piece) } else { group.primary() };
+        piece.asked.retain(|(asked, _)| *asked != node && group.acting.contains(asked));
         piece.asked.push((node, now));
+        piece.alarm = None;
         if !piece.is_read() {
             self.overdue.handle_write_sent(now);
+            self.plan_watch(now + self.overdue.patience(), number, piece);
         }
         piece.tries = piece.tries.saturating_add(1);
-        piece.alarm = None;
-        piece.latest_epoch = group.interval.max(grant.epoch).max(lane.feed.common_epoch());
+        piece.latest_epoch = group.interval.max(grant.epoch);
 
         let level = piece.path.as_ref().map(Path::level);
         // Nobody else can have written it since the grant's map.
@@ -245,7 +244,7 @@ impl InFlight {
     ) -> Option<Answered> {
         if position.interval > lane.feed.map().epoch {
             // A read must not ask an interval older than this write's. The retry will be answered.
-            lane.feed.need(now, position.interval, Peer::Node(from));
+            lane.feed.want(now, position.interval, Peer::Node(from));
             return None;
         }
         let map = lane.feed.map();
@@ -278,7 +277,7 @@ impl InFlight {
     ) -> Option<Answered> {
         let error = match refusal {
             Refusal::Stale(epoch) => {
-                lane.feed.need(now, epoch, Peer::Node(from));
+                lane.feed.want(now, epoch, Peer::Node(from));
                 return None;
             }
             Refusal::Busy | Refusal::Garbled => {
@@ -375,11 +374,11 @@ impl InFlight {
         }
     }
 
-    pub fn handle_map(&mut self, map: &Map) {
+    pub fn handle_map(&mut self, map: &Map, news: &MapNews) {
         self.groups.follow_given_up(map.settings.given_up);
         let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
         self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
-        self.reminders.handle_map(map);
+        self.reminders.handle_map(map, news);
         self.has_new_map = true;
     }
 
@@ -392,7 +391,7 @@ impl InFlight {
         self.overdue.handle_pong(now, node, token);
     }
 
-    pub fn handle_disconnect(&mut self, lane: &Lane, now: Time, node: NodeId) {
+    pub fn handle_disconnect(&mut self, lane: &mut Lane, now: Time, node: NodeId) {
         // Each failed dial would otherwise lead to a ping, and that to the next dial.
         if lane.feed.map().is_alive(node) {
             self.liveness.handle_disconnect(now, node);

@@ -43,6 +43,11 @@ impl Ping {
 }
 
 impl Overdue {
+    /// How long a write may take before it is late.
+    pub fn patience(&self) -> Duration {
+        self.waits.patience()
+    }
+
     pub fn handle_write_sent(&mut self, now: Time) {
         let due = now + self.waits.patience();
         self.review_due = Some(self.review_due.map_or(due, |earlier| earlier.min(due)));

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, Incarnation, Map, NodeId, Peer, Time, mix};
-use ballast_wire::Message;
+use ballast_map::{Change, Epoch, Incarnation, Map, NodeId, Peer, Time, mix};
 use ballast_wire::client::Reminder;
 use ballast_wire::control::LanePast;
 use ballast_wire::old_disks::{KeptProof, KeptProofs, Proof};
+use ballast_wire::{MapNews, Message};
 
 use super::InFlight;
 use super::groups::Groups;
@@ -73,9 +73,23 @@ impl Reminders {
         self.hurry();
     }
 
-    pub fn handle_map(&mut self, map: &Map) {
-        let before = self.last_boot.0;
-        for (&node, info) in map.nodes.iter().filter(|(_, info)| info.incarnation > before) {
+    pub fn handle_map(&mut self, map: &Map, news: &MapNews) {
+        let MapNews::Delta(delta) = news else { return self.review(map, map.nodes.keys()) };
+        let named = delta.changes.iter().filter_map(|change| match change {
+            Change::Node(node, _) => Some(node),
+            _ => None,
+        });
+        self.review(map, named);
+    }
+
+    /// These nodes may have started, come back or been removed.
+    fn review<'a>(&mut self, map: &Map, nodes: impl Iterator<Item = &'a NodeId>) {
+        let (before, mut nodes) = (self.last_boot.0, nodes.peekable());
+        if nodes.peek().is_none() {
+            return;
+        }
+        let entries = nodes.filter_map(|node| map.nodes.get_key_value(node));
+        for (&node, info) in entries.filter(|(_, info)| info.incarnation > before) {
             self.last_boot = (self.last_boot.0.max(info.incarnation), map.epoch);
             if self.may_be_listed() && info.incarnation > self.incarnation {
                 self.owed.insert(node);
@@ -206,7 +220,6 @@ fn send_reminder(lane: &mut Lane, node: NodeId, proofs: Vec<Proof>) {
     lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
 }
 
-/// A summary may be out of date about who acts in the group, but not about these.
 fn informed(map: &Map, proof: Proof) -> impl Iterator<Item = NodeId> {
     map.group(proof.group).into_iter().flat_map(|group| group.informed())
 }

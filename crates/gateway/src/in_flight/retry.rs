@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use ballast_map::{COPIES, NodeId, Time};
+use ballast_map::{NodeId, Time};
 
 use super::InFlight;
 use crate::lane::Lane;
@@ -28,8 +28,6 @@ const REFUSED_IN_OVERLOAD: (Duration, Duration) =
 const WRITE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(2));
 /// The same for a read, which is small and has other members to go to.
 const READ: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(1));
-/// How long each member is asked for a new map, in place of the monitors.
-const ASK_EACH: Duration = Duration::from_millis(200);
 
 /// How long the slowest write is remembered.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -100,9 +98,12 @@ impl InFlight {
         self.timers.push(Reverse((due, number)));
     }
 
-    pub(super) fn retry_all_at(&mut self, lane: &Lane, now: Time, node: NodeId) {
+    pub(super) fn retry_all_at(&mut self, lane: &mut Lane, now: Time, node: NodeId) {
         for number in self.pieces_where(|piece| piece.latest().0 == node) {
             self.retry_soon(lane, now, number, node);
+            if !self.pieces[&number].is_read() {
+                self.heirs.watch(lane, now, &self.pieces[&number]);
+            }
         }
     }
 
@@ -110,6 +111,7 @@ impl InFlight {
         match self.pieces.get(&number).and_then(|piece| piece.alarm) {
             Some(Alarm::Retry(time)) if time == due => self.retry(lane, now, number),
             Some(Alarm::Hedge(time)) if time == due => self.hedge(lane, now, number),
+            Some(Alarm::Watch(time)) if time == due => self.watch(lane, now, number),
             _ => {}
         }
     }
@@ -138,25 +140,9 @@ impl InFlight {
                 abandoned.push(self.take_piece(number));
             } else if self.seems_lost(lane, now, piece) && self.retry_budget.spend(now) {
                 self.retry(lane, now, number);
-            } else if lane.feed.term().is_none() {
-                self.look_for_news(lane, now, number);
             }
         }
         abandoned
-    }
-
-    /// With no monitor in reach, news of a map comes in refusals, and a dead node sends none. So the
-    /// group's other members are asked in turn.
-    fn look_for_news(&mut self, lane: &mut Lane, now: Time, number: u64) {
-        let (piece, map) = (&self.pieces[&number], lane.feed.map());
-        let node = piece.latest().0;
-        let others = piece.group(map).acting.iter().copied().filter(|other| *other != node);
-        let turn = ((now - Time(0)).as_millis() / ASK_EACH.as_millis()) as usize % COPIES;
-        if let Some(other) = others.cycle().nth(turn)
-            && !self.liveness.is_answering(now, node)
-        {
-            lane.feed.want(now, map.epoch.next(), other.into());
-        }
     }
 
     fn seems_lost(&self, lane: &Lane, now: Time, piece: &Piece) -> bool {

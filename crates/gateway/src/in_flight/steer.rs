@@ -75,8 +75,7 @@ impl Steering {
         };
         let rank = |&node: &NodeId| {
             let cost = if node == usual { cost(node) } else { cost(node) * TOLERANCE };
-            let is_dead = map.is_passed_over(node);
-            (is_dead, piece.sent_to(node), map.is_lagging(node), cost, node != usual)
+            (piece.sent_to(node), map.is_lagging(node), cost, node != usual)
         };
         acting.iter().copied().min_by_key(rank).expect("an acting set is never empty")
     }

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use ballast_gateway::{Answer, ClientId, Command, CommandError, Config, Event, Gateway};
 use ballast_map::{
-    Change, Delta, Epoch, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, NodeState,
-    Peer, Time, VolumeId,
+    Change, Epoch, Format, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo,
+    NodeState, Peer, Time, VolumeId,
 };
 use ballast_wire::client::{Outcome, Reply, Request};
 use ballast_wire::control::{FromGateway, Grant, ToGateway};
-use ballast_wire::{Blocks, Checksum, ChecksumKey, Machine, MapMessage, Message, Position};
+use ballast_wire::{
+    Blocks, Chain, Checksum, ChecksumKey, Machine, MapKey, MapMessage, Message, Packed, Position,
+    Reach, Signature, Signer, Steps,
+};
 
 pub const BLOCK: usize = ballast_map::BLOCK_SIZE;
 pub const INCARNATION: Incarnation = Incarnation(1);
@@ -89,7 +92,7 @@ impl Rig {
             Map { epoch: Epoch(5), nodes, groups: vec![group(0..3, Epoch(3))], ..Map::default() };
         rig.deliver(
             Peer::Monitor(MONITOR),
-            Message::Map(MapMessage::Whole(Arc::new(map), Arc::default())),
+            Message::Map(MapMessage::Whole(Packed::of(&map, &Steps::none(signature(map.epoch))))),
         );
         rig.monitor_says(ToGateway::Welcome {
             past: Default::default(),
@@ -148,11 +151,9 @@ impl Rig {
     }
 
     pub fn change(&mut self, changes: Vec<Change>) {
-        let delta = Arc::new(Delta { epoch: self.gateway.map().epoch.next(), changes });
-        self.deliver(
-            Peer::Monitor(MONITOR),
-            Message::Map(MapMessage::Delta(delta, Arc::default())),
-        );
+        let (after, bytes) = (self.gateway.map().epoch, Steps::encode(Format::NEWEST, 0, &changes));
+        let steps = Steps { after, signature: signature(after.next()), bytes };
+        self.deliver(Peer::Monitor(MONITOR), Message::Map(MapMessage::Steps(steps)));
     }
 
     pub fn begin_interval(&mut self, acting: impl IntoIterator<Item = u32>) {
@@ -238,4 +239,10 @@ impl Rig {
 
 fn checksum_key() -> ChecksumKey {
     ChecksumKey::derive(b"a test")
+}
+
+fn signature(epoch: Epoch) -> Arc<Signature> {
+    Signer::new(MapKey::default())
+        .sign(Reach { epoch, ..Reach::default() }, Chain::default())
+        .into()
 }

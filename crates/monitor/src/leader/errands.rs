@@ -152,7 +152,7 @@ impl Leader {
         let waits = self.waits.warnings(world, &self.stalls, &self.health);
         Remarks {
             monitors: monitors.collect(),
-            map_history: world.history.weight() as u64,
+            map_history: world.history.count(),
             log_bytes: world.consensus.log_bytes() as u64,
             unheard: nodes().filter(|node| self.liveness.is_unheard(now, *node)).collect(),
             live_lanes: lanes.filter(|life| self.gateways.is_up(now, *life)).collect(),

@@ -67,7 +67,8 @@ impl Lag {
     }
 
     pub fn get(&self, now: Time) -> Duration {
-        let waiting = now - self.unanswered.unwrap_or(now);
+        // If nobody has been heard since the one ping that is out, there is no queue to be behind.
+        let waiting = now - self.unanswered.filter(|sent| *sent < self.last_ping).unwrap_or(now);
         waiting.max(self.remembered(now)).saturating_sub(SLACK).min(MAX_LAG)
     }
 

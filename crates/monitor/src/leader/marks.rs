@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Incarnation, NodeId, Time};
+use ballast_map::{Incarnation, NodeId, Time};
 use ballast_wire::control::Heartbeat;
 
 use super::World;
@@ -74,12 +74,5 @@ impl Marks {
         let unsaved = nodes.by_ref().filter_map(|node| self.unsaved(world.state, node));
         commands.extend(unsaved.take(MAX_IN_ENTRY));
         self.next_node = nodes.next();
-    }
-
-    /// The oldest map that any live node has.
-    pub fn common_epoch(&self, state: &State) -> Epoch {
-        let live = state.map.nodes.iter().filter(|(_, info)| info.state.is_alive());
-        let epoch = |(node, _)| self.heard.get(node).map_or(Epoch(0), |(_, it)| it.marked_in);
-        live.map(epoch).min().unwrap_or_default()
     }
 }

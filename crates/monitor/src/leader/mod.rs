@@ -49,13 +49,13 @@ use ballast_wire::control::{
     Complaint, FromGateway, FromNode, Rejection, ToGateway, ToNode, Trouble,
 };
 use ballast_wire::relay::Carrier;
-use ballast_wire::{Complaints, Delay, MapMessage, Message, Outbox};
+use ballast_wire::{Complaints, MapMessage, Message, Outbox, Ring};
 
 use crate::admin::{Key, Request};
+use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
 use crate::health::Health;
-use crate::history::History;
 use crate::seekers::Reach;
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
@@ -77,7 +77,7 @@ pub struct World<'a> {
     pub real_now: Time,
     pub unix_ms: u64,
     pub state: &'a State,
-    pub history: &'a History,
+    pub history: &'a Ring,
     /// See [`unjoined`].
     pub awaits_node: bool,
     pub consensus: &'a Consensus,
@@ -214,7 +214,9 @@ impl Leader {
         match (from, message) {
             _ if self.evidence.outdated_by().is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost, .. })) => {
-                self.publisher.subscribe(world, from, have, lost, self.term);
+                let epoch = self.publisher.subscribe(world.real_now, from, have, lost);
+                let leading = MapMessage::Leading { term: self.term, epoch };
+                world.outbox.push_back((from, Message::Map(leading)));
             }
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Node(node), Message::Pong { token, .. }) => {
@@ -232,9 +234,6 @@ impl Leader {
             }
             (_, Message::FromGateway(FromGateway::Waits(_))) => {}
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
-                for delay in delays.iter().take(Delay::MAX_IN_REPORT) {
-                    self.publisher.handle_waiting(world, from, delay.node);
-                }
                 self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
@@ -328,9 +327,6 @@ impl Leader {
     fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
         let digest = complaints.into_iter().take(Complaints::MAX_IN_DIGEST);
         for Complaint { node, incarnation, trouble } in digest {
-            if matches!(from, Peer::Gateway(_)) {
-                self.publisher.handle_waiting(world, from, node);
-            }
             let is_current = world.state.incarnation_of(node) == Some(incarnation);
             match trouble {
                 _ if !is_current || !world.state.map.is_alive(node) => {}
@@ -415,18 +411,8 @@ impl Leader {
         }
     }
 
-    /// The nodes that are to keep each step of the map for the others.
-    pub fn archivists(&self, state: &State) -> Vec<NodeId> {
-        self.publisher.archivists(&state.map)
-    }
-
-    /// What every live node has.
-    pub fn common_epoch(&self) -> Epoch {
-        self.publisher.common_epoch
-    }
-
-    pub fn handle_delta(&mut self, state: &State, delta: &Delta) {
-        self.publisher.announce(self.clock.1, state, delta);
+    pub fn handle_delta(&mut self, delta: &Delta, audience: &Audience) {
+        self.publisher.announce(delta.epoch, audience);
         self.calm.handle_delta(self.clock.1, delta);
         self.long_lags.handle_delta(delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
@@ -443,7 +429,7 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.barrier.tick();
-        if let Some(sent) = self.publisher.transfers.tick(world.real_now) {
+        if let Some(sent) = self.publisher.tick(world.real_now) {
             self.barrier.defer_reserved(Deferred::Transfers(sent));
         }
         self.lag.ping(world);
@@ -511,7 +497,6 @@ impl Leader {
         self.gateways.decide(world, &self.boots, &mut commands);
         if world.now >= self.next_sweep {
             self.next_sweep = world.now + SWEEP_EVERY;
-            self.publisher.common_epoch = self.marks.common_epoch(world.state);
             self.gateways.retire_idle(world, &mut commands);
             self.gateways.stale.decide(world, &mut commands);
         }
@@ -557,7 +542,9 @@ impl Leader {
     }
 
     pub fn publish(&mut self, world: &mut World) {
-        self.publisher.publish(world);
+        let stock =
+            publish::Stock { now: world.real_now, ring: world.history, map: &world.state.map };
+        self.publisher.publish(stock, world.outbox);
     }
 
     fn log_events(&mut self, state: &State) {

@@ -1,65 +1,62 @@
-//! Sends the map to those who follow it, and only so much at a time that the leader stays able to
-//! listen.
+//! Sends the map to those who follow it, and only so much at a time that the sender stays able to listen.
 //!
-//! A change goes at once to the members and learners of its groups, and to the gateways that are
-//! waiting for one of their nodes. Any other gateway asks when a node refuses it. The rest hear when
-//! they check in, or in rounds. Large news waits in a [queue of its own](super::transfers), and small
-//! news passes it.
+//! A step goes at once to its [`Audience`]. The rest get it when they check in, unless a peer has passed
+//! it on by then. Large news waits in a [queue of its own](super::transfers), and small news passes it.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
-use ballast_cast::Cast;
-use ballast_map::{Change, Delta, Epoch, GroupId, Map, NodeId, NodeState, Peer, Time};
-use ballast_wire::{LARGE_NEWS, MapMessage, Message, archivists, weight};
-use rustc_hash::FxHashMap;
+use ballast_map::{Epoch, Map, NodeId, Peer, Time};
+use ballast_wire::{LARGE_NEWS, MapMessage, Message, Outbox, Ring};
 
-use super::World;
-use super::transfers::{Pack, Transfers, size_of_whole};
-use crate::consensus::TICK;
-use crate::history::is_worth_packing;
-use crate::state::State;
+use super::transfers::Transfers;
+use crate::announcement::Audience;
 
-/// How many groups' worth of bytes are encoded in one turn of the loop, and what a message costs besides.
-const BUDGET: usize = 50_000;
-const MESSAGE_COST: usize = 200;
-/// About how long the change of one group is on the wire.
-const BYTES_FOR_EACH_GROUP: usize = 16;
-/// Those whom a change does not concern hear of it in rounds, with a rest between that grows with
-/// their number. A rebuild makes a hundred epochs, and each would otherwise wake the whole fleet.
-const REST_FOR_EACH: Duration = Duration::from_micros(200);
-/// Rounds that are further apart would double the leader's packets, and hardly beat checking in.
-const MAX_REST: Duration = Duration::from_millis(250);
-/// How long a gateway counts as waiting for a node that it has named. It says so again meanwhile.
-const WAITS_FOR: Duration = Duration::from_millis(500);
+/// How many bytes of steps are sent in one turn of the loop, and what a message costs besides.
+const BUDGET: usize = 1 << 20;
+const MESSAGE_COST: usize = 4 << 10;
+/// How many subscribers are sent general news in a tick.
+const UNHURRIED_IN_TICK: usize = 64;
 /// One that has not checked in for this long is sent nothing more until it does.
 const LAPSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Publisher {
-    /// What every live node has.
-    pub common_epoch: Epoch,
     subscribers: BTreeMap<Peer, Subscriber>,
-    concerned: VecDeque<Peer>,
-    others: VecDeque<Peer>,
+    queue: VecDeque<Peer>,
+    queued: BTreeSet<Peer>,
     pub transfers: Transfers,
-    /// The gateways that each node is keeping waiting, in the order in which they said so.
-    waiting: FxHashMap<NodeId, VecDeque<(Time, Peer)>>,
-    owes_round: bool,
-    next_round: Time,
+    /// The epoch of the last general news, until everyone has been sent it.
+    general: Option<Epoch>,
+    /// Who was last sent such news, and how many have been in this tick.
+    last_unhurried: Option<Peer>,
+    unhurried: usize,
+}
+
+/// What there is to send. The ring ends at the map's epoch.
+#[derive(Clone, Copy)]
+pub struct Stock<'a> {
+    pub now: Time,
+    pub ring: &'a Ring,
+    pub map: &'a Map,
 }
 
 #[derive(Default)]
 struct Subscriber {
     sent: Epoch,
-    last_served: Time,
+    /// The last general news for which it was queued.
+    offered: Epoch,
     polled: Time,
     has_map: bool,
-    is_concerned: bool,
-    is_queued: bool,
-    /// A gateway is owed the roles in these groups, which summaries leave out.
-    owed_roles: Vec<GroupId>,
+}
+
+enum Served {
+    /// It has been sent a message, which took so much of the budget, and may be owed more.
+    Partly(usize),
+    Fully,
+    /// Its news is large, and must wait for room.
+    NotYet,
 }
 
 impl Publisher {
@@ -67,19 +64,13 @@ impl Publisher {
         self.subscribers.keys().copied()
     }
 
-    pub fn subscribe(&mut self, world: &mut World, peer: Peer, have: Epoch, lost: bool, term: u64) {
+    /// Returns how far `peer` has been sent the map, for [`MapMessage::Leading`].
+    pub fn subscribe(&mut self, now: Time, peer: Peer, have: Epoch, lost: bool) -> Epoch {
         let subscriber = self.subscribers.entry(peer).or_default();
-        subscriber.sent = if lost { have } else { subscriber.sent.max(have) };
-        (subscriber.polled, subscriber.has_map) = (world.now, have > Epoch(0));
-        // A gateway that is told of every change of role has no use for it.
-        let is_useful = world.state.map.settings.summaries || matches!(peer, Peer::Node(_));
-        let common = if is_useful { self.common_epoch } else { Epoch(0) };
-        let leading = MapMessage::Leading { term, epoch: subscriber.sent, common };
-        world.outbox.push_back((peer, Message::Map(leading)));
-        // A packet is going there anyway, and a request may be waiting.
-        if subscriber.sent < world.state.map.epoch {
-            self.hurry(peer);
-        }
+        let sent = if lost { have } else { subscriber.sent.max(have) };
+        (subscriber.sent, subscriber.polled, subscriber.has_map) = (sent, now, have > Epoch(0));
+        self.hurry(peer);
+        sent
     }
 
     pub fn unsubscribe(&mut self, peer: Peer) {
@@ -95,222 +86,102 @@ impl Publisher {
         self.subscribers.len()
     }
 
-    /// A node that is paused or dead sends no refusal, so its gateways must be told unasked. The
-    /// change that they are waiting for may have been made already. But under load every node is
-    /// named, and one that is in no trouble speaks for itself.
-    pub fn handle_waiting(&mut self, world: &World, gateway: Peer, node: NodeId) {
-        let state = world.state;
-        if !state.nodes.contains_key(&node) {
-            return;
-        }
-        let waiting = self.waiting.entry(node).or_default();
-        while waiting.pop_front_if(|(said, _)| world.now - *said >= WAITS_FOR).is_some() {}
-        waiting.push_back((world.now, gateway));
-        if !state.map.settings.summaries || is_in_trouble(state, node) {
-            self.hurry_about(gateway, state.groups_of(node));
+    /// The ring has gained the step to `epoch`.
+    pub fn announce(&mut self, epoch: Epoch, audience: &Audience) {
+        audience.nodes.iter().for_each(|node| self.hurry(Peer::Node(*node)));
+        if audience.is_general {
+            self.general = Some(epoch);
         }
     }
 
-    /// `delta` has just led to `state`.
-    pub fn announce(&mut self, now: Time, state: &State, delta: &Delta) {
-        let mut changed = BTreeMap::<NodeId, Vec<GroupId>>::new();
-        for change in &delta.changes {
-            match change {
-                Change::Group(id, group) => group.nodes().for_each(|node| {
-                    self.hurry(Peer::Node(node));
-                    changed.entry(node).or_default().push(*id);
-                }),
-                Change::Node(node, _) | Change::Leave(node) | Change::Back(node) => {
-                    changed.entry(*node).or_default().extend(state.groups_of(*node));
-                }
-                _ => {}
-            }
-        }
-        for (node, groups) in changed {
-            let waiting = self.waiting.get(&node).into_iter().flatten();
-            let waiting = waiting.filter(|(said, _)| now - *said < WAITS_FOR);
-            for (_, gateway) in waiting.copied().collect::<Vec<_>>() {
-                self.hurry_about(gateway, groups.iter().copied());
-            }
-        }
-        self.owes_round = true;
-    }
-
-    fn hurry_about(&mut self, gateway: Peer, groups: impl Iterator<Item = GroupId>) {
-        self.subscribers.entry(gateway).and_modify(|it| it.owed_roles.extend(groups));
-        self.hurry(gateway);
-    }
-
-    fn hurry(&mut self, peer: Peer) {
-        if let Some(subscriber) = self.subscribers.get_mut(&peer)
-            && !std::mem::replace(&mut subscriber.is_concerned, true)
-        {
-            self.concerned.push_back(peer);
+    /// If `peer` subscribes here, it is to be sent at once all that it lacks.
+    pub fn hurry(&mut self, peer: Peer) {
+        if self.subscribers.contains_key(&peer) && self.queued.insert(peer) {
+            self.queue.push_back(peer);
         }
     }
 
-    /// Who is to be sent each step at once. Nobody, if all the nodes get it at once anyway.
-    pub fn archivists(&self, map: &Map) -> Vec<NodeId> {
-        let is_needed = map.settings.summaries || !self.rest().is_zero();
-        archivists(map).filter(|node| is_needed && map.is_alive(*node)).collect()
-    }
-
-    /// Between two rounds.
-    fn rest(&self) -> Duration {
-        (REST_FOR_EACH * self.subscribers.len().clamped::<u32>()).saturating_sub(TICK)
-    }
-
-    /// Whoever has had news since the last round waits for the next.
-    fn begin_round(&mut self, now: Time, epoch: Epoch) {
-        let rest = self.rest();
-        (self.owes_round, self.next_round) = (false, now + rest);
-        if rest > MAX_REST {
-            return;
-        }
-        for (&peer, subscriber) in self.subscribers.iter_mut().filter(|(_, it)| it.sent < epoch) {
-            if now - subscriber.last_served < rest {
-                self.owes_round = true;
-            } else if !std::mem::replace(&mut subscriber.is_queued, true) {
-                self.others.push_back(peer);
-            }
-        }
+    /// Returns what [`Transfers::tick`] does.
+    pub fn tick(&mut self, now: Time) -> Option<u64> {
+        self.unhurried = 0;
+        self.transfers.tick(now)
     }
 
     pub fn has_work(&self) -> bool {
-        let is_waiting = !self.concerned.is_empty() || !self.others.is_empty();
-        is_waiting || self.transfers.first().is_some() && self.transfers.has_room()
+        !self.queue.is_empty() || self.transfers.first().is_some() && self.transfers.has_room()
     }
 
-    pub fn publish(&mut self, world: &mut World) {
-        if self.owes_round && world.now >= self.next_round {
-            self.begin_round(world.now, world.state.map.epoch);
-        }
-        let mut spent = self.serve_transfers(world).min(BUDGET / 2);
-        while spent < BUDGET
-            && let Some(&peer) = self.concerned.front().or(self.others.front())
-        {
-            // What was sent may have stopped short of large news, so a turn ends only with nothing to send.
-            match self.serve(world, peer, self.transfers.first().is_none()) {
-                Some(0) => self.end_turn(peer),
-                Some(size) => spent += size + MESSAGE_COST,
-                None => {
-                    self.end_turn(peer);
-                    self.transfers.enqueue(peer);
-                }
-            }
-        }
-    }
-
-    /// Returns how much it has spent.
-    fn serve_transfers(&mut self, world: &mut World) -> usize {
+    pub fn publish(&mut self, stock: Stock, out: &mut Outbox) {
+        self.queue_unhurried();
         let mut spent = 0;
         while spent < BUDGET / 2
             && let Some(peer) = self.transfers.first()
         {
-            match self.serve(world, peer, true) {
-                Some(0) => self.transfers.end_turn(),
-                Some(size) => spent += size + MESSAGE_COST,
-                None => break,
+            match self.serve(stock, peer, self.transfers.has_room(), out) {
+                Served::Partly(cost) => spent += cost,
+                Served::Fully => self.transfers.end_turn(),
+                Served::NotYet => break,
             }
         }
-        spent
-    }
-
-    fn end_turn(&mut self, peer: Peer) {
-        let subscriber = self.subscribers.get_mut(&peer);
-        if self.concerned.pop_front().is_some() {
-            subscriber.into_iter().for_each(|it| it.is_concerned = false);
-        } else {
-            self.others.pop_front();
-            subscriber.into_iter().for_each(|it| it.is_queued = false);
-        }
-    }
-
-    /// Returns how many groups' worth it encoded, or nothing if the news must wait for room.
-    fn serve(&mut self, world: &mut World, peer: Peer, is_next: bool) -> Option<usize> {
-        let is_due =
-            |it: &&mut Subscriber| it.sent < world.state.map.epoch && world.now - it.polled < LAPSE;
-        let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_due) else {
-            return Some(
-                self.subscribers.get_mut(&peer).map_or(0, |it| it.send_roles(world, peer)),
-            );
-        };
-        let has_room = is_next && self.transfers.has_room();
-        if !has_room && !world.history.is_little_after(subscriber.sent) {
-            return None;
-        }
-        subscriber.last_served = world.now;
-        if let Some(pack) = next_pack(world, subscriber.sent, &mut self.transfers) {
-            world.outbox.push_back((peer, Message::Map(MapMessage::Packed(pack.bytes.clone()))));
-            subscriber.sent = pack.epoch;
-            let bytes = pack.bytes.size();
-            self.transfers.note_sent(bytes);
-            return Some(1);
-        }
-        let size = subscriber.send_plainly(world, peer);
-        if size >= LARGE_NEWS {
-            self.transfers.note_sent(size * BYTES_FOR_EACH_GROUP);
-        }
-        Some(size)
-    }
-}
-
-/// Whether the node may be unable to tell a gateway of its groups' roles.
-fn is_in_trouble(state: &State, node: NodeId) -> bool {
-    state.map.state_of(node) != NodeState::Up
-        || state.map.is_lagging(node)
-        || state.cuts.iter().chain(&state.detours).any(|(_, to)| *to == node)
-}
-
-/// What follows `sent`, if that is worth packing.
-fn next_pack<'a>(world: &World, sent: Epoch, transfers: &'a mut Transfers) -> Option<&'a Pack> {
-    let map = &world.state.map;
-    match world.history.after(sent) {
-        Some(mut deltas) => {
-            let large = deltas.next().filter(|delta| is_worth_packing(map, weight(delta)));
-            large.map(|delta| transfers.pack_delta(world, delta))
-        }
-        None => is_worth_packing(map, size_of_whole(map)).then(|| transfers.pack_whole(world)),
-    }
-}
-
-impl Subscriber {
-    fn send_roles(&mut self, world: &mut World, peer: Peer) -> usize {
-        let state = world.state;
-        let mut groups = std::mem::take(&mut self.owed_roles);
-        groups.sort_unstable();
-        groups.dedup();
-        let groups = groups.into_iter().filter(|_| state.map.settings.summaries);
-        let roles: Vec<_> = groups.filter_map(|id| state.map.roles(id)).collect();
-        let size = roles.len();
-        world.outbox.extend((size > 0).then_some((peer, Message::Map(MapMessage::Roles(roles)))));
-        size
-    }
-
-    fn send_plainly(&mut self, world: &mut World, peer: Peer) -> usize {
-        let (state, map) = (world.state, &world.state.map);
-        let mut send = |message| world.outbox.push_back((peer, Message::Map(message)));
-        let node = if let Peer::Node(node) = peer { Some(node) } else { None };
-        let own = node.into_iter().flat_map(|node| state.groups_of(node));
-        if map.settings.summaries
-            && let Some(delta) = world.history.summary(map, self.sent, own)
+        spent = spent.min(BUDGET / 2);
+        while spent < BUDGET
+            && let Some(&peer) = self.queue.front()
         {
-            let size = weight(&delta);
-            let signature = world.history.signature(map.epoch);
-            send(MapMessage::Summary { after: self.sent, delta: Arc::new(delta), signature });
-            self.sent = map.epoch;
-            return size;
+            let has_room = self.transfers.first().is_none() && self.transfers.has_room();
+            match self.serve(stock, peer, has_room, out) {
+                Served::Partly(cost) => {
+                    spent += cost;
+                    continue;
+                }
+                Served::Fully => {}
+                Served::NotYet => self.transfers.enqueue(peer),
+            }
+            self.queue.pop_front();
+            self.queued.remove(&peer);
         }
-        let Some(deltas) = world.history.after(self.sent) else {
-            send(MapMessage::Whole(map.clone(), world.history.signature(map.epoch)));
-            self.sent = map.epoch;
-            return size_of_whole(map);
+    }
+
+    /// Goes on from where it left off, so that a stream of general news leaves nobody out.
+    fn queue_unhurried(&mut self) {
+        let room = UNHURRIED_IN_TICK - self.unhurried;
+        let Some(epoch) = self.general.filter(|_| room > 0) else { return };
+        let start = self.last_unhurried.map_or(Bound::Unbounded, Bound::Excluded);
+        let later = self.subscribers.range((start, Bound::Unbounded));
+        let in_turn = later.chain(&self.subscribers).take(self.subscribers.len());
+        let owed = in_turn.filter(|(_, it)| it.sent.max(it.offered) < epoch);
+        let owed: Vec<_> = owed.map(|(peer, _)| *peer).take(room).collect();
+        self.general.take_if(|_| owed.len() < room);
+        self.unhurried += owed.len();
+        for peer in owed {
+            self.subscribers.entry(peer).and_modify(|it| it.offered = epoch);
+            self.last_unhurried = Some(peer);
+            self.hurry(peer);
+        }
+    }
+
+    fn serve(&mut self, stock: Stock, peer: Peer, has_room: bool, out: &mut Outbox) -> Served {
+        let Stock { now, ring, map } = stock;
+        let is_owed = |it: &&mut Subscriber| it.sent < map.epoch && now - it.polled < LAPSE;
+        let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_owed) else {
+            return Served::Fully;
         };
-        let mut size = 0;
-        for delta in deltas.take_while(|delta| !is_worth_packing(map, weight(delta))) {
-            send(MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch)));
-            (self.sent, size) = (delta.epoch, size + weight(delta));
+        let is_large = ring.size_after(subscriber.sent).is_none_or(|size| size >= LARGE_NEWS);
+        if is_large && !has_room {
+            return Served::NotYet;
         }
-        size
+        let (message, size, copied) = if let Some(steps) = ring.after(subscriber.sent, BUDGET) {
+            let size = steps.bytes.len();
+            subscriber.sent = steps.epoch();
+            (MapMessage::Steps(steps), size, size)
+        } else {
+            let pack = self.transfers.pack_whole(stock);
+            subscriber.sent = pack.epoch;
+            (MapMessage::Whole(pack.bytes.clone()), pack.bytes.size(), 0)
+        };
+        if size >= LARGE_NEWS {
+            self.transfers.note_sent(size);
+        }
+        out.push_back((peer, Message::Map(message)));
+        Served::Partly(MESSAGE_COST + copied)
     }
 }

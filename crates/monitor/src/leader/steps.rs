@@ -76,8 +76,7 @@ impl Steps {
             Command::Back(node, _) => self.admit(now, state, *node),
             Command::Node(node, _, NodeCommand::Readmit) => self.admit(now, state, *node),
             Command::Boot(node, _) | Command::Node(node, _, NodeCommand::Up) => {
-                let is_ready = !state.map.settings.summaries || has_map(*node);
-                is_awaited(state, *node) || is_ready && self.admit(now, state, *node)
+                is_awaited(state, *node) || has_map(*node) && self.admit(now, state, *node)
             }
             _ => true,
         });

@@ -8,14 +8,13 @@
 //! about the link.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Delta, Epoch, Map, Peer, Time};
-use ballast_wire::{MapMessage, Packed};
+use ballast_map::{Epoch, Peer, Time};
+use ballast_wire::{LARGE_NEWS, Packed};
 
-use super::World;
+use super::publish::Stock;
 use crate::consensus::TICK;
 
 /// A fifth of a link of 10 Gbit/s.
@@ -40,20 +39,14 @@ pub struct Transfers {
     /// What the last tick allowed, and when that was.
     batch: u64,
     last_tick: Option<Time>,
-    packs: Vec<Pack>,
+    pack: Option<Pack>,
 }
 
-/// News that has been encoded.
+/// A whole map that has been encoded.
 pub struct Pack {
-    /// The epoch that it leads to.
     pub epoch: Epoch,
     pub bytes: Packed,
-    is_whole: bool,
     made: Time,
-}
-
-pub fn size_of_whole(map: &Map) -> usize {
-    map.groups.len() + map.nodes.len()
 }
 
 fn batch_for(gap: Duration) -> u64 {
@@ -62,7 +55,7 @@ fn batch_for(gap: Duration) -> u64 {
 
 impl Default for Transfers {
     fn default() -> Self {
-        let (nodes, gateways, queued, packs) = Default::default();
+        let (nodes, gateways, queued, pack) = Default::default();
         let (batch, last_tick) = (batch_for(TICK), None);
         Self {
             nodes,
@@ -73,7 +66,7 @@ impl Default for Transfers {
             confirmed: 0,
             batch,
             last_tick,
-            packs,
+            pack,
         }
     }
 }
@@ -81,7 +74,7 @@ impl Default for Transfers {
 impl Transfers {
     /// Returns how much has been sent, if some of it has yet to be [confirmed](Self::confirm).
     pub fn tick(&mut self, now: Time) -> Option<u64> {
-        self.packs.retain(|pack| now - pack.made < PACKED_FOR);
+        self.pack.take_if(|pack| now - pack.made >= PACKED_FOR);
         self.batch = batch_for(now - self.last_tick.replace(now).unwrap_or(now));
         self.limit = self.limit.min(self.sent) + self.batch;
         (self.confirmed < self.sent).then_some(self.sent)
@@ -118,29 +111,13 @@ impl Transfers {
         }
     }
 
-    /// An earlier map will do for as long as the deltas since are kept.
-    pub fn pack_whole(&mut self, world: &World) -> &Pack {
-        let map = &world.state.map;
-        let will_do = |it: &&Pack| it.is_whole && world.history.after(it.epoch).is_some();
-        let epoch = self.packs.iter().rfind(will_do).map_or(map.epoch, |it| it.epoch);
-        let news = MapMessage::Whole(map.clone(), world.history.signature(map.epoch));
-        self.pack(world, epoch, news)
-    }
-
-    pub fn pack_delta(&mut self, world: &World, delta: &Arc<Delta>) -> &Pack {
-        let news = MapMessage::Delta(delta.clone(), world.history.signature(delta.epoch));
-        self.pack(world, delta.epoch, news)
-    }
-
-    fn pack(&mut self, world: &World, epoch: Epoch, news: MapMessage) -> &Pack {
-        let is_whole = matches!(news, MapMessage::Whole(..));
-        let found = self.packs.iter().position(|it| (it.epoch, it.is_whole) == (epoch, is_whole));
-        let at = found.unwrap_or_else(|| {
-            let bytes = Packed::of(world.state.map.settings.format, news);
-            self.packs.push(Pack { epoch, bytes, is_whole, made: world.real_now });
-            self.packs.len() - 1
-        });
-        &self.packs[at]
+    /// An earlier map will do for as long as the steps since are kept.
+    pub fn pack_whole(&mut self, Stock { now, ring, map }: Stock) -> &Pack {
+        self.pack.take_if(|pack| ring.size_after(pack.epoch).is_none());
+        self.pack.get_or_insert_with(|| {
+            let bytes = Packed::of(map, &ring.latest(Epoch(0), LARGE_NEWS));
+            Pack { epoch: map.epoch, bytes, made: now }
+        })
     }
 }
 

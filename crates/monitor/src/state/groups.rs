@@ -110,9 +110,6 @@ impl State {
         group.emergency = self.is_emergency(&group, &doubts);
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
-            if group.has_same_nodes(&self.map.groups[id.0 as usize]) {
-                self.step.recast.push(id);
-            }
             assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
             self.change(Change::Group(id, group));
         }

@@ -26,15 +26,9 @@ impl State {
             return;
         }
         if is_lagging {
-            let processes = self.map.nodes.len() + self.map.gateways.len();
-            if processes > self.policy.max_broadcast as usize {
-                self.change_settings(|settings| settings.summaries = true);
-            }
-            let (unix_ms, summaries) = (self.step.unix_ms, self.map.settings.summaries);
+            let unix_ms = self.step.unix_ms;
             let node = self.node_mut(id);
-            // Gateways that are not told of a new primary go on asking the old one, and are refused.
-            // So there, one lag alone does not keep a node from leading again.
-            node.waits_to_lead = node.lagged_lately || !summaries;
+            node.waits_to_lead = true;
             node.times_lagging = node.times_lagging.saturating_add(1);
             (node.lagged_lately, node.lagging_since_ms) = (true, unix_ms);
         }

@@ -111,7 +111,7 @@ pub struct State {
     pub outdated_by: Option<NodeId>,
     /// When each such stop began, including those that have been lifted.
     pub stops: BTreeSet<u64>,
-    stamps: stamps::Stamps,
+    pub stamps: stamps::Stamps,
     /// The percentage of each disk that the homes need for second copies.
     reserve_needed: u8,
     /// How many entries have been applied.
@@ -140,18 +140,12 @@ pub struct Policy {
     pub failure_domain: FailureDomain,
     pub expected_nodes: u32,
     pub max_copies_per_node: u32,
-    pub max_broadcast: u32,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        let crate::Founding {
-            expected_nodes,
-            failure_domain,
-            max_copies_per_node,
-            max_broadcast,
-            ..
-        } = Default::default();
+        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, .. } =
+            Default::default();
         let rebuild_after = Duration::from_secs(300);
         Self {
             rebuild_after,
@@ -160,7 +154,6 @@ impl Default for Policy {
             failure_domain,
             expected_nodes,
             max_copies_per_node,
-            max_broadcast,
         }
     }
 }
@@ -174,8 +167,6 @@ struct Step {
     /// The epoch that this entry leads to, if it changes the map.
     epoch: Epoch,
     changes: Vec<Change>,
-    /// The groups in which nothing but roles has changed, in order.
-    recast: Vec<GroupId>,
     /// Nodes whose groups must be planned again.
     nodes: BTreeSet<NodeId>,
     /// Nodes whose lagging has changed, which concerns no groups but their own.
@@ -190,20 +181,10 @@ struct Step {
 
 impl State {
     pub fn genesis(config: &Config) -> Self {
-        let crate::Founding {
-            expected_nodes,
-            failure_domain,
-            max_copies_per_node,
-            max_broadcast,
-            ..
-        } = config.founding;
-        let policy = Policy {
-            expected_nodes,
-            failure_domain,
-            max_copies_per_node,
-            max_broadcast,
-            ..Policy::default()
-        };
+        let crate::Founding { expected_nodes, failure_domain, max_copies_per_node, .. } =
+            config.founding;
+        let policy =
+            Policy { expected_nodes, failure_domain, max_copies_per_node, ..Policy::default() };
         let key = PassKey(*config.seed.first_chunk().expect("the seed is longer than a key"));
         let checksum_key = ChecksumKey::derive(&config.seed);
         let map_key = MapKey::from_seed(&config.seed);
@@ -235,7 +216,7 @@ impl State {
         self.review_reserve();
         let changes = std::mem::take(&mut self.step.changes);
         let delta = (!changes.is_empty()).then_some(Delta { epoch, changes })?;
-        self.stamps.push(&delta, unix_ms);
+        self.stamps.push(self.map.settings.format, &delta, unix_ms);
         Some(delta)
     }
 
@@ -251,11 +232,6 @@ impl State {
     pub fn has_forgotten(&self, reach: Reach) -> bool {
         reach.exceeds(self.reach())
             || self.stamps.of(reach.epoch).is_some_and(|stamp| stamp != reach.stamp)
-    }
-
-    /// Whether the last entry changed nothing about `group` but which of its nodes act.
-    pub fn was_only_recast(&self, group: GroupId) -> bool {
-        self.step.recast.binary_search(&group).is_ok()
     }
 
     fn execute(&mut self, command: Command) {

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ballast_map::{Change, Delta, Epoch, NodeId};
+use ballast_map::{Change, Delta, Epoch, Format, NodeId};
+use ballast_wire::{Chain, Steps};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::short_hash;
@@ -23,15 +25,22 @@ pub struct Stamps {
     kept: VecDeque<u32>,
     /// The epoch in which each node that is down was declared so.
     away_since: BTreeMap<NodeId, Epoch>,
+    #[serde(default)]
+    chain: Chain,
+    #[serde(skip)]
+    last_step: Bytes,
 }
 
 impl Stamps {
     /// Stamps the epoch that `delta` has made at this time.
-    pub(super) fn push(&mut self, delta: &Delta, unix_ms: u64) {
+    pub(super) fn push(&mut self, format: Format, delta: &Delta, unix_ms: u64) {
         if self.kept.is_empty() {
             self.first = delta.epoch;
         }
-        self.kept.push_back(u32::from_le_bytes(short_hash(&(self.kept.back(), unix_ms, delta))));
+        let stamp = u32::from_le_bytes(short_hash(&(self.kept.back(), unix_ms, delta)));
+        self.kept.push_back(stamp);
+        self.last_step = Steps::encode(format, stamp, &delta.changes);
+        self.chain = self.chain.then(&self.last_step);
         self.note_absences(delta);
 
         let oldest_absence = self.away_since.values().min().unwrap_or(&delta.epoch);
@@ -57,6 +66,16 @@ impl Stamps {
         }
     }
 
+    /// Of every step so far.
+    pub fn chain(&self) -> Chain {
+        self.chain
+    }
+
+    /// The bytes with which that ends, unless the state has only just been loaded.
+    pub fn last_step(&self) -> Bytes {
+        self.last_step.clone()
+    }
+
     /// Nothing for an epoch from before the first that is kept, or before a restore.
     pub fn of(&self, epoch: Epoch) -> Option<u32> {
         let at = epoch.0.checked_sub(self.first.0)?;
@@ -79,7 +98,11 @@ mod tests {
             let mut changes = vec![Change::Node(NodeId(1), Some(info))];
             for _ in 0..2 * MARGIN {
                 epoch = epoch.next();
-                stamps.push(&Delta { epoch, changes: std::mem::take(&mut changes) }, 0);
+                stamps.push(
+                    Format::NEWEST,
+                    &Delta { epoch, changes: std::mem::take(&mut changes) },
+                    0,
+                );
             }
             assert_eq!(stamps.of(Epoch(1)).is_some(), is_kept);
         }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer};
+use ballast_map::{Epoch, MonitorId, NodeId, Peer};
 use ballast_monitor::Stored;
 use ballast_monitor::admin::{Error, Key, MonitorState, Order, Reply, Request};
-use ballast_wire::{MapKey, MapMessage, Message, Reach, Signer};
+use ballast_wire::{Chain, MapKey, MapMessage, Message, Reach, Signer};
 
 use crate::consensus::{remove, volumes};
 use crate::harness::{Hang, Quorum, info};
@@ -219,7 +219,7 @@ pub fn show_later_map(quorum: &mut Quorum) {
     let (map, have) = (quorum.seat(leader).monitor.as_ref().unwrap().map().clone(), Epoch(1000));
     let mut keys = quorum.drawn.iter().map(MapKey::from_seed);
     let key = keys.find(|key| Some(key.public()) == map.public_key).unwrap();
-    let seen = Signer::new(key, &map).sign(&map, None, Reach { epoch: have, ..Reach::default() });
+    let seen = Signer::new(key).sign(Reach { epoch: have, ..Reach::default() }, Chain::default());
     let message = MapMessage::Subscribe { have, lost: false, seen: seen.into() };
     quorum.deliver(leader, Peer::Node(NodeId(1)), Message::Map(message));
     quorum.submit(leader, Key(1), create("ghost"));
@@ -314,9 +314,9 @@ fn a_bare_claim_stops_no_monitors_even_before_there_are_groups() {
 fn a_node_with_another_foundings_map_is_sent_none_of_this_one() {
     let mut quorum = Quorum::new(3, 27);
     ["a", "b"].into_iter().for_each(|name| _ = quorum.ask(1, create(name)).unwrap());
-    let (map, have) = (Map::default(), Epoch(2));
+    let have = Epoch(2);
     let reach = Reach { epoch: have, ..Reach::default() };
-    let seen = Signer::new(MapKey::default(), &map).sign(&map, None, reach).into();
+    let seen = Signer::new(MapKey::default()).sign(reach, Chain::default()).into();
     let poll = Message::Map(MapMessage::Subscribe { have, lost: false, seen });
     quorum.deliver(quorum.leader().unwrap(), Peer::Node(NodeId(1)), poll);
     assert_eq!(quorum.ask(1, create("c")), Ok(Reply::Done));

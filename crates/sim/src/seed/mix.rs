@@ -157,14 +157,18 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
     let service = latency(dice, micros(40), millis(5));
     let store = ballast_store::Config::tiny();
     let nodes = dice.pick(&[3, 4, 4, 5, 5, 6, 7]);
-    Spec {
+    let shape = Spec {
         seed: dice.any(),
         monitors: dice.pick(&[1, 3, 3, 3, 5]),
         nodes,
         gateways: dice.pick(&[1, 2, 2, 3]),
         racks: if nodes > 3 { dice.pick(&[0, 0, 0, 3, 4]) } else { 0 },
         max_copies_per_node: dice.pick(&[1, 2, 3, 4, 6, 8]),
-        max_broadcast: dice.pick(&[0, u32::MAX, u32::MAX]),
+        ..Spec::default()
+    };
+    // A spare draw, so that the seeds that once failed keep their clusters and their faults.
+    dice.below(3);
+    Spec {
         disk_bytes: store.disk_bytes_for(segments),
         sector_size: dice.pick(&[512, 4096]),
         store,
@@ -174,6 +178,7 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
         link: latency(dice, micros(20), millis(2)),
         cpu: Cpu { wake: latency(dice, micros(5), micros(320)), each_input: micros(2) },
         datagrams: None,
+        ..shape
     }
 }
 

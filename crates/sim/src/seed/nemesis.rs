@@ -28,7 +28,7 @@ pub(super) const DELICATE: [&str; 20] = [
     "Ack",
     "Written",
     "Promote",
-    "Delta",
+    "Steps",
     "AskChunks",
     "AskSums",
     "AskData",

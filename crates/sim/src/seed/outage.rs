@@ -145,9 +145,8 @@ impl Outage {
             }
             Self::Dark => {
                 let chosen = cluster.peers().filter(|peer| *peer == one || dice.chance(0.3));
-                let routes = chosen.flat_map(|it| {
-                    ["Delta", "Summary", "Whole"].map(|kind| Route::towards(it).only(kind))
-                });
+                let routes = chosen
+                    .flat_map(|it| ["Steps", "Whole"].map(|kind| Route::towards(it).only(kind)));
                 let routes = routes.collect();
                 cut(cluster, dice, routes)
             }

@@ -73,7 +73,6 @@ impl PreviousMonitor {
                 expected_nodes: founding.expected_nodes,
                 failure_domain: recode(&founding.failure_domain),
                 max_copies_per_node: founding.max_copies_per_node,
-                max_broadcast: founding.max_broadcast,
             },
         };
         let stored = old::monitor::Stored { promises, snapshot, log };

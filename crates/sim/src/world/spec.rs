@@ -27,8 +27,6 @@ pub struct Spec {
     pub racks: u32,
     /// This sets the number of groups.
     pub max_copies_per_node: u32,
-    /// With more nodes and gateways than this, the map travels in summaries.
-    pub max_broadcast: u32,
     /// The size of each node's disk.
     pub disk_bytes: u64,
     /// The size of its sectors.
@@ -69,7 +67,6 @@ impl Default for Spec {
             gateways: 1,
             racks: 0,
             max_copies_per_node: 32,
-            max_broadcast: Founding::default().max_broadcast,
             disk_bytes,
             sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
@@ -157,7 +154,6 @@ impl Spec {
                 expected_nodes: self.nodes,
                 failure_domain,
                 max_copies_per_node: self.max_copies_per_node,
-                max_broadcast: self.max_broadcast,
             },
         }
     }

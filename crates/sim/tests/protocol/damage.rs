@@ -583,12 +583,11 @@ fn such_a_disk_is_let_go_once_it_is_declared_lost() {
 }
 
 #[test]
-fn a_former_holder_that_hears_only_summaries_keeps_the_one_good_copy() {
-    let mut s = Script::with_summaries().with_rot_on(2);
+fn a_former_holder_keeps_the_one_good_copy_after_a_lag() {
+    let mut s = Script::fully_retaining().with_rot_on(2);
     let [a, _, c, ..] = s.cast;
     s.lag(a);
     s.take_back(a);
-    assert!(s.map().settings.summaries);
     s.kill(c);
     s.order_node(c, NodeOrder::Drain);
     s.until("it is a former holder", |it| it.map().groups[0].former_holders == [c]);

@@ -54,14 +54,13 @@ fn a_gateway_that_outlives_the_members_by_seconds_need_not_see_them_return() {
         },
     ];
     for end in ends {
-        for mut s in [Script::shared(), Script::shared_with_summaries()] {
-            let other = s.open(gateway(1), VOLUME);
-            let members = lose_power_and_a_write(&mut s);
-            s.run_for(seconds(3));
-            end(&mut s);
-            start(&mut s, members);
-            assert_is_never_read(&mut s, other);
-        }
+        let mut s = Script::shared();
+        let other = s.open(gateway(1), VOLUME);
+        let members = lose_power_and_a_write(&mut s);
+        s.run_for(seconds(3));
+        end(&mut s);
+        start(&mut s, members);
+        assert_is_never_read(&mut s, other);
     }
 }
 

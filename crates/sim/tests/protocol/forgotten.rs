@@ -375,22 +375,21 @@ fn slowest_read(s: &mut Script, reader: Connection, time: Duration) -> Duration 
 
 #[test]
 fn a_dead_gateway_delays_no_read_as_the_nodes_are_restarted_in_turn() {
-    for mut s in [Script::shared(), Script::shared_with_summaries()] {
-        let [a, b, c, _, e] = s.cast;
-        let other = s.open(gateway(1), VOLUME);
-        s.lag(e);
-        s.power_off(gateway(0));
-        let began = s.now();
-        for node in [a, b, c] {
-            s.terminate(node);
-            s.until("it has handed over", |it| !it.is_up(node));
-            s.start(node);
-            s.until_active(&[a, b, c]);
-            let slowest = slowest_read(&mut s, other, seconds(1));
-            assert!(slowest < millis(100), "a read has waited {slowest:?}");
-        }
-        assert!(s.now() - began < seconds(5), "a node has been kept out");
+    let mut s = Script::shared();
+    let [a, b, c, _, e] = s.cast;
+    let other = s.open(gateway(1), VOLUME);
+    s.lag(e);
+    s.power_off(gateway(0));
+    let began = s.now();
+    for node in [a, b, c] {
+        s.terminate(node);
+        s.until("it has handed over", |it| !it.is_up(node));
+        s.start(node);
+        s.until_active(&[a, b, c]);
+        let slowest = slowest_read(&mut s, other, seconds(1));
+        assert!(slowest < millis(100), "a read has waited {slowest:?}");
     }
+    assert!(s.now() - began < seconds(5), "a node has been kept out");
 }
 
 #[test]
@@ -574,7 +573,9 @@ fn requests_that_cross_an_order_to_give_writes_up_are_answered_and_stop_nobody()
 fn no_change_of_members_cuts_the_wait_for_a_writer_short() {
     for seed in 0..100 {
         let mut dice = Dice::new(seed);
-        let mut s = dice.pick(&[Script::shared as fn() -> _, Script::shared_with_summaries])();
+        // A spare draw, so that each seed keeps its story.
+        dice.below(2);
+        let mut s = Script::shared();
         let other = s.open(gateway(1), VOLUME);
         cut_reminders(&mut s, Cut::Drops);
         let members = lose_power_and_a_write(&mut s);

@@ -392,7 +392,7 @@ fn a_parent_stays_until_every_member_refuses_the_gateway_that_lost_the_flattenin
     s.restart(gateway(1));
     s.run_for(seconds(14));
     s.until_sent(copies);
-    let news = ["Delta", "Whole"].map(|kind| s.lose(Route::towards(c).only(kind)));
+    let news = ["Steps", "Whole"].map(|kind| s.lose(Route::towards(c).only(kind)));
     s.mend(copies);
     let has_gone = |it: &Cluster| it.map().deleted.contains(VolumeId(1));
     assert!(!s.run_until(seconds(1), has_gone), "the parent went too soon");

@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ballast_map::{Change, ChunkKey, Delta, Epoch, GroupId, Map, NodeId, Peer, Span, VolumeId};
+use ballast_map::{Change, ChunkKey, Epoch, GroupId, Map, NodeId, Peer, Span, VolumeId};
 use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Route, gateway, kind_of, micros, millis, name_of, seconds};
 use ballast_wire::client::{Action, Outcome, Read, Refusal, Reply, Request, Write};
 use ballast_wire::control::{FlattenProgress, FromGateway, FromNode, ToGateway};
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
-use ballast_wire::{MapMessage, Message, Position, Signature};
+use ballast_wire::{MapMessage, Message, Packed, Position, Signature, Steps};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -68,7 +68,7 @@ fn offer_map(forge: impl Fn(&Map, Arc<Signature>) -> MapMessage) {
     s.create_volume("other", 1 << 30, false);
     s.run_for(millis(100));
     let genuine = tap.last(|_, message| match message {
-        Message::Map(MapMessage::Delta(_, signature)) => Some(signature),
+        Message::Map(MapMessage::Steps(steps)) => Some(steps.signature),
         _ => None,
     });
     let forged = forge(s.map(), genuine.expect("the volume began an epoch"));
@@ -85,8 +85,8 @@ fn offer_map(forge: impl Fn(&Map, Arc<Signature>) -> MapMessage) {
 #[test]
 fn a_node_cannot_forge_a_step_of_the_map() {
     offer_map(|map, signature| {
-        let changes = vec![Change::DeleteVolume(VICTIM)];
-        MapMessage::Delta(Arc::new(Delta { epoch: map.epoch, changes }), signature)
+        let bytes = Steps::encode(map.settings.format, 0, &[Change::DeleteVolume(VICTIM)]);
+        MapMessage::Steps(Steps { after: Epoch(map.epoch.0 - 1), signature, bytes })
     });
 }
 
@@ -95,7 +95,7 @@ fn a_node_cannot_forge_the_whole_map() {
     offer_map(|map, signature| {
         let mut forged = map.clone();
         forged.change(&Change::DeleteVolume(VICTIM));
-        MapMessage::Whole(Arc::new(forged), signature)
+        MapMessage::Whole(Packed::of(&forged, &Steps::none(signature)))
     });
 }
 
@@ -168,7 +168,7 @@ fn nor_under_its_readers_while_the_primary_has_yet_to_hear_of_it() {
     let ([a, ..], tap) = (s.cast, Tap::new(&mut s));
     s.write(block(0, 0));
     let old = tap.last_write();
-    let news = s.hold(Route::towards(a).only("Delta"));
+    let news = s.hold(Route::towards(a).only("Steps"));
     s.lose(Route::out_of(a).only("Subscribe"));
     s.lose(Route::towards(a).only("Read"));
     s.lose(Route::towards(a).only("ConfirmedRead"));
@@ -409,7 +409,7 @@ fn a_grant_with_a_view_has_no_pass_for_the_bottom_layer() {
 fn early_messages_of_one_credential_do_not_crowd_out_another_s() {
     let mut s = Script::exclusive();
     let ([a, b, .., liar], tap) = (s.cast, Tap::new(&mut s));
-    let news = s.hold(Route::towards(a).only("Delta"));
+    let news = s.hold(Route::towards(a).only("Steps"));
     s.order_node(b, NodeOrder::Sideline);
     let early = |interval| {
         Message::Replica(Envelope {

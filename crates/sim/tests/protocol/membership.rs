@@ -150,7 +150,7 @@ fn a_restarted_node_answers_nothing_under_its_old_map() {
     s.run_for(seconds(2));
     let old = s.image(c);
     s.write(block(0, 0));
-    s.lose(Route::default().only("Delta"));
+    s.lose(Route::default().only("Steps"));
     s.roll_back(c, old);
     s.start(c);
     [a, b].into_iter().for_each(|node| _ = s.lose(Route::between(gateway(1), node)));

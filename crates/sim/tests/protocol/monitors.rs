@@ -68,30 +68,14 @@ fn however_many_epochs_it_has_missed() {
 }
 
 #[test]
-fn and_in_a_fleet_that_uses_summaries() {
-    for volumes in [1, 100] {
-        let mut s = Script::with_summaries();
-        let [.., outsider] = s.cast;
-        s.lag(outsider);
-        s.take_back(outsider);
-        s.run_for(seconds(1));
-        assert!(s.map().settings.summaries && writes_after_a_primary_has_missed(s, volumes));
-    }
-}
-
-/// No summary spans a split, so only an archivist can take a node across one.
-#[test]
 fn and_across_a_split_and_changes_of_role() {
-    let mut s = Script::with_summaries();
+    let mut s = Script::fully_retaining();
     let [primary, backup, .., outsider] = s.cast;
     s.write(block(0, 0));
     s.lag(outsider);
     s.take_back(outsider);
     s.run_for(seconds(1));
-    let route = Route::between(s.leader().expect("there is one"), primary);
-    for kind in ["Summary", "Whole", "Packed", "Archive"] {
-        s.lose(route.only(kind));
-    }
+    s.keep_in_the_dark(primary);
     s.add_node();
     s.until("the group splits", |it| it.map().groups.len() == 2);
     s.order_node(backup, NodeOrder::Sideline);
@@ -99,48 +83,58 @@ fn and_across_a_split_and_changes_of_role() {
     let guest = s.open(gateway(0), "new");
     s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
     let map = s.node(primary).expect("it is up").map();
-    assert!(map.settings.summaries && map.groups.len() == 1);
+    assert_eq!(map.groups.len(), 1);
+    s.mend_all();
     (0..8).for_each(|chunk| _ = s.perform(guest, Intent::Write, block(chunk, 0)));
     assert_eq!(s.node(primary).expect("it is up").map().groups.len(), 2);
     let reader = s.guest;
     s.perform(reader, Intent::Read, block(0, 0));
 }
 
-/// The backups have the epoch, but only from a summary, which they cannot pass on.
-#[test]
-#[should_panic = "known issue monitor4-3"]
-fn and_though_every_archivist_has_missed_the_step_too() {
-    let mut s = Script::with_summaries();
-    let [.., outsider] = s.cast;
-    s.lag(outsider);
-    s.take_back(outsider);
-    s.run_for(seconds(1));
-    s.lose(Route::default().only("Archive"));
-    assert!(writes_after_a_primary_has_missed(s, 1), "known issue monitor4-3");
+/// No node hears any news from the monitors, so only the gateway has the step.
+fn keep_news_from_nodes(s: &mut Script) {
+    for monitor in s.monitors().collect::<Vec<_>>() {
+        for (node, kind) in s.cast.into_iter().flat_map(|it| [(it, "Steps"), (it, "Whole")]) {
+            s.lose(Route::between(monitor, node).only(kind));
+        }
+    }
 }
 
-/// The archivists miss a step, and the primary hears nothing from the monitors at all.
-fn writes_after_the_archivists_have_missed(meanwhile: impl Fn(&mut Script)) -> bool {
-    let mut s = Script::with_summaries();
-    let [primary, .., outsider] = s.cast;
-    s.lag(outsider);
-    s.take_back(outsider);
-    s.run_for(seconds(1));
-    let (monitors, archive) = (s.monitors().collect::<Vec<_>>(), Route::default().only("Archive"));
-    for (monitor, kind) in
-        monitors.iter().flat_map(|it| ["Summary", "Archive"].map(|kind| (*it, kind)))
-    {
-        s.lose(Route::between(monitor, primary).only(kind));
+#[test]
+fn and_though_every_other_node_has_missed_the_step_too() {
+    for volumes in [1, 100] {
+        let mut s = Script::exclusive();
+        keep_news_from_nodes(&mut s);
+        assert!(writes_after_a_primary_has_missed(s, volumes));
     }
-    s.lose(archive);
+}
+
+#[test]
+fn even_if_the_gateway_has_started_since_that_step() {
+    let mut s = Script::exclusive();
+    keep_news_from_nodes(&mut s);
+    s.create_volume("earlier", 1 << 30, false);
+    s.restart(gateway(0));
+    assert!(writes_after_a_primary_has_missed(s, 1));
+}
+
+/// Every node misses a step for a while, and the primary hears nothing from the monitors at all. Nor
+/// does anybody hear it from the gateway.
+fn writes_after_the_nodes_have_missed(meanwhile: impl Fn(&mut Script)) -> bool {
+    let mut s = Script::exclusive();
+    let (primary, monitors) = (s.cast[0], s.monitors().collect::<Vec<_>>());
+    for monitor in &monitors {
+        s.lose(Route::between(*monitor, primary).only("Steps"));
+    }
+    s.lose(Route::out_of(gateway(0)).only("Steps"));
+    let news = s.cast.map(|node| s.lose(Route::towards(node).only("Steps")));
     s.create_volume("new", 1 << 30, false);
     s.guest = s.open(gateway(0), "new");
     s.run_for(millis(20));
     meanwhile(&mut s);
-    s.mend(archive);
+    news.into_iter().for_each(|route| s.mend(route));
     s.run_for(seconds(2));
-    let behind = s.node(primary).expect("it is up").map().epoch;
-    assert!(s.map().settings.summaries && behind < s.map().epoch);
+    assert!(s.node(primary).expect("it is up").map().epoch < s.map().epoch);
     monitors.into_iter().for_each(|id| s.kill(id));
     let writes: Vec<_> = (0..32).map(|chunk| s.begin_write(block(chunk, 0))).collect();
     s.run_for(seconds(10));
@@ -148,35 +142,28 @@ fn writes_after_the_archivists_have_missed(meanwhile: impl Fn(&mut Script)) -> b
 }
 
 #[test]
-fn a_step_that_the_archivists_have_missed_is_sent_again() {
-    assert!(writes_after_the_archivists_have_missed(|_| {}));
+fn a_step_that_the_nodes_have_missed_is_sent_again() {
+    assert!(writes_after_the_nodes_have_missed(|_| {}));
 }
 
 #[test]
 fn even_by_the_next_leader() {
-    assert!(writes_after_the_archivists_have_missed(|s| {
+    assert!(writes_after_the_nodes_have_missed(|s| {
         let leader = s.leader().expect("there is one");
         s.kill(leader);
     }));
 }
 
-/// Most groups have no archivist among their members, and some have new roles.
+/// Most groups do not have that node among their members, and some have new roles.
 #[test]
-fn even_if_only_one_archivist_has_heard() {
-    let mut cluster = Cluster::serving(Spec { nodes: 30, max_broadcast: 0, ..Spec::default() });
-    let archivists: Vec<_> = ballast_wire::archivists(cluster.map()).collect();
-    let others: Vec<_> = cluster.nodes().filter(|node| !archivists.contains(node)).collect();
-    for is_lagging in [true, false] {
-        cluster.order_lag(others[0], is_lagging);
-        cluster.run_for(seconds(3));
-    }
-    assert!(cluster.map().settings.summaries);
-
+fn even_if_only_one_node_has_heard_and_the_gateway_passes_nothing_on() {
+    let mut cluster = Cluster::serving(Spec { nodes: 30, ..Spec::default() });
     let leader = cluster.leader().expect("there is one");
-    for node in cluster.nodes().filter(|node| *node != archivists[0]).collect::<Vec<_>>() {
+    for node in cluster.nodes().skip(1).collect::<Vec<_>>() {
         cluster.cut(Route::between(leader, node), Cut::Drops);
     }
-    cluster.order_node(others[1], NodeOrder::Sideline);
+    cluster.cut(Route::out_of(gateway(0)).only("Steps"), Cut::Drops);
+    cluster.order_node(NodeId(1), NodeOrder::Sideline);
     cluster.create_volume("new", 1 << 30, false);
     let guest = cluster.open(gateway(0), "new");
     cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|id| cluster.kill(id));

@@ -35,40 +35,36 @@ pub fn assert_is_never_read(s: &mut Script, reader: Connection) {
 
 #[test]
 fn the_leader_passes_on_the_proof_of_a_lane_that_reaches_no_node() {
-    for mut s in [Script::shared(), Script::shared_with_summaries()] {
-        let nodes = s.cast.map(Peer::Node);
-        let reader = forget_a_write_out_of_reach(&mut s, &nodes);
-        assert_is_never_read(&mut s, reader);
-    }
+    let mut s = Script::shared();
+    let nodes = s.cast.map(Peer::Node);
+    let reader = forget_a_write_out_of_reach(&mut s, &nodes);
+    assert_is_never_read(&mut s, reader);
 }
 
 #[test]
 fn a_bystander_passes_on_that_of_one_that_reaches_no_monitor_either() {
-    for mut s in [Script::shared(), Script::shared_with_summaries()] {
-        let members = s.cast[..3].iter().copied().map(Peer::Node);
-        let unreached: Vec<_> = members.chain(s.monitors().map(Peer::Monitor)).collect();
-        let reader = forget_a_write_out_of_reach(&mut s, &unreached);
-        assert_is_never_read(&mut s, reader);
-    }
+    let mut s = Script::shared();
+    let members = s.cast[..3].iter().copied().map(Peer::Node);
+    let unreached: Vec<_> = members.chain(s.monitors().map(Peer::Monitor)).collect();
+    let reader = forget_a_write_out_of_reach(&mut s, &unreached);
+    assert_is_never_read(&mut s, reader);
 }
 
 #[test]
 fn an_idle_lane_that_reaches_no_monitor_learns_of_the_restart_from_the_nodes() {
-    for mut s in [Script::shared(), Script::shared_with_summaries()] {
-        let monitors: Vec<_> = s.monitors().map(Peer::Monitor).collect();
-        let reader = forget_a_write_out_of_reach(&mut s, &monitors);
-        assert_is_never_read(&mut s, reader);
-    }
+    let mut s = Script::shared();
+    let monitors: Vec<_> = s.monitors().map(Peer::Monitor).collect();
+    let reader = forget_a_write_out_of_reach(&mut s, &monitors);
+    assert_is_never_read(&mut s, reader);
 }
 
 #[test]
 fn a_monitor_that_does_not_lead_will_do() {
-    for mut s in [Script::shared(), Script::shared_with_summaries()] {
-        let leader = s.leader().expect("there is a quorum");
-        let unreached: Vec<_> = s.nodes().map(Peer::Node).chain([leader.into()]).collect();
-        let reader = forget_a_write_out_of_reach(&mut s, &unreached);
-        assert_is_never_read(&mut s, reader);
-    }
+    let mut s = Script::shared();
+    let leader = s.leader().expect("there is a quorum");
+    let unreached: Vec<_> = s.nodes().map(Peer::Node).chain([leader.into()]).collect();
+    let reader = forget_a_write_out_of_reach(&mut s, &unreached);
+    assert_is_never_read(&mut s, reader);
 }
 
 #[test]

@@ -56,13 +56,9 @@ impl Script {
         Self::new(false, bytes)
     }
 
-    /// From the first lag on, the map travels in summaries, as it does in a large cluster.
-    pub fn with_summaries() -> Self {
-        Self::of(false, Spec { max_broadcast: 0, ..Spec::default() })
-    }
-
-    pub fn shared_with_summaries() -> Self {
-        Self::of(true, Spec { max_broadcast: 0, ..Spec::default() })
+    /// Each node retains as much as it does by default.
+    pub fn fully_retaining() -> Self {
+        Self::of(false, Spec::default())
     }
 
     /// Node 2 has a rack to itself, 0 shares one with 3, and 1 with 4.
@@ -243,7 +239,7 @@ impl Script {
 
     /// The process hears of no new map.
     pub fn keep_in_the_dark(&mut self, peer: impl Into<Peer> + Copy) {
-        for kind in ["Delta", "Whole"] {
+        for kind in ["Steps", "Whole"] {
             self.lose(Route::towards(peer).only(kind));
         }
     }

@@ -207,8 +207,7 @@ fn is_served_after_a_restart(disputed: u16, liar: usize) -> bool {
     s.order(Order::Scrub);
     s.run_for(seconds(2));
     // This stands for the hours that a scrub takes.
-    s.lose(Route::default().only("AskChunks"));
-    s.lose(Route::default().only("AskSums"));
+    let questions = ["AskChunks", "AskSums"].map(|kind| s.lose(Route::default().only(kind)));
     s.restart(a);
     s.until_active(&[a, b]);
     let read = s.attempt(s.guest, Intent::Read, block(0, 2 * u64::from(disputed - 1)));
@@ -216,7 +215,7 @@ fn is_served_after_a_restart(disputed: u16, liar: usize) -> bool {
     if s.is_answered(read) {
         return true;
     }
-    s.mend_all();
+    questions.into_iter().for_each(|route| s.mend(route));
     s.start(c);
     s.await_answer(read);
     assert!(s.history.request(read).done().is_some());

@@ -82,16 +82,14 @@ fn so_is_one_that_reaches_a_single_rack() {
 
 #[test]
 fn so_is_one_that_is_cut_off_from_the_leader_and_a_node() {
-    for max_broadcast in [0, 256] {
-        let (mut cluster, guests) = serving(Spec { max_broadcast, ..Spec::default() });
-        let leader = cluster.leader().expect("there is one");
-        cluster.order_lag(NodeId(5), true);
-        cluster.run_for(millis(100));
-        cluster.order_lag(NodeId(5), false);
-        sever(&mut cluster, gateway(0), leader);
-        sever(&mut cluster, gateway(0), NodeId(0));
-        assert_served(&mut cluster, &guests, seconds(5));
-    }
+    let (mut cluster, guests) = serving(Spec::default());
+    let leader = cluster.leader().expect("there is one");
+    cluster.order_lag(NodeId(5), true);
+    cluster.run_for(millis(100));
+    cluster.order_lag(NodeId(5), false);
+    sever(&mut cluster, gateway(0), leader);
+    sever(&mut cluster, gateway(0), NodeId(0));
+    assert_served(&mut cluster, &guests, seconds(5));
 }
 
 #[test]

@@ -72,6 +72,10 @@ impl State {
         self.change(Change::Settings(self.map.settings.clone()));
         self.record(EventKind::Ordered, String::new(), format!("format {CONVERTED_TO} in use"));
         let changes = std::mem::take(&mut self.step.changes);
-        self.stamps.push(&ballast_map::Delta { epoch: self.map.epoch, changes }, unix_ms);
+        self.stamps.push(
+            CONVERTED_TO,
+            &ballast_map::Delta { epoch: self.map.epoch, changes },
+            unix_ms,
+        );
     }
 }

@@ -82,7 +82,8 @@ impl Primary {
     ) -> Result<(), Obstacle> {
         let mut absent = cx.layout(replica.id).home.clone();
         let map = cx.feed.map();
-        absent.retain(|it| !replica.acting.contains(it) || cx.quotas.is_behind(map, *it));
+        // The groups that a node has caught up with must leave it room for the others.
+        absent.retain(|it| !replica.acting.contains(it) || cx.absences.has(*it));
         absent.retain(|it| map.state_of(*it) != NodeState::Lost);
         let segments = if absent.is_empty() { 0 } else { new_segments(cx, replica, key, op).len() };
         if segments == 0 {

@@ -1,4 +1,4 @@
-//! In a large cluster, a change of roles is told only to the group's own nodes.
+//! A change of roles is hurried only to the group's own nodes, and others hear of it from those.
 
 use ballast_map::{Epoch, Peer};
 use ballast_monitor::admin::NodeOrder;
@@ -6,15 +6,18 @@ use ballast_sim::world::{Route, gateway, millis, seconds};
 
 use crate::script::{Script, block};
 
-/// The first lag sends everyone the whole map, so it is got out of the way.
 fn begin() -> Script {
-    let mut s = Script::with_summaries();
-    let outsider = s.cast[4];
-    s.lag(outsider);
-    s.take_back(outsider);
+    let mut s = Script::fully_retaining();
     s.write(block(0, 0));
     s.run_for(millis(10));
     s
+}
+
+/// Whatever the gateway learns from now on, it learns from nodes.
+fn keep_monitors_from_telling_gateway(s: &mut Script) {
+    for monitor in s.monitors().collect::<Vec<_>>() {
+        s.lose(Route::between(monitor, gateway(0)).only("Steps"));
+    }
 }
 
 fn interval_known_to_gateway(s: &Script) -> Epoch {
@@ -24,6 +27,7 @@ fn interval_known_to_gateway(s: &Script) -> Epoch {
 #[test]
 fn a_gateway_learns_the_roles_from_the_node_that_refuses_it() {
     let mut s = begin();
+    keep_monitors_from_telling_gateway(&mut s);
     s.lag(s.cast[0]);
     s.run_for(millis(100));
     assert!(interval_known_to_gateway(&s) < s.group().interval);
@@ -34,17 +38,34 @@ fn a_gateway_learns_the_roles_from_the_node_that_refuses_it() {
 }
 
 #[test]
-fn or_from_the_monitor_if_that_node_is_paused() {
+fn or_from_another_member_if_that_node_is_paused() {
     let mut s = begin();
     let a = s.cast[0];
-    s.mend(Route::default().only("Delays"));
+    keep_monitors_from_telling_gateway(&mut s);
     s.pause(a);
     s.lag(a);
     s.run_for(millis(10));
     let write = s.begin_write(block(0, 0));
-    s.run_for(millis(20));
+    s.run_for(millis(2));
     assert!(s.is_answered(write));
     s.end();
+}
+
+#[test]
+fn a_write_that_waits_for_a_paused_primary_goes_on_as_soon_as_that_is_replaced() {
+    for waited in [0, 30, 120] {
+        let mut s = begin();
+        let a = s.cast[0];
+        keep_monitors_from_telling_gateway(&mut s);
+        s.pause(a);
+        let write = s.begin_write(block(0, 0));
+        s.run_for(millis(waited));
+        s.order_lag(a, true);
+        s.until("another leads", |it| it.map().groups[0].primary() != a);
+        s.run_for(millis(2));
+        assert!(s.is_answered(write), "after {waited} ms");
+        s.end();
+    }
 }
 
 #[test]
@@ -77,8 +98,6 @@ fn a_lag_that_is_over_costs_a_gateway_no_refusal() {
     s.lag(a);
     s.take_back(a);
     s.quietly(|it| it.run_for(seconds(2)));
-    assert_eq!(s.group().primary(), a);
-    assert!(interval_known_to_gateway(&s) < s.group().interval);
     let retries = |s: &Script| s.gateway(gateway(0)).expect("it is up").counters().retries;
     let before = retries(&s);
     s.write(block(0, 0));
@@ -88,17 +107,16 @@ fn a_lag_that_is_over_costs_a_gateway_no_refusal() {
 }
 
 #[test]
-fn a_gateway_passes_over_a_primary_that_it_knows_to_be_dead() {
+fn a_gateway_that_has_not_heard_of_a_primary_s_death_gets_past_it_at_once() {
     let mut s = begin();
     let a = s.cast[0];
-    let roles = s.lose(Route::default().only("Roles"));
+    keep_monitors_from_telling_gateway(&mut s);
     s.quietly(|it| {
         it.kill(a);
         assert!(it.run_until(seconds(5), |it| !it.map().is_alive(a)));
         it.run_for(millis(50));
     });
     assert_eq!(s.gateway(gateway(0)).expect("it is up").map().groups[0].primary(), a);
-    s.mend(roles);
     let write = s.begin_write(block(0, 0));
     assert!(s.is_answered(write));
     s.read(block(0, 0));
