@@ -6,6 +6,7 @@
 //! so batching needs no timer.
 
 mod clock;
+mod courier;
 mod disk;
 pub mod fault;
 mod heap;
@@ -13,6 +14,7 @@ mod mailbox;
 mod marker;
 mod net;
 mod poller;
+mod port;
 mod proofs;
 mod reactor;
 mod signal;

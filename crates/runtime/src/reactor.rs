@@ -13,8 +13,10 @@ use mio::unix::SourceFd;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::clock::{cpu_time, now};
-use crate::net::{Connector, Input, LinkInput, Links, Udp, socket};
+use crate::courier::Courier;
+use crate::net::{Connector, Links, Udp, socket};
 use crate::poller::{DISK, Poller, Ready, daemon_token};
+use crate::port::Port;
 use crate::{Keyring, Mailbox, Sender, Waker};
 
 /// Who a reactor is, and where it can be reached.
@@ -49,10 +51,11 @@ pub enum ReactorError {
 /// One thread's loop: it waits for messages, timers and descriptors, and feeds them to a machine.
 pub struct Reactor {
     poller: Poller,
-    endpoint: Endpoint,
     links: Links,
-    /// A monitor has none.
-    udp: Option<Udp>,
+    /// Nothing while the courier has it.
+    port: Option<Port>,
+    /// Started when it is first needed.
+    courier: Option<Box<Courier>>,
     keyring: Keyring,
     revocations_seen: u64,
     /// How many messages the last wait brought.
@@ -103,14 +106,12 @@ impl Reactor {
         let keyring = config.keyring.clone();
         let connector = Connector::spawn(config, listener, &poller.waker)?;
         let started = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().try_into().unwrap_or(0);
+        let endpoint =
+            Endpoint::new(ballast_transport::Config { me, seed: rand::random(), started });
         Ok(Self {
-            endpoint: Endpoint::new(ballast_transport::Config {
-                me,
-                seed: rand::random(),
-                started,
-            }),
+            port: Some(Port::new(endpoint, udp, keyring.clone())),
+            courier: None,
             links: Links::new(me, keyring.clone(), connector, poller.registry().try_clone()?),
-            udp,
             keyring,
             revocations_seen: 0,
             delivered: 0,
@@ -132,7 +133,8 @@ impl Reactor {
 
     /// What the transport has done so far.
     pub fn counters(&self) -> Counters {
-        self.endpoint.counters()
+        let own = self.port.as_ref().map(|port| port.endpoint.counters());
+        own.or_else(|| Some(self.borrower()?.state.counters)).unwrap_or_default()
     }
 
     /// A way for other threads to end this one's wait.
@@ -176,45 +178,58 @@ impl Reactor {
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its peers have sent, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let due =
-            machine.poll_timeout().min(self.endpoint.poll_timeout()).min(self.links.ration_due());
-        let deadline = if self.is_behind() { Time(0) } else { deadline.min(due) };
+        let transport = self.port.as_ref().map_or(Time::NEVER, |port| port.endpoint.poll_timeout());
+        let due = machine.poll_timeout().min(transport).min(self.links.ration_due());
+        let deadline = if self.has_input() { Time(0) } else { deadline.min(due) };
         let tempo = self.poll_policy.amend(machine.tempo());
-        let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.udp {
-            Some(udp) if token == Udp::TOKEN => udp.handle_event(event),
+        let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.port {
+            Some(port) if token == Udp::TOKEN => port.handle_event(event),
             _ => self.links.handle_event(token, event),
         })?;
-        let before = self.endpoint.counters().delivered;
-        self.follow_revocations(now, machine);
+        let before = self.counters().delivered;
         self.receive(now, machine);
-        self.endpoint.advance(now, machine);
-        self.delivered = self.endpoint.counters().delivered - before;
+        self.delivered = self.counters().delivered - before;
         Ok(now)
     }
 
-    fn follow_revocations(&mut self, now: Time, machine: &mut impl Machine) {
+    fn receive(&mut self, now: Time, machine: &mut impl Machine) {
         let revocations = self.keyring.revocations();
         if std::mem::replace(&mut self.revocations_seen, revocations) != revocations {
             self.links.close_revoked();
-            self.endpoint.revoke(now, &self.keyring.revoked(), machine);
+        }
+        if let Some(port) = &mut self.port {
+            port.follow_revocations(now, machine);
+            self.links.receive(now, |input| port.handle_link(now, input, machine));
+            port.receive(now, machine);
+        } else if let Some(courier) = &mut self.courier {
+            courier.deliver(now, &mut self.links, machine);
+            self.links.receive(now, |input| courier.handle_link(input));
         }
     }
 
-    fn receive(&mut self, now: Time, machine: &mut impl Machine) {
-        let endpoint = &mut self.endpoint;
-        self.links.receive(now, |input| match input {
-            LinkInput::Message(from, message) => {
-                endpoint.handle_link_message(now, from, message, machine)
-            }
-            LinkInput::Lost(peer) => endpoint.handle_link_loss(now, peer, machine),
-        });
-        let Some(udp) = &mut self.udp else { return };
-        udp.receive(|input, sink| match input {
-            Input::Datagram(from, bytes) => {
-                endpoint.handle_datagram(now, (from, bytes), machine, sink)
-            }
-            Input::Unreachable(quoted) => endpoint.handle_unreachable(now, quoted, machine),
-        });
+    /// Says whether a second thread is to carry the datagrams. The machine may be handed messages,
+    /// as by a wait. After an error the reactor is useless.
+    pub fn use_courier(&mut self, is_wanted: bool, machine: &mut impl Machine) -> io::Result<()> {
+        if is_wanted && self.courier.is_none() {
+            self.courier = Some(Box::new(Courier::spawn(self.waker())?));
+        }
+        let Some(courier) = &mut self.courier else { return Ok(()) };
+        if let Some(port) = self.port.take_if(|_| is_wanted) {
+            courier.lend(port, self.poller.registry())?;
+        } else if !is_wanted && self.port.is_none() {
+            self.port = Some(courier.recall(self.poller.registry())?);
+            courier.deliver(now(), &mut self.links, machine);
+        }
+        Ok(())
+    }
+
+    /// The courier, while it has the port.
+    fn borrower(&self) -> Option<&Courier> {
+        self.courier.as_deref().filter(|_| self.port.is_none())
+    }
+
+    fn has_input(&self) -> bool {
+        self.links.has_input() || self.port.as_ref().is_some_and(Port::has_input)
     }
 
     /// Has waits poll until then, whether or not the machine asks for it.
@@ -241,7 +256,7 @@ impl Reactor {
 
     /// Whether the last wait left more to read than one turn takes.
     pub fn is_behind(&self) -> bool {
-        self.links.has_input() || self.udp.as_ref().is_some_and(Udp::has_input)
+        self.has_input() || self.borrower().is_some_and(|courier| courier.state.has_input)
     }
 
     /// Whether the last wait brought a single message, or none.
@@ -252,12 +267,13 @@ impl Reactor {
     /// Sends all that the machine has to say.
     pub fn transmit(&mut self, machine: &mut impl Machine) {
         let now = now();
-        while let Some((peer, message)) = self.endpoint.poll_link_message(now, machine) {
-            self.links.queue(peer, machine.format(), message);
-        }
-        if let Some(udp) = &mut self.udp {
-            self.endpoint.transmit(now, &mut udp.sender);
-            udp.sender.flush();
+        if let Some(port) = &mut self.port {
+            while let Some((peer, message)) = port.endpoint.poll_link_message(now, machine) {
+                self.links.queue(peer, machine.format(), message);
+            }
+            port.transmit(now);
+        } else if let Some(courier) = &mut self.courier {
+            courier.collect(machine);
         }
         self.links.transmit(now, |peer| machine.address_of(peer));
     }

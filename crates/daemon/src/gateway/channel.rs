@@ -231,7 +231,7 @@ impl Channel {
     pub fn hand_off(&mut self, output: &mut SendQueue, writer: &Writer, token: u64) -> bool {
         let is_free = self.hand_off == HandOff::None && !self.congested;
         if is_free
-            && output.remaining() >= writer::MIN_BYTES
+            && writer.wants(output.remaining())
             && let Some(socket) = self.stream.share()
         {
             output.advance(self.probe.take_early());

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use socket2::Socket;
 
 /// For less than this, the hand-off costs as much as the write.
-pub const MIN_BYTES: usize = 128 << 10;
+const MIN_BYTES: usize = 128 << 10;
+/// For less than this, it does not even save the lane's own thread any time.
+const MIN_BYTES_IF_FULL: usize = 16 << 10;
 /// The most that one guest has written while others wait for the writer.
 pub const MAX_BYTES: usize = 1 << 20;
 
@@ -21,6 +23,7 @@ pub const MAX_BYTES: usize = 1 << 20;
 pub struct Writer {
     jobs: mpsc::Sender<Job>,
     written: Mailbox<Written>,
+    pub is_lane_full: bool,
 }
 
 struct Job {
@@ -43,7 +46,12 @@ impl Writer {
         let (jobs, queue) = mpsc::channel();
         let (report, written) = reactor.mailbox();
         thread::Builder::new().name(name).spawn(move || serve(&queue, &report))?;
-        Ok(Self { jobs, written })
+        Ok(Self { jobs, written, is_lane_full: false })
+    }
+
+    /// Whether so many bytes are worth handing off.
+    pub fn wants(&self, bytes: usize) -> bool {
+        bytes >= if self.is_lane_full { MIN_BYTES_IF_FULL } else { MIN_BYTES }
     }
 
     /// Starts one write. Nothing else may be written to `socket` until it is reported.

@@ -60,6 +60,61 @@ fn a_lane_is_answered_on_the_link_that_it_opened() {
 }
 
 #[test]
+fn a_courier_that_comes_and_goes_loses_and_reorders_nothing() {
+    let authority = authority();
+    let (mut lane, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));
+    let mut monitor = holder(&authority, Role::Monitor, 0);
+    let messages = Vec::from_iter((0..6000).map(|token| Message::Ping { token }));
+    let mut echoed = [0; 2];
+    let mut turn = |lane: &mut Host, peers: [&mut Host; 2]| {
+        lane.turn();
+        for (peer, echoed) in peers.into_iter().zip(&mut echoed) {
+            peer.notes.outbox.extend(peer.notes.received[*echoed..].iter().cloned());
+            *echoed = peer.notes.received.len();
+            peer.turn();
+        }
+    };
+    for (round, lot) in messages.chunks(30).enumerate() {
+        lane.reactor.use_courier(round % 3 != 1, &mut lane.notes).unwrap();
+        for message in lot {
+            lane.send(&node, message.clone());
+            lane.send(&monitor, message.clone());
+        }
+        turn(&mut lane, [&mut node, &mut monitor]);
+    }
+    let start = std::time::Instant::now();
+    while lane.notes.received.len() < 2 * messages.len() {
+        assert!(start.elapsed() < crate::host::PATIENCE, "some were lost");
+        turn(&mut lane, [&mut node, &mut monitor]);
+    }
+    for peer in [node.me, monitor.me] {
+        let echoes = lane.notes.received.iter().filter(|(from, _)| *from == peer);
+        assert!(echoes.map(|(_, message)| message).eq(&messages));
+    }
+    assert_eq!(lane.notes.disconnected, []);
+}
+
+#[test]
+fn a_courier_reports_a_death_and_reads_only_so_far_ahead_of_its_machine() {
+    let authority = authority();
+    let (mut lane, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));
+    lane.reactor.use_courier(true, &mut lane.notes).unwrap();
+    deliver(&mut lane, &mut node);
+    for _ in 0..1000 {
+        node.notes.outbox.push_back((lane.me, bulk(1, 64 << 10)));
+        node.turn();
+    }
+    lane.turn();
+    assert!(lane.notes.received.len() < 600, "it took {}", lane.notes.received.len());
+    let dead = node.me;
+    drop(node);
+    lane.notes.outbox.push_back((dead, PING));
+    run_until(&mut lane, &mut Host::node(&authority, 2), |lane, _| {
+        lane.disconnected.contains(&dead)
+    });
+}
+
+#[test]
 fn a_sender_that_has_had_its_ration_waits_and_loses_nothing() {
     let authority = authority();
     let [mut lane, mut reader] =

@@ -4,6 +4,7 @@
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
 mod arrivals;
+mod relief;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -145,6 +146,7 @@ impl Lane {
         keyring: &Keyring,
         mut proof_file: Option<ProofFile>,
     ) -> io::Result<()> {
+        let mut relief = relief::Relief::default();
         while !self.is_finished() {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
             let due = self.next_review.min(self.next_probe).min(self.next_retry);
@@ -180,6 +182,11 @@ impl Lane {
             self.accounts.settle(&self.gateway);
             self.wake_waiting(now);
             self.report_drained();
+            if let Some(is_needed) = relief.review(now, || self.reactor.working_time()) {
+                self.reactor.use_courier(is_needed, &mut self.gateway)?;
+                self.stirred = true;
+                self.writer.is_lane_full = is_needed;
+            }
         }
         Ok(())
     }

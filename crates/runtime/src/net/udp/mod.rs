@@ -86,6 +86,12 @@ impl Udp {
         })
     }
 
+    pub fn move_events(&self, from: &Registry, to: &Registry) -> io::Result<()> {
+        let socket = &mut SourceFd(&self.sender.socket.as_raw_fd());
+        to.register(socket, Token(Self::TOKEN), Interest::READABLE)?;
+        from.deregister(socket)
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         self.is_readable |= event.is_readable() || event.is_error();
         self.has_errors |= event.is_error();
