@@ -182,13 +182,18 @@ impl Lane {
             self.accounts.settle(&self.gateway);
             self.wake_waiting(now);
             self.report_drained();
-            if let Some(is_needed) = relief.review(now, || self.reactor.working_time()) {
+            if let Some(is_needed) = relief.review(now, || self.work()) {
                 self.reactor.use_courier(is_needed, &mut self.gateway)?;
                 self.stirred = true;
                 self.writer.is_lane_full = is_needed;
             }
         }
         Ok(())
+    }
+
+    fn work(&self) -> relief::Work {
+        let counters = self.gateway.counters();
+        relief::Work { time: self.reactor.working_time(), pieces: counters.reads + counters.writes }
     }
 
     fn is_finished(&self) -> bool {

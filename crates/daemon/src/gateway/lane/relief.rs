@@ -2,31 +2,51 @@
 //!
 //! Hand-offs cost processor time and delay, so a lane with room does everything itself.
 
+use std::mem;
 use std::time::Duration;
 
 use ballast_map::Time;
 
 const WINDOW: Duration = Duration::from_millis(50);
-/// The share of its thread, in percent, at which a lane takes help.
+/// The share of its thread, in percent, at which a lane takes help. It gives that up when it does less
+/// than the same share of what it then did alone.
 const FULL: u32 = 85;
-/// A lane keeps about half of the work, so below this it would have room for all of it again.
-const SLACK: u32 = 35;
+/// Or when it is this idle, since its requests may have become cheaper.
+const IDLE: u32 = 35;
 
 #[derive(Default)]
 pub struct Relief {
     since: Time,
-    worked_before: Duration,
-    is_needed: bool,
+    before: Work,
+    /// While it has help, how many pieces it did in a window without.
+    alone: Option<u128>,
+}
+
+/// All that a lane's own thread has done.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub time: Duration,
+    pub pieces: u64,
 }
 
 impl Relief {
-    /// Says whether help is needed, if that has changed. `worked` reads the thread's processor time.
-    pub fn review(&mut self, now: Time, worked: impl FnOnce() -> Duration) -> Option<bool> {
+    /// Says whether help is needed, if that has changed.
+    pub fn review(&mut self, now: Time, work: impl FnOnce() -> Work) -> Option<bool> {
         let elapsed = Some(now - self.since).filter(|it| *it >= WINDOW)?;
-        let (worked, bar) = (worked(), if self.is_needed { SLACK } else { FULL });
-        let is_needed = worked.saturating_sub(self.worked_before) >= elapsed / 100 * bar;
-        let before = std::mem::replace(self, Self { since: now, worked_before: worked, is_needed });
-        (is_needed != before.is_needed).then_some(is_needed)
+        let work = work();
+        let before = mem::replace(&mut self.before, work);
+        self.since = now;
+        let has_used = |percent| work.time.saturating_sub(before.time) >= elapsed / 100 * percent;
+        let pieces =
+            u128::from(work.pieces - before.pieces) * WINDOW.as_nanos() / elapsed.as_nanos();
+        let had_help = self.alone.is_some();
+        self.alone = match self.alone {
+            None => has_used(FULL).then_some(pieces),
+            Some(alone) => {
+                (has_used(IDLE) && pieces * 100 >= alone * u128::from(FULL)).then_some(alone)
+            }
+        };
+        (self.alone.is_some() != had_help).then_some(!had_help)
     }
 }
 
@@ -36,11 +56,18 @@ mod tests {
 
     #[test]
     fn help_comes_when_the_thread_is_full_and_stays_until_it_could_do_everything() {
-        let (mut relief, mut now, mut worked) = (Relief::default(), Time(0), Duration::ZERO);
-        let needs = [60, 95, 50, 20, 60].map(|percent| {
-            (now, worked) = (now + WINDOW, worked + WINDOW / 100 * percent);
-            relief.review(now, || worked)
-        });
-        assert_eq!(needs, [None, Some(true), None, Some(false), None]);
+        let (mut relief, mut now, mut work) = (Relief::default(), Time(0), Work::default());
+        for (percent, pieces, change) in [
+            (60, 500, None),
+            (95, 1000, Some(true)),
+            (50, 1000, None),
+            (50, 400, Some(false)),
+            (95, 10, Some(true)),
+            (20, 100, Some(false)),
+        ] {
+            now = now + WINDOW;
+            work = Work { time: work.time + WINDOW / 100 * percent, pieces: work.pieces + pieces };
+            assert_eq!(relief.review(now, || work), change, "{percent}% for {pieces}");
+        }
     }
 }
