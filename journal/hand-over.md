@@ -91,6 +91,8 @@ A node holds each request until it has the map of the volume's grant. So no succ
 
 ## What cannot be told
 
+A target that writes data which it got before it was attached, or from a snapshot, is taken for the guest. A guest may well have such data in its memory.
+
 A guest that reads A, writes B and writes A again sends the same bytes as a stale copy. So where two clients may both write, no rule refuses the one and allows the other.
 Local clients of one bare name are offered `MULTI_CONN`, and may rightly ask for block status on one connection and write on another.
 
