@@ -6,6 +6,7 @@
 //! so batching needs no timer.
 
 mod clock;
+mod commons;
 mod courier;
 mod disk;
 pub mod fault;
@@ -22,6 +23,7 @@ pub mod trust;
 
 pub use ballast_transport::Counters;
 pub use clock::now;
+pub use commons::Commons;
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use heap::tune_heap;
 pub use mailbox::{Mailbox, Sender, Waker};

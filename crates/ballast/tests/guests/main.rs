@@ -40,6 +40,7 @@ mod serials;
 mod snapshots;
 mod space;
 mod takeover;
+mod threads;
 mod tls;
 mod vhost;
 

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{process, thread};
 
 use ballast_gateway::{ClientId, Cost, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
@@ -20,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::guest::Guest;
-use super::lane::{Lane, Order, Witnesses};
+use super::lane::{Lane, Order, Outfit, Threads, Witnesses};
 use super::origin;
 use super::probe::Route;
 use super::reload::Standing;
@@ -86,14 +85,15 @@ impl Lanes {
         count: u8,
     ) -> anyhow::Result<Self> {
         let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
-        let pool = Pool::default();
+        let (pool, threads) = (Pool::default(), Threads::new(count, super::cores())?);
         let complain = |error: &std::io::Error| {
             tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
         };
         let files = ProofFile::open(&keyring.identity(), path, count).inspect_err(complain);
         let mut files = files.into_iter().flatten();
-        let lane_handles =
-            (0..count).map(|lane| spawn(config, keyring, lane, pool.clone(), route, files.next()));
+        let lane_handles = (0..count).map(|lane| {
+            spawn(config, keyring, (&threads, lane), pool.clone(), route, files.next())
+        });
         Ok(Self {
             identity: keyring.identity().clone(),
             keyring: keyring.clone(),
@@ -297,7 +297,7 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
 fn spawn(
     config: &GatewayConfig,
     keyring: &Keyring,
-    lane: u8,
+    (threads, lane): (&Threads, u8),
     pool: Pool,
     route: Route,
     proofs: Option<(ProofFile, KeptProofs)>,
@@ -320,14 +320,9 @@ fn spawn(
     let (lane_handle, orders) = reactor.mailbox();
     let witnesses =
         config.vhost.clone().map(|directory| Witnesses { directory, lane: lane_handle.clone() });
-    thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        let mut own = Lane::new(gateway, reactor, writer, pool, route);
-        own.witnesses = witnesses;
-        if let Err(error) = own.run(&orders, &keyring, proof_file) {
-            tracing::error!(lane, "cannot go on: {error}");
-            process::exit(1);
-        }
-    })?;
+    let mut own = Lane::new(gateway, reactor, writer, pool, route);
+    own.witnesses = witnesses;
+    threads.run(lane, Outfit { lane: own, orders, keyring, proof_file })?;
     Ok(LaneHandle(lane_handle))
 }
 
