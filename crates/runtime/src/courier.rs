@@ -170,8 +170,8 @@ struct Proxy {
     reactor: Waker,
     arrivals: Vec<Arrival>,
     departures: VecDeque<Departure>,
-    /// That of the last departure's receiver.
-    address: Option<SocketAddr>,
+    /// That of the last departure's receiver, which is the only one that the transport asks for.
+    address: Option<(Peer, SocketAddr)>,
     format: Format,
 }
 
@@ -244,7 +244,7 @@ impl Machine for Proxy {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         let Departure { to, address, message } = self.departures.pop_front()?;
-        self.address = address;
+        self.address = address.map(|it| (to, it));
         Some((to, message))
     }
 
@@ -252,7 +252,9 @@ impl Machine for Proxy {
         self.format
     }
 
-    fn address_of(&self, _: Peer) -> Option<SocketAddr> {
-        self.address
+    fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
+        let (last, address) = self.address?;
+        assert_eq!(peer, last);
+        Some(address)
     }
 }
