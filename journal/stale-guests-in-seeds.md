@@ -61,3 +61,9 @@ a guest that it had just lost. That guest is no better off than one that had sta
 | b36c5ebd | 300 plain, 550 over the real transport, and 400 with both that and snapshots | none failed |
 
 A seed costs about 0.9 s of one core in the debug build. Each of the six new sabotage patches failed a seed within the first hundred. They were applied by hand, and not by `scripts/sabotage`.
+
+## An operator who forced in a stale VM
+
+Seed 62500000254 once reported a replaced VM's write, after an unrelated change had redrawn it. The seed's operator attached a successor, migrated the *old* VM by hand before that successor had written, and saw the target refused.
+It then said `attach --force` for the target, and Ballast obeyed. The seeds already left out such migrations of a VM that was known to be replaced, but knew that only from a write. They now know it from the successor's attachment too.
+libvirt's migrations of replaced domains are still played.

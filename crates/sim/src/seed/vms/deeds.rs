@@ -230,6 +230,10 @@ impl Vms {
         if kind != Kind::Domain && self.writers.is_replaced(source) {
             return None;
         }
+        // An operator who has started a successor knows that too, though it may have yet to write.
+        if target_kind == Kind::Token && self.entitled.is_some_and(|it| it != source) {
+            return None;
+        }
         let (target, mut steps) = self.add(target_kind, gateway((to % self.gateways).exact()));
         let is_entitled = self.entitled == Some(source);
         let pause = Step::Pause(self.dice.any_scale(micros(500), seconds(1)));
