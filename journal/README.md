@@ -69,6 +69,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [migration](migration.md) | who shares a volume while its VM moves | |
 | **operating** | [operating](operating.md) | the command line, credentials and metrics | |
 | | [alarms](alarms.md) | one figure for space, three states of health, and who gave each order | |
+| | [volume-explain](volume-explain.md) | recording where a slow request's time went | |
+| | [data-centre-life](data-centre-life.md) | monitors that move, ports without jumbo frames, and the order of booting | |
 | | [rolling-restart](rolling-restart.md) | a restart that nobody notices | its gateway now reloads: [upgrades](upgrades.md) |
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
 | | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | in part, [format-8](format-8.md) |

@@ -58,3 +58,11 @@ One ring of 4,096 would be emptied by one night's snapshots, so events that leav
 | `join` with a new token | whoever holds any token could take the name of a revoked gateway, and the volumes granted to it |
 | issue a new credential | it needs a file copied to the hypervisor, as before |
 | **make the latest certificate good again** | chosen. Daemons' sets of revoked certificates could only grow, and now follow the newest map |
+
+## Commands with 60,000 volumes
+
+`bench/commands --nodes 4 --orders 100 --runs 3` gave these medians, with 60 volumes busy. It was a test build, with the whole cluster on two cores of a crowded machine, so they are only upper bounds.
+
+| `status` | `health` | `df` | `top` | `events` | `volume list` | the same as JSON | `volume explain` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 58 ms | 47 ms | 48 ms | 57 ms | 19 ms | 430 ms | 184 ms | 34 ms |

@@ -35,6 +35,7 @@ tests:
       - {series: 'ballast_down_seconds{scope="host"}', values: 0+60x30}
       - {series: 'ballast_down_seconds{scope="rack"}', values: 0+60x30}
       - {series: 'ballast_node_out_seconds{node="b", rack="r", state="sidelined", ordered="false"}', values: 0+60x30}
+      - {series: 'ballast_findings{kind="narrow_path"}', values: 1x30}
       - {series: 'ballast_findings{kind="full"}', values: 1x30}
       - {series: 'ballast_findings{kind="nearly_full"}', values: 1x30}
       - {series: 'ballast_findings{kind="no_room_for_loss"}', values: 1x30}
@@ -43,7 +44,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]
     alert_rule_test:
       - alertname: BallastSlowDisk
         eval_time: 5m

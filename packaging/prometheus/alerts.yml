@@ -67,6 +67,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "If a host or rack were lost, its copies would not fit on the other disks.", runbook: full-cluster}
+      - alert: BallastLongPacketsDropped
+        expr: max by (job) (ballast_findings{kind="narrow_path"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A port or link silently drops long packets. `ballast status` says where.", runbook: long-packets-are-dropped}
       # Choose the bucket that your disks can meet: 0.002048, 0.004096, 0.016384 or 0.065536.
       - alert: BallastTenantsLate
         expr: >-

@@ -88,6 +88,7 @@ impl Server {
         let listener = inherited
             .map_or_else(|| std::net::TcpListener::bind(address), |socket| Ok(socket.into()))
             .with_context(|| format!("cannot listen on {address}"))?;
+        ballast_runtime::use_short_packets(&listener)?;
         listener.set_nonblocking(true)?;
         tokio::spawn(accept(TcpListener::from_std(listener)?, router, tls));
         Ok(())

@@ -320,6 +320,7 @@ impl Gateway {
                     grant.volume,
                     &volume.backlog.limiter,
                 );
+                self.commands.meter.close(grant.volume, &mut volume.meter);
                 volume.state = State::Detaching { token, volume: grant.volume };
                 (volume.offered, volume.again, volume.is_deserted) = (None, None, false);
             }

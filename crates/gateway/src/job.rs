@@ -6,6 +6,7 @@ use ballast_map::Time;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use crate::blame::Waits;
 use crate::guest::{Answer, ClientId, CommandError, Extent, Segment};
 use crate::slot::VolumeSlot;
 
@@ -31,6 +32,7 @@ pub struct Job {
     pub is_prepaid: bool,
     pub tag: u64,
     pub submitted: Time,
+    pub(crate) waits: Waits,
 }
 
 /// What a read has found so far is kept by offset, in the order in which it came.

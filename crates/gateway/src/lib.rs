@@ -14,6 +14,7 @@ mod appetite;
 mod arrivals;
 mod attach;
 mod backlog;
+mod blame;
 mod catalogue;
 mod commands;
 mod copies;
@@ -52,6 +53,7 @@ use ballast_wire::control::{DomainStep, HandOver, Listing, ToGateway, split_toke
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
+pub use blame::Tally;
 use catalogue::{Catalogue, Topic};
 use commands::Commands;
 use domains::Domains;
@@ -68,7 +70,7 @@ use piece::Piece;
 pub use precedence::{Rank, Yields};
 pub use savings::Cost;
 use session::Session;
-pub use stats::{Counters, Latencies, VolumeStats};
+pub use stats::{Counters, Latencies, LatencyNote, Spell, VolumeStats};
 
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
@@ -253,6 +255,8 @@ impl Gateway {
         if reply.outcome == Outcome::Refused(Refusal::Ended) {
             return self.end_incarnation(now);
         }
+        self.notice_standstill(now);
+        self.commands.meter.evidence.handle_reply(now, from, &reply);
         let Self { lane, layering, in_flight, .. } = self;
         if let Outcome::Layered { absent, .. } = reply.outcome
             && let Some(piece) = in_flight.read_at(reply.number, from)
@@ -320,6 +324,9 @@ impl Gateway {
             }
             ToGateway::AskDeposit { round, first, silent } => {
                 self.in_flight.deposit(&mut self.lane, round, first, &silent)
+            }
+            ToGateway::AskLatencies { token, volume } => {
+                self.commands.meter.note(LatencyNote::Question { token, volume })
             }
             ToGateway::Rejected(reason) => tracing::error!("{reason}"),
             ToGateway::Flatten { name, done, gives_up_lost } => {
@@ -422,7 +429,12 @@ impl Machine for Gateway {
         }
     }
 
+    fn handle_narrow_path(&mut self, peer: Peer) {
+        self.lane.tell_monitor(ballast_wire::control::FromGateway::NarrowPath(peer));
+    }
+
     fn advance(&mut self, now: Time) {
+        self.notice_standstill(now);
         let Self { lane, commands, layering, in_flight, .. } = self;
         in_flight.send_due(lane, now);
         commands.send_ready(

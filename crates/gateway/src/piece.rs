@@ -43,6 +43,9 @@ pub struct Piece {
     pub alarm: Option<Alarm>,
     /// When it had its first try.
     pub launched: Time,
+    pub first_asked: NodeId,
+    /// A map has shown its group to take no writes while it waited.
+    pub has_seen_stall: bool,
     pub first_epoch: Epoch,
     pub latest_epoch: Epoch,
 }
@@ -91,6 +94,8 @@ impl Piece {
             tries: 0,
             alarm: None,
             launched: Time(0),
+            first_asked: NodeId(0),
+            has_seen_stall: false,
             first_epoch: Epoch(0),
             latest_epoch: Epoch(0),
         }

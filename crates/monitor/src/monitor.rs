@@ -8,7 +8,7 @@ use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
-use crate::admin::{Answer, Error, Key, MonitorState, Order, Reply, Request};
+use crate::admin::{Answer, Error, Key, MonitorInfo, MonitorState, Order, Reply, Request};
 use crate::announcement::{Announcement, fresh_start};
 use crate::applier::{Applied, Applier, decode_backup, encode_state};
 use crate::consensus::{self, Committed, Consensus, TICK};
@@ -21,15 +21,15 @@ use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
-/// How often a monitor asks for its name, for as long as the state has it under another.
+/// How often a monitor asks for its name or its address, for as long as the state has another.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
 /// decisions.
 pub struct Monitor {
     id: MonitorId,
-    /// As in its certificate, if the configuration gives it.
-    name: Option<String>,
+    /// The name in its certificate and the address that it listens at, if the configuration gives them.
+    own: Option<MonitorInfo>,
     unix_ms_at_zero: u64,
     awaits_node: bool,
     consensus: Consensus,
@@ -82,7 +82,7 @@ impl Monitor {
     pub fn new(config: Config, stored: Stored, now: Time) -> Result<Self, StoredError> {
         let mut monitor = Self {
             id: config.id,
-            name: config.monitors.get(&config.id).map(|own| own.name.clone()),
+            own: config.monitors.get(&config.id).cloned(),
             unix_ms_at_zero: config.unix_ms_at_zero,
             awaits_node: config.founding.awaits_order,
             consensus: Consensus::new(
@@ -109,6 +109,7 @@ impl Monitor {
             outbox: Outbox::new(),
         };
         monitor.apply_committed(now);
+        monitor.consensus.learn_moves_from_log();
         Ok(monitor)
     }
 
@@ -365,7 +366,7 @@ impl Monitor {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
-        self.claim_name(now);
+        self.claim_name_and_address(now);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
         }
@@ -376,15 +377,20 @@ impl Monitor {
     }
 
     /// A restore has no name for a monitor that was added after the backup, and makes one up.
-    fn claim_name(&mut self, now: Time) {
-        let is_listed = self.state.monitors.contains_key(&self.id);
-        let unknown = self.name.as_ref().filter(|name| self.state.find_monitor(name).is_err());
-        if let Some(name) = unknown.filter(|_| is_listed && now >= self.next_claim) {
-            self.next_claim = now + CLAIM_INTERVAL;
-            let key = Key::dated(self.unix_ms(now), self.id.0);
-            let order = Order::NameMonitor { id: self.id, name: name.clone() };
-            self.forwarder.accept(now, key, Request::Order(order));
-        }
+    /// And only a monitor itself knows that it has been given a new address.
+    fn claim_name_and_address(&mut self, now: Time) {
+        let (id, listed) = (self.id, self.state.monitors.get(&self.id));
+        let order = match self.own.as_ref().zip(listed).filter(|_| now >= self.next_claim) {
+            Some((own, _)) if self.state.find_monitor(&own.name).is_err() => {
+                Order::NameMonitor { id, name: own.name.clone() }
+            }
+            Some((own, listed)) if own.address != listed.address => {
+                Order::MoveMonitor { id, address: own.address }
+            }
+            _ => return,
+        };
+        self.next_claim = now + CLAIM_INTERVAL;
+        self.forwarder.accept(now, Key::dated(self.unix_ms(now), id.0), Request::Order(order));
     }
 
     fn unix_ms(&self, now: Time) -> u64 {
@@ -518,7 +524,6 @@ impl Machine for Monitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::admin::MonitorInfo;
     use crate::state::Command;
 
     /// The format in the last snapshot that a lone monitor saves, when each of many entries raises that.

@@ -60,6 +60,7 @@ impl Kind {
                 | FromGateway::Describe { .. }
                 | FromGateway::Doors { .. }
                 | FromGateway::Diff { .. }
+                | FromGateway::Latencies { .. }
                 | FromGateway::Traffic(_),
             ) => Self::Request,
             Message::FromGateway(FromGateway::Relay(_) | FromGateway::Deposit(_)) => Self::Relay,

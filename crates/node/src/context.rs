@@ -7,6 +7,7 @@ use ballast_map::{
 use ballast_store::{ReadId, Store, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
+use ballast_wire::delay::{Holdup, Straggler};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::replica::Urgency;
 use ballast_wire::{MapFeed, Message, Outbox, Position};
@@ -137,6 +138,16 @@ impl Context {
     }
 
     pub fn reply(&mut self, receipt: Receipt, outcome: Outcome) {
+        self.reply_after(receipt, outcome, None);
+    }
+
+    /// The request may have waited for one member alone.
+    pub fn reply_after(
+        &mut self,
+        receipt: Receipt,
+        outcome: Outcome,
+        straggler: Option<Straggler>,
+    ) {
         let Receipt { gateway, incarnation, number, epoch, turn, .. } = receipt;
         self.tempo.handle_reply(gateway, number);
         let was_served = !matches!(outcome, Outcome::Refused(_));
@@ -147,6 +158,8 @@ impl Context {
             was_served,
         );
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
+        let holdup = (spent >= Holdup::WORTH_TELLING)
+            .then(|| Holdup { straggler, crowd: self.scheduler.crowd(self.now) });
         let group = || self.map().group_of(receipt.key);
         let log = (was_served && receipt.is_confirmed_read).then(|| self.store.log(group()));
         let committed = log.flatten().map(|log| (log.commit, self.map().settings.given_up));
@@ -154,8 +167,17 @@ impl Context {
             (&Outcome::Written(at), _) | (_, Some((at, _))) => self.proof_of_commit(group(), at),
             _ => Pass::default(),
         };
-        let reply =
-            Reply { number, incarnation, epoch, credit, spent_us, proof, committed, outcome };
+        let reply = Reply {
+            number,
+            incarnation,
+            epoch,
+            credit,
+            spent_us,
+            holdup,
+            proof,
+            committed,
+            outcome,
+        };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
     }
 

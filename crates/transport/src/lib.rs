@@ -26,6 +26,7 @@ mod endpoint;
 mod expectation;
 mod incoming;
 mod keys;
+mod narrowness;
 mod outgoing;
 mod packet;
 mod probing;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+use crate::delay::Holdup;
 use crate::layers::{Absent, Stack};
 use crate::old_disks::Proof;
 use crate::share::{Credit, Demand};
@@ -161,6 +162,8 @@ pub struct Reply {
     pub credit: Credit,
     /// How long the request was in the node.
     pub spent_us: u32,
+    /// Where that time went, if it was long.
+    pub holdup: Option<Holdup>,
     /// With [`Outcome::Written`] or `committed`, shows the group's members that the position has committed.
     pub proof: Pass,
     /// With the blocks of a confirmed read, which may be another lane's: how far the log had committed,

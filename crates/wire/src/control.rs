@@ -76,6 +76,8 @@ pub enum FromNode {
     Leave(Leave),
     /// Built afresh and repeated until its map shows no leave.
     Back(Back),
+    /// Its path to this peer silently drops long packets. It is only shown to operators.
+    NarrowPath(ballast_map::Peer),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -579,6 +581,13 @@ pub enum FromGateway {
     },
     /// What its tenants saw in the last second.
     Traffic(crate::Traffic),
+    /// Answers [`ToGateway::AskLatencies`].
+    Latencies {
+        /// Echoes the question's.
+        token: u64,
+        /// Oldest first. There are none if this gateway has not served the volume lately.
+        samples: Vec<crate::delay::Sample>,
+    },
     /// These nodes have kept it waiting, even for the answer to a ping.
     Delays(Vec<Delay>),
     /// Answers each [`ToGateway::Flatten`], and is sent unasked at the end.
@@ -592,6 +601,8 @@ pub enum FromGateway {
     Relay(crate::relay::Relay),
     /// Answers [`ToGateway::AskDeposit`], and is sent unasked while only other monitors answer.
     Deposit(Deposit),
+    /// Its path to this peer silently drops long packets. It is only shown to operators.
+    NarrowPath(ballast_map::Peer),
 }
 
 impl FromGateway {
@@ -730,6 +741,13 @@ pub enum ToGateway {
         first: GroupId,
         /// Those members.
         silent: Arc<BTreeSet<NodeId>>,
+    },
+    /// An operator asks what a volume's requests have taken, on any of this gateway's lanes.
+    AskLatencies {
+        /// For the answer to echo.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
     },
 }
 

@@ -12,6 +12,7 @@ pub mod buffer;
 pub mod client;
 pub mod control;
 mod decay;
+pub mod delay;
 mod doors;
 pub mod frame;
 mod histogram;

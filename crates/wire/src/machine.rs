@@ -47,6 +47,9 @@ pub trait Machine {
     /// peer causes this only after seconds, if ever. The next message for `peer` dials again.
     fn handle_disconnect(&mut self, now: Time, peer: Peer);
 
+    /// The path to `peer` silently drops long packets. Messages get through all the same.
+    fn handle_narrow_path(&mut self, _peer: Peer) {}
+
     /// Ends a batch of inputs and runs the timers that are due.
     fn advance(&mut self, now: Time);
 

@@ -222,6 +222,8 @@ pub struct Ack {
     pub allowance: u32,
     /// How many [items](Requests::items) of request ids its disk has room for, in each group.
     pub max_ids: u32,
+    /// Who keeps its disk busy, for the primary to say if a write has waited for it.
+    pub crowd: Option<crate::delay::Crowd>,
     /// For the primary's scheduler.
     pub pressure: Pressure,
     /// From a copy that is being fed: all that its node has copied in this incarnation.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::Histogram;
 
 /// One lane's last second. An idle lane sends none, and an idle volume is left out.
+/// Latencies leave out the wait for a volume's own limit.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Over all its volumes.
@@ -29,4 +30,6 @@ pub struct VolumeTraffic {
     pub p50_us: u32,
     /// Their 99th percentile, in microseconds.
     pub p99_us: u32,
+    /// How long they waited for its limit besides, on average.
+    pub limited_us: u32,
 }

@@ -8,6 +8,7 @@ mod daemon;
 mod demo;
 mod df;
 mod events;
+mod explain;
 mod hosts;
 mod libvirt;
 mod manual;

@@ -161,7 +161,7 @@ fn users(node: &NodeStatus) -> String {
 
 fn volume_table(volumes: &[VolumeActivity]) -> String {
     let row = |it: &VolumeActivity| {
-        let [p50, p99] = [it.p50_us, it.p99_us].map(show_micros);
+        let [p50, p99, limited] = [it.p50_us, it.p99_us, it.limited_us].map(show_micros);
         [
             it.name.clone(),
             it.reads.to_string(),
@@ -169,7 +169,11 @@ fn volume_table(volumes: &[VolumeActivity]) -> String {
             show_size(it.bytes),
             p50,
             p99,
+            limited,
         ]
     };
-    table(["VOLUME", "READS/s", "WRITES/s", "BYTES/s", "p50", "p99"], volumes.iter().map(row))
+    table(
+        ["VOLUME", "READS/s", "WRITES/s", "BYTES/s", "p50", "p99", "AT ITS LIMIT"],
+        volumes.iter().map(row),
+    )
 }

@@ -66,6 +66,8 @@ pub enum Volume {
     /// Show one volume, and where it is open
     #[command(visible_alias = "show")]
     Info { name: String },
+    /// Say when in the last day a volume was slow, and why
+    Explain(super::explain::Explain),
     /// Give one VM or host the volume, under a name that works only until it is detached
     Attach(Attach),
     /// End an attachment; once this returns, no write through it can land
@@ -277,6 +279,7 @@ impl Volume {
                 delete(&client, &names, force)?;
                 options.done(format!("Deleted {all}."))
             }
+            Self::Explain(explain) => explain.run(options, &client),
             Self::Locate { name, offset } => {
                 options.show(&client.get(&["volumes", &name, &offset.to_string()])?, locate)
             }

@@ -311,3 +311,24 @@ fn a_domain_whose_disk_had_no_attachment_is_saved_and_restored() {
     host.console().run(&write("two"));
     assert_only_on(&cluster, "gateway-0");
 }
+
+#[test]
+fn a_domain_that_is_started_before_its_cluster_waits_for_it() {
+    let (cluster, host) = one_hypervisor();
+    for disk in [example("vhostuser"), example("protocol='nbd'")] {
+        let mut create = host.create(&cluster, disk);
+        cluster.strike(&cluster.everyone()).unwrap();
+        cluster.restart("gateway-0").unwrap();
+        // systemd starts libvirt once the gateway listens.
+        let control = host.dir.join("vhost/control");
+        eventually("the gateway", || std::os::unix::net::UnixStream::connect(&control).ok());
+        let mut create = create.spawn().unwrap();
+        // Longer than any order to the gateway may take.
+        thread::sleep(Duration::from_secs(17));
+        assert!(create.try_wait().unwrap().is_none(), "libvirt has given the domain up");
+        cluster.others("gateway-0").iter().for_each(|name| cluster.restart(name).unwrap());
+        assert!(create.wait().unwrap().success());
+        assert_only_on(&cluster, "gateway-0");
+        host.run("destroy vm1");
+    }
+}

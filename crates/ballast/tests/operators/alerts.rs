@@ -97,6 +97,24 @@ fn disks_that_are_all_slow_fire_only_the_alert_for_late_tenants() {
     });
 }
 
+#[test]
+fn a_tenant_at_its_own_limit_fires_no_alert() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 4 * MIB).unwrap();
+    cluster.run("volume limit disk --iops 20 --burst 0s").unwrap();
+    assert_fires(&cluster, &[], || write_for_ever(&uri, 16));
+}
+
+#[test]
+fn a_port_that_drops_long_packets_fires_only_its_own_alert() {
+    let Some(cluster) = crate::network::with_jumbo_frames() else { return };
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    assert_fires(&cluster, &["BallastLongPacketsDropped"], || {
+        crate::network::drop_long_packets(&cluster, "node-1");
+        write_for_ever(&uri, 1)
+    });
+}
+
 pub fn write_for_ever(uri: &str, depth: u32) -> Background {
     let line = format!("bench -f raw -w -c 1000000000 -d {depth} {uri}");
     Background::start(std::process::Command::new("qemu-img").args(line.split(' ')))

@@ -1,5 +1,6 @@
 //! The Debian package.
 
+use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::process::Command;
 
 use ballast_verify::cluster::output_of;
@@ -24,4 +25,19 @@ fn the_package_holds_the_program_its_manuals_and_hardened_units() {
         done"#
     );
     output_of(Command::new("bash").args(["-ec", &script]).current_dir(&dir)).unwrap();
+}
+
+#[test]
+fn a_gateway_tells_systemd_once_its_sockets_listen_though_no_monitor_answers() {
+    let cluster = crate::start();
+    cluster.strike(&cluster.everyone()).unwrap();
+    let [notify, nbd] = ["notify", "twin.sock"].map(|name| cluster.scratch(name));
+    let systemd = UnixDatagram::bind(&notify).unwrap();
+    systemd.set_read_timeout(Some(crate::LIMIT)).unwrap();
+    let mut gateway = crate::twin(&cluster, "gateway-0", &format!("nbd-socket = {nbd:?}"));
+    let _gateway = crate::Background::start(gateway.env("NOTIFY_SOCKET", notify));
+    let mut word = [0; 7];
+    systemd.recv(&mut word).unwrap();
+    assert_eq!(&word, b"READY=1");
+    UnixStream::connect(nbd).unwrap();
 }

@@ -12,6 +12,8 @@ use crate::{Background, REPOSITORY, eventually, path_of, sh};
 const ADDRESS: &str = "127.0.0.9:9099";
 /// How many seconds stand for each minute in the rules.
 pub const MINUTE: u64 = 2;
+/// Longer than two scrapes. In real time the shortest is six, so no single sample fires an alert.
+const SHORTEST_FOR: u64 = 7;
 
 pub struct Prometheus {
     process: Background,
@@ -27,7 +29,7 @@ fn rules() -> String {
     for minutes in [1, 2, 5, 10] {
         let seconds = minutes * MINUTE;
         rules = rules
-            .replace(&format!("for: {minutes}m"), &format!("for: {seconds}s"))
+            .replace(&format!("for: {minutes}m"), &format!("for: {}s", seconds.max(SHORTEST_FOR)))
             .replace(&format!("[{minutes}m]"), &format!("[{seconds}s]"))
             .replace(&format!(") > {}\n", minutes * 60), &format!(") > {seconds}\n"));
     }

@@ -72,6 +72,9 @@ fn the_dashboard_shows_an_incident_in_a_browser() {
     shows("", &["Sidelined: node-1", "class=\"event sidelined\"", "node-1 on host-1: sidelined"]);
     shows("node/node-1", &["node-1: sidelined for", "Median peer"]);
     shows("volume/bench-0", &["Volume bench-0", "gateway-0", "32 MiB"]);
+    cluster.run("volume limit bench-0 --iops 20 --burst 0s").unwrap();
+    shows("volume/bench-0", &["Slow spells", "its own limit", ">longest</text>"]);
+    cluster.run("volume limit bench-0 --iops 0").unwrap();
     shows("", &["monitors voting", "Bytes a second", ">capacity</text>", "to 2 ms"]);
     shows("volumes", &["#/volume/bench-1", "32 MiB"]);
     shows("hosts", &["#/host/host-1", "0 of 1"]);

@@ -48,6 +48,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(import))
         .routes(routes!(diff))
         .routes(routes!(usage))
+        .routes(routes!(latency))
         .routes(routes!(explain_node, change_node))
         .routes(routes!(change_hosts))
         .routes(routes!(ok_to_stop))
@@ -214,6 +215,12 @@ async fn diff(
 #[utoipa::path(get, path = "/v1/usage/{volume}", responses((status = OK, body = VolumeUsage)))]
 async fn usage(session: Session, Path(volume): Path<String>) -> Answer {
     session.query(Query::Usage { volume }).await
+}
+
+/// A volume's latency over the last day, with the cause of each slow spell. Every gateway is asked
+#[utoipa::path(get, path = "/v1/latency/{volume}", responses((status = OK, body = LatencyHistory)))]
+async fn latency(session: Session, Path(volume): Path<String>) -> Answer {
+    session.query(Query::Latency { volume }).await
 }
 
 /// One node's latency beside its peers', who accused it, its history, and when it may return

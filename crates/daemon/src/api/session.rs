@@ -209,6 +209,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Diff(diff) => Json(diff).into_response(),
         Reply::OldBlocks(outcome) => Json(outcome).into_response(),
         Reply::Usage(usage) => Json(usage).into_response(),
+        Reply::Latency(history) => Json(history).into_response(),
         Reply::Locate(location) => Json(location).into_response(),
         Reply::OkToStop(advice) => Json(advice).into_response(),
         Reply::Explain(explanation) => Json(explanation).into_response(),

@@ -23,13 +23,14 @@ const linear = base => values => {
 
 // A line is broken where nothing was measured for `gap` milliseconds.
 export const LATENCY = {scale: logarithmic, show: latency, gap: 3500};
+export const HISTORY = {...LATENCY, gap: 121e3};
 export const REQUESTS = {scale: linear(10), show: new Intl.NumberFormat('en', {notation: 'compact'}).format, gap: 3500};
 export const BYTES = {scale: linear(1024), show: size, gap: 3500};
 export const SPACE = {...BYTES, gap: Infinity};
 
 // `series` maps each line's label to a field of the samples.
 export function chart(kind, samples, series, events = [], width = 900) {
-  const has = (sample, field) => kind === LATENCY ? sample[field] > 0 : sample[field] >= 0;
+  const has = (sample, field) => kind.scale === logarithmic ? sample[field] > 0 : sample[field] >= 0;
   const lines = Object.entries(series).map(([label, field], index) => ({
     label, colour: COLOURS[index], points: samples.filter(it => has(it, field)).map(it => [it.unix_ms, it[field]]),
   })).filter(line => line.points.length);

@@ -8,11 +8,12 @@ use axum::routing::get;
 
 use crate::api::{Api, Session};
 
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/style.css", "text/css", include_str!("style.css")),
     ("/pages.js", "text/javascript", include_str!("pages.js")),
     ("/chart.js", "text/javascript", include_str!("chart.js")),
+    ("/latency.js", "text/javascript", include_str!("latency.js")),
     ("/lists.js", "text/javascript", include_str!("lists.js")),
     ("/parts.js", "text/javascript", include_str!("parts.js")),
 ];

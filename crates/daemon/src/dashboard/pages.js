@@ -1,6 +1,7 @@
 // The overview, the lists, and a page for each host, node and volume. Each is drawn anew every second.
 
 import {BYTES, LATENCY, REQUESTS, SPACE, chart} from './chart.js';
+import {latencyChart, slowSpells} from './latency.js';
 import {gatewayList, hostList, isUp, monitorList, nodeList, volumeList} from './lists.js';
 import {card, clock, diskTail, duration, figures, heatMap, html, latency, link, number, size, soft, table} from './parts.js';
 
@@ -34,7 +35,8 @@ const eventTable = (events, most) => table(['Time', 'Who', 'What'], events.slice
 ]), 'Nothing has happened.');
 
 const volumeTable = volumes => table(['Volume', 'Requests/s', 'p50', 'p99'], volumes.slice(0, 6).map(volume => [
-  link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us), latency(volume.p99_us),
+  link('volume', volume.name), number(volume.reads + volume.writes), latency(volume.p50_us),
+  latency(volume.p99_us) + (volume.limited_us ? ', at its limit' : ''),
 ]), 'No volume is busy.');
 
 function health({health, findings, nodes, monitors, gateways, groups, volumes, snapshots, provisioned_bytes, space}, now) {
@@ -118,30 +120,37 @@ async function node(name) {
   ];
 }
 
-// Every group is asked for a volume's usage, so it is fetched in the background, and seldom.
-let usage = {};
-function usageOf(name) {
-  if (usage.name !== name || Date.now() - usage.asked > 30000) {
-    const asking = usage = {name, asked: Date.now(), found: usage.name === name ? usage.found : undefined};
-    get(`usage/${encodeURIComponent(name)}`).then(found => asking.found = found, () => {});
-  }
-  if (!usage.found) return soft('Not known yet.');
+// Every group is asked for a volume's usage, and every gateway for its latency. So they are fetched in the background, and seldom.
+function seldom(path, period) {
+  let last = {};
+  return name => {
+    if (last.name !== name || Date.now() - last.asked > period) {
+      const asking = last = {name, asked: Date.now(), found: last.name === name ? last.found : undefined};
+      get(`${path}/${encodeURIComponent(name)}`).then(found => { asking.found = found; draw(); }, () => {});
+    }
+    return last.found;
+  };
+}
+const [usageOf, historyOf] = [seldom('usage', 30e3), seldom('latency', 10e3)];
+
+function usageTable(name, usage) {
+  if (!usage) return soft('Not known yet.');
   const row = (label, it) => [label, size(it.size), size(it.own), size(it.shared)];
-  const rows = [row(name, usage.found.volume), ...usage.found.snapshots.map(it => row(`@${it.name}`, it))];
+  const rows = [row(name, usage.volume), ...usage.snapshots.map(it => row(`@${it.name}`, it))];
   return table(['', 'Size', 'Own', 'Shared'], rows);
 }
 
 async function volume(name) {
   const volume = await get(`volumes/${encodeURIComponent(name)}`);
-  const {reads = 0, writes = 0, bytes = 0, p50_us, p99_us} = volume.activity ?? {};
+  const {reads = 0, writes = 0, bytes = 0, p99_us, limited_us} = volume.activity ?? {}, history = historyOf(name);
   const {operations_per_second, bytes_per_second} = volume.limits;
   const limits = [operations_per_second && `${number(operations_per_second)} requests/s`, bytes_per_second && `${size(bytes_per_second)}/s`];
   return [
     card('', `Volume ${name}`, figures([
       ['size', size(volume.size)], ['reads a second', number(reads)], ['writes a second', number(writes)],
-      ['a second', size(bytes)], ['p99', latency(p99_us)],
+      ['a second', size(bytes)], ['p99', latency(p99_us)], ['more at its limit', latency(limited_us)],
     ])),
-    card('wide', 'Latency, since this page was opened', chart(LATENCY, remember({p50_us, p99_us}), {p50: 'p50_us', p99: 'p99_us'}, marked(events))),
+    card('wide', 'Latency over the last day, as its guest saw it', latencyChart(history)),
     card('third', 'Access', table([], [
       ['Open on', volume.open_on.join(', ') || 'no gateway'],
       ['Granted to', volume.granted_to ? volume.granted_to.join(', ') || 'no gateway' : 'any gateway'],
@@ -150,7 +159,8 @@ async function volume(name) {
       ['Limits', limits.filter(Boolean).join(', ') || 'none'],
       ['Parent', volume.parent ?? 'none'],
     ])),
-    card('', 'Space, in one copy', usageOf(name)),
+    ...history ? [slowSpells(history)] : [],
+    card('', 'Space, in one copy', usageTable(name, usageOf(name))),
   ];
 }
 

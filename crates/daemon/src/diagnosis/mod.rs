@@ -1,5 +1,6 @@
 //! What is wrong with a cluster, whom it affects and what to do, in plain words. The worst is first.
 
+mod network;
 pub mod outages;
 mod space;
 
@@ -81,6 +82,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("lagging", lagging),
     ("two_copies", degraded),
     ("nearly_full", space::nearly_full),
+    ("narrow_path", network::narrow_paths),
     ("monitor_absent", monitors),
     ("monitor_slow", slow_monitors),
     ("no_room_for_loss", space::no_room_for_loss),

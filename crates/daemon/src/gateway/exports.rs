@@ -9,7 +9,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use ballast_vhost::Slots;
@@ -34,6 +34,10 @@ const CONTROL: &str = "control";
 pub const SUFFIX: &str = ".sock";
 /// How many of a socket's connections may be waiting for its volume to open. Others wait to be accepted.
 const MAX_WAITING: usize = 4;
+/// After a power cut, storage machines may take much longer to boot than a hypervisor.
+const STARTING_FOR: Duration = Duration::from_secs(30 * 60);
+const STARTING: &str = "the gateway has yet to reach its cluster";
+const STARTING_POLL: Duration = Duration::from_millis(250);
 const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
 
@@ -50,6 +54,8 @@ pub enum Order {
     End(Use),
     /// Changes nothing.
     List,
+    /// Fails if the gateway has only lately started, and has yet to reach its cluster.
+    CheckStarted,
 }
 
 /// A volume that is served over vhost-user-blk.
@@ -74,6 +80,14 @@ pub fn order(directory: &Path, order: &Order) -> anyhow::Result<Vec<Export>> {
     serde_json::from_str::<Result<_, String>>(&answer)?.map_err(|error| anyhow!(error))
 }
 
+/// Waits while the gateway that serves `directory` is starting. Any other trouble is left for the next
+/// order to meet.
+pub fn await_start(directory: &Path) {
+    while order(directory, &Order::CheckStarted).is_err_and(|error| error.to_string() == STARTING) {
+        std::thread::sleep(STARTING_POLL);
+    }
+}
+
 pub(super) fn control_socket(directory: &Path) -> PathBuf {
     directory.join(CONTROL)
 }
@@ -83,6 +97,7 @@ pub(super) struct Exports {
     control: UnixListener,
     listening: BTreeMap<String, JoinHandle<()>>,
     slots: Slots,
+    began: Instant,
 }
 
 impl Exports {
@@ -95,7 +110,13 @@ impl Exports {
             .put_up(directory)
             .with_context(|| format!("cannot write in {}", directory.display()))?;
         let slots = if config.vhost_memory_slots { Slots::Offered } else { Slots::Withheld };
-        Ok(Self { directory: directory.to_owned(), control, listening: BTreeMap::new(), slots })
+        Ok(Self {
+            directory: directory.to_owned(),
+            control,
+            listening: BTreeMap::new(),
+            slots,
+            began: Instant::now(),
+        })
     }
 
     /// Stops listening. A guest that is let go after this cannot come back to a process that is about to end.
@@ -161,6 +182,10 @@ impl Exports {
             }
             Order::Begin(wanted, step) => wanted.attach(&self.directory, lanes, step).await,
             Order::End(ended) => ended.detach(&self.directory, lanes).await,
+            Order::CheckStarted => {
+                ensure!(self.began.elapsed() > STARTING_FOR || lanes.are_ready().await, STARTING);
+                Ok(())
+            }
             Order::Add(_) | Order::List => Ok(()),
         }
     }

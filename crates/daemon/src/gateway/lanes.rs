@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::accounts::Pool;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Outfit, Threads, Witnesses};
+use super::latencies::Historian;
 use super::origin;
 use super::probe::Route;
 use super::reload::Standing;
@@ -50,6 +51,7 @@ pub enum OpenError {
 pub struct Lanes {
     pub identity: Identity,
     pub route: Route,
+    pub historian: Historian,
     keyring: Keyring,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
@@ -85,6 +87,7 @@ impl Lanes {
         count: u8,
     ) -> anyhow::Result<Self> {
         let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
+        let historian = Historian::start(&keyring.identity(), path)?;
         let (pool, threads) = (Pool::default(), Threads::new(count, super::cores())?);
         let complain = |error: &std::io::Error| {
             tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
@@ -92,7 +95,15 @@ impl Lanes {
         let files = ProofFile::open(&keyring.identity(), path, count).inspect_err(complain);
         let mut files = files.into_iter().flatten();
         let lane_handles = (0..count).map(|lane| {
-            spawn(config, keyring, (&threads, lane), pool.clone(), route, files.next())
+            spawn(
+                config,
+                keyring,
+                (&threads, lane),
+                pool.clone(),
+                route,
+                files.next(),
+                historian.clone(),
+            )
         });
         Ok(Self {
             identity: keyring.identity().clone(),
@@ -100,6 +111,7 @@ impl Lanes {
             route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
+            historian,
         })
     }
 
@@ -267,9 +279,14 @@ impl Lanes {
         }
     }
 
+    /// Whether every lane has booted, and has a map.
+    pub async fn are_ready(&self) -> bool {
+        !self.ask_all(|lane, _| lane.gateway.is_ready()).await.contains(&false)
+    }
+
     /// After a restart a volume may still be attached to the previous incarnation of any lane.
     async fn booted(&self) {
-        while self.ask_all(|lane, _| lane.gateway.is_ready()).await.contains(&false) {
+        while !self.are_ready().await {
             sleep(BOOT_POLL).await;
         }
     }
@@ -301,6 +318,7 @@ fn spawn(
     pool: Pool,
     route: Route,
     proofs: Option<(ProofFile, KeptProofs)>,
+    historian: Historian,
 ) -> anyhow::Result<LaneHandle> {
     let (proof_file, proofs) = proofs.unzip();
     let gateway = Gateway::new(ballast_gateway::Config {
@@ -322,6 +340,7 @@ fn spawn(
         config.vhost.clone().map(|directory| Witnesses { directory, lane: lane_handle.clone() });
     let mut own = Lane::new(gateway, reactor, writer, pool, route);
     own.witnesses = witnesses;
+    own.historian = Some((historian, lane_handle.clone()));
     threads.run(lane, Outfit { lane: own, orders, keyring, proof_file })?;
     Ok(LaneHandle(lane_handle))
 }

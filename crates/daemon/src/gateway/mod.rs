@@ -16,6 +16,7 @@ pub mod handover;
 pub mod keeper;
 mod lane;
 mod lanes;
+mod latencies;
 mod lobby;
 mod nbd;
 pub mod notes;
@@ -126,6 +127,8 @@ async fn serve(
         },
     );
     start.tolerate(Some(metrics))?;
+    // libvirt is started after this, so that its hook finds the sockets.
+    _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
     let nvme = lobby.nvme();
     reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())
         .await;
@@ -145,6 +148,7 @@ async fn serve(
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
         prepared = reload_or_stop => prepared,
     };
+    lanes.historian.save();
     if let Some(exports) = exports {
         exports.close().await;
     }

@@ -44,7 +44,9 @@ const FOR_EACH_VOLUME: [Count<VolumeStats>; 5] = [
     ("volume_reads_total", "Reads answered.", |it| it.reads),
     ("volume_writes_total", "Writes and trims answered.", |it| it.writes),
     ("volume_bytes_total", "Bytes read and written.", |it| it.bytes),
-    ("volume_late_total", "Requests that took over 2 ms.", |it| it.late),
+    ("volume_late_total", "Requests that took over 2 ms, besides any wait for the limit.", |it| {
+        it.late
+    }),
     ("volume_errors_total", "Requests that failed.", |it| it.errors),
 ];
 
@@ -54,10 +56,19 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     for lane in &lanes {
         all.reads.add(&lane.latencies.reads);
         all.writes.add(&lane.latencies.writes);
+        all.limited.add(&lane.latencies.limited);
     }
-    page.family("gateway_request_duration_seconds", "From a guest's request to its answer.")
-        .histogram(&[("kind", "read")], &all.reads)
-        .histogram(&[("kind", "write")], &all.writes);
+    page.family(
+        "gateway_request_duration_seconds",
+        "From a guest's request to its answer, less any wait for its limit.",
+    )
+    .histogram(&[("kind", "read")], &all.reads)
+    .histogram(&[("kind", "write")], &all.writes);
+    page.family(
+        "gateway_limit_wait_duration_seconds",
+        "The waits of requests that were held to their volume's limit.",
+    )
+    .histogram(&[], &all.limited);
     for (name, help, count) in COUNTERS {
         page.single(name, help, lanes.iter().map(|lane| count(&lane.counters)).sum::<u64>());
     }
@@ -71,6 +82,10 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
         for (volume, stats) in volumes.iter().take(MAX_VOLUMES) {
             page.sample(&[("volume", volume)], count(stats));
         }
+    }
+    page.family("volume_limit_wait_seconds_total", "How long requests have waited for the limit.");
+    for (volume, stats) in volumes.iter().take(MAX_VOLUMES) {
+        page.sample(&[("volume", volume)], stats.limited.as_secs_f64());
     }
     page
 }

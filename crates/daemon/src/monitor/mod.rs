@@ -123,6 +123,15 @@ pub fn restore(
 
 fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {
     let id = MonitorId(keyring.identity().number);
+    if let Some(listed) = config.monitors.get(&id).filter(|_| !config.listen.ip().is_unspecified())
+    {
+        ensure!(
+            *listed == config.listen,
+            "`listen` is {}, but others would dial {listed}, which is number {id} under [monitors]. \
+             Give both the same address, or behind NAT, listen on 0.0.0.0",
+            config.listen
+        );
+    }
     let name = |other| if other == id { keyring.identity().name } else { founder_name(other) };
     let info = |(&id, &address): (&MonitorId, _)| (id, MonitorInfo { name: name(id), address });
     Ok(Config {

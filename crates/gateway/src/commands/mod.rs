@@ -17,6 +17,7 @@ use bytes::Bytes;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use crate::blame::Waits;
 use crate::doors::Parked;
 use crate::guest::{Answer, ClientId, Command, CommandError, Event, MAX_BYTES};
 use crate::job::{Job, Kind};
@@ -25,7 +26,7 @@ use crate::layers;
 use crate::piece::Piece;
 use crate::savings::Cost;
 use crate::slot::{JobSlot, VolumeSlot};
-use crate::stats::{Completion, Latencies, Meter};
+use crate::stats::{Completion, LATE, Latencies, Meter};
 
 /// How much one answer to [`Command::Status`] covers.
 const MAX_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
@@ -47,7 +48,7 @@ pub struct Commands {
     ready: VecDeque<VolumeSlot>,
     /// When to wake each volume that waits for its limits or for credit.
     timers: BinaryHeap<Reverse<(Time, VolumeSlot)>>,
-    meter: Meter,
+    pub(crate) meter: Meter,
     /// See [`Gateway::set_hurried`](crate::Gateway::set_hurried).
     pub is_hurried: bool,
 }
@@ -138,6 +139,7 @@ impl Commands {
             is_prepaid,
             tag,
             submitted: now,
+            waits: Waits::begin(now),
         };
         job.weight += job.data_len();
         let depth = volume.depth.record(volume.jobs);
@@ -216,17 +218,22 @@ impl Commands {
         let job = &mut self.jobs[piece.job.0];
         job.pieces -= 1;
         job.error = job.error.or(result.err());
-        self.complete_if_done(lane, now, piece.job);
+        self.complete_after(lane, now, piece.job, Some(piece));
     }
 
     /// Reports the command if nothing of it is left to send or to wait for.
     fn complete_if_done(&mut self, lane: &mut Lane, now: Time, slot: JobSlot) {
+        self.complete_after(lane, now, slot, None);
+    }
+
+    fn complete_after(&mut self, lane: &mut Lane, now: Time, slot: JobSlot, last: Option<&Piece>) {
         if self.jobs[slot.0].pieces > 0 || !self.jobs[slot.0].is_divided() {
             return;
         }
         let job = &self.jobs[slot.0];
         lane.volumes[job.volume].backlog.end(now, job);
         if self.jobs[slot.0].start_next_part() {
+            self.jobs[slot.0].waits.begin_again(now);
             return self.enqueue(lane, slot);
         }
         let job = self.jobs.remove(slot.0);
@@ -251,7 +258,17 @@ impl Commands {
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
         let earlier_parts = job.range.start - job.whole.start;
         let (bytes, latency) = (earlier_parts + job.data_len(), now - job.submitted);
-        self.meter.record(now, &mut volume.meter, Completion { is_write, bytes, latency, failed });
+        let completion = Completion { is_write, bytes, latency, limited: job.waits.limit, failed };
+        self.meter.record(now, &mut volume.meter, completion);
+        if latency > LATE {
+            self.meter.evidence.charge(
+                &mut volume.meter.spell.lost,
+                lane.feed.map(),
+                now,
+                &job,
+                last,
+            );
+        }
         lane.batch_timer.handle_answer(now, latency, is_write);
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
         lane.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });

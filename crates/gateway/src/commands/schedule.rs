@@ -112,7 +112,7 @@ impl Commands {
         volume: VolumeSlot,
     ) {
         while let Some(&slot) = lane.volumes[volume].backlog.limited.front() {
-            let (backlog, job) = (&mut lane.volumes[volume].backlog, &self.jobs[slot.0]);
+            let (backlog, job) = (&mut lane.volumes[volume].backlog, &mut self.jobs[slot.0]);
             if job.error.is_none() && !job.is_prepaid {
                 let start = backlog.limiter.next_start();
                 if start > now && !self.is_hurried {
@@ -122,7 +122,9 @@ impl Commands {
                     return;
                 }
                 backlog.limiter.charge(now, job.data_len());
+                job.waits.pass(now, start);
             }
+            let job = &self.jobs[slot.0];
             backlog.limited.pop_front();
             let bytes = job.range.end - job.range.start;
             let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));

@@ -109,6 +109,7 @@ impl InFlight {
         self.retry_budget.earn();
         self.send_try(lane, now, number, &mut piece);
         (piece.launched, piece.first_epoch) = (now, piece.latest_epoch);
+        piece.first_asked = piece.latest().0;
         if piece.is_read() {
             self.plan_hedge(lane, now, number, &mut piece);
         }
@@ -420,6 +421,11 @@ impl InFlight {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
         let timer = timer.min(self.reminders.poll_timeout()).min(self.offers.poll_timeout());
         timer.min(self.sweep_due.unwrap_or(Time::NEVER)).min(self.overdue.poll_timeout())
+    }
+
+    /// When the lane should have run, if it is so late that it cannot have been running.
+    pub fn overslept(&self, now: Time) -> Option<Time> {
+        self.sweep_due.filter(|due| *due + retry::SWEEP < now)
     }
 
     fn sweep_by(&mut self, due: Time) {

@@ -134,6 +134,7 @@ impl InFlight {
     ) -> Vec<Piece> {
         let mut abandoned = Vec::new();
         for number in self.pieces_where(|piece| now - piece.latest().1 >= SWEEP) {
+            self.pieces.entry(number).and_modify(|piece| piece.look_for_stall(lane.feed.map()));
             let piece = &self.pieces[&number];
             self.liveness.expect(now, piece.latest().0, piece.latest().1);
             if piece.is_read() && has_failed(piece.job) {

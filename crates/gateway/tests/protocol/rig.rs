@@ -181,6 +181,7 @@ impl Rig {
             epoch,
             credit: ballast_wire::share::Credit::AMPLE,
             spent_us: 0,
+            holdup: None,
             outcome,
         };
         self.deliver(Peer::Node(from), Message::Reply(reply));

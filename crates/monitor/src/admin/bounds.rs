@@ -108,7 +108,9 @@ impl Query {
             Self::Volume { name } | Self::Locate { name, .. } | Self::Explain { name } => {
                 check_length(name)
             }
-            Self::Snapshots { volume } | Self::Usage { volume } => check_length(volume),
+            Self::Snapshots { volume } | Self::Usage { volume } | Self::Latency { volume } => {
+                check_length(volume)
+            }
             Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
             Self::OkToStop { nodes } => check_places(nodes),
             Self::IsShutOut { name, .. } => check_length(name),
@@ -157,7 +159,7 @@ impl Order {
             }
             Self::Hosts { names, .. } => check_places(names),
             Self::RaiseFormat { without, .. } => check_list(without.iter(), MAX_MEMBERS),
-            Self::NoteUse { .. } => Ok(()),
+            Self::NoteUse { .. } | Self::MoveMonitor { .. } => Ok(()),
             Self::NameMonitor { name, .. } => check_name(name),
             Self::Renew(renewal) => check_name(&renewal.name),
             Self::Volume { name, .. }

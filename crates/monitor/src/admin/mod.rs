@@ -6,6 +6,7 @@
 
 mod bounds;
 mod events;
+mod latency;
 pub mod schema;
 mod space;
 mod view;
@@ -22,6 +23,7 @@ use utoipa::ToSchema;
 
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
+pub use latency::{Cause, LatencyHistory, LatencySample};
 pub(crate) use space::tenants_limit;
 pub use space::{Loss, LossOutcome, Space};
 pub use view::*;
@@ -156,6 +158,11 @@ pub enum Query {
     },
     /// The events that meet some conditions, however old. Answered by [`Reply::Events`].
     FindEvents(EventFilter),
+    /// What a volume's requests have taken over the last day, and why.
+    Latency {
+        /// The volume's name.
+        volume: String,
+    },
     /// Whether all of a member's credentials have been revoked. Answered by [`Reply::IsRevoked`].
     IsShutOut {
         /// Its name.
@@ -279,6 +286,13 @@ pub enum Order {
         token: u64,
         /// What to do.
         step: ImportStep,
+    },
+    /// From a monitor that listens elsewhere than the state says.
+    MoveMonitor {
+        /// The number in its certificate.
+        id: MonitorId,
+        /// Where it listens now.
+        address: SocketAddr,
     },
     /// Takes back a node or gateway that has been revoked, by making its latest certificate good again.
     Reinstate {
@@ -630,6 +644,8 @@ pub enum Reply {
     },
     /// Answers [`VolumeOrder::AcceptOld`].
     OldBlocks(OldBlocks),
+    /// Answers [`Query::Latency`].
+    Latency(LatencyHistory),
 }
 
 /// Why a request failed.

@@ -65,8 +65,19 @@ pub struct Status {
     pub lost_blocks: Vec<LostBlock>,
     /// Guests that have been shut out of their volumes, and have gone on trying in the last minute.
     pub stale_guests: Vec<StaleGuest>,
+    /// Some of the paths that have lately been found to drop long packets silently.
+    pub narrow_paths: Vec<NarrowPath>,
     /// What only the monitor can know to be wrong, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// A path that carries shorter packets than its sender's MTU, and sends no ICMP to say so.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct NarrowPath {
+    /// The node or gateway that sends.
+    pub from: String,
+    /// The one that gets only short packets.
+    pub to: String,
 }
 
 /// A client that is refused again and again. It is most likely a VM that has been replaced.
@@ -611,7 +622,7 @@ pub struct TokenSummary {
     pub uses_left: u32,
 }
 
-/// Latencies run from a gateway's taking a request to its answer.
+/// Latencies run from a gateway's taking a request to its answer, less any wait for its volume's limit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
     /// Nothing while the cluster is idle.
@@ -686,6 +697,8 @@ pub struct VolumeActivity {
     pub p50_us: u32,
     /// Their 99th percentile, in microseconds.
     pub p99_us: u32,
+    /// How long they waited for the volume's limit besides, on average.
+    pub limited_us: u32,
 }
 
 impl NodeStatus {

@@ -15,6 +15,7 @@ const STAGGER_TICKS: usize = STAGGER.as_millis().div_ceil(TICK.as_millis()) as u
 impl Consensus {
     /// A leader whose link has closed is most likely dead, so there is no need to wait and see.
     pub fn handle_disconnect(&mut self, now: Time, peer: MonitorId) {
+        self.try_other_address(peer);
         self.contacts.remove(&peer);
         self.raft.report_unreachable(peer.0);
         if self.leader() == Some(peer) {

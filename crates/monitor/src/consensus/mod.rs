@@ -4,6 +4,7 @@
 //! Raft's messages get through; nothing inside the library is changed. Nothing here knows what the
 //! entries mean.
 
+mod addresses;
 mod compaction;
 mod delay;
 mod disk;
@@ -115,6 +116,8 @@ pub struct Consensus {
     may_found: bool,
     genesis: Bytes,
     addresses: BTreeMap<MonitorId, SocketAddr>,
+    /// Those that are next dialled where the configuration says, rather than where the state does.
+    dialled_as_configured: BTreeSet<MonitorId>,
     contacts: BTreeMap<MonitorId, membership::Contact>,
     /// Until this is over, Raft hears nothing and its clock stands still.
     rejoining: Option<rejoining::Rejoining>,
@@ -194,6 +197,7 @@ impl Consensus {
             elected_unproved: 0,
             lost: BTreeSet::new(),
             addresses: configured.clone(),
+            dialled_as_configured: configured.keys().copied().collect(),
             configured,
             retired: BTreeSet::new(),
             strangers: BTreeSet::new(),
@@ -244,10 +248,6 @@ impl Consensus {
 
     pub fn log_bytes(&self) -> usize {
         self.raft.store().bytes()
-    }
-
-    pub fn address_of(&self, id: MonitorId) -> Option<SocketAddr> {
-        self.addresses.get(&id).copied()
     }
 
     /// The state names this format.

@@ -157,6 +157,7 @@ impl Leader {
             unheard: nodes().filter(|node| self.liveness.is_unheard(now, *node)).collect(),
             live_lanes: lanes.filter(|life| self.gateways.is_up(now, *life)).collect(),
             disks: nodes().map(|node| (node, self.health.disk_figures(node))).collect(),
+            narrow_paths: self.narrow_paths.list(world),
             stale_guests: self.gateways.stale.list(world),
             warnings: waits.chain(self.boots.twins.warnings(world)).collect(),
         }

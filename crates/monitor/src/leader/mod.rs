@@ -17,11 +17,13 @@ mod errands;
 mod gateways;
 mod groups;
 mod lag;
+mod latency;
 mod layers;
 mod leaves;
 mod liveness;
 mod long_lags;
 mod marks;
+mod narrow;
 mod operator;
 mod outdated;
 mod overrule;
@@ -135,6 +137,8 @@ pub struct Leader {
     layers: layers::Layers,
     censuses: census::Censuses,
     acceptances: accept::Acceptances,
+    inquiries: latency::Inquiries,
+    narrow_paths: narrow::NarrowPaths,
     lag_roll_call: roll_call::LagRollCall,
     leaves: leaves::Leaves,
     liveness: liveness::Liveness,
@@ -175,6 +179,8 @@ impl Leader {
             layers: Default::default(),
             censuses: census::Censuses::new(term),
             acceptances: accept::Acceptances::new(term),
+            inquiries: latency::Inquiries::new(term),
+            narrow_paths: Default::default(),
             lag_roll_call: Default::default(),
             leaves: Default::default(),
             liveness: liveness::Liveness::new(term),
@@ -218,6 +224,11 @@ impl Leader {
                 let leading = MapMessage::Leading { term: self.term, epoch };
                 world.outbox.push_back((from, Message::Map(leading)));
             }
+            (
+                _,
+                Message::FromNode(FromNode::NarrowPath(to))
+                | Message::FromGateway(FromGateway::NarrowPath(to)),
+            ) => self.narrow_paths.hear(world.now, from, to),
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Node(node), Message::Pong { token, .. }) => {
                 self.lag.hear_pong(world.now, token);
@@ -235,6 +246,12 @@ impl Leader {
             (_, Message::FromGateway(FromGateway::Waits(_))) => {}
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
                 self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
+            }
+            (
+                Peer::Gateway(lane),
+                Message::FromGateway(FromGateway::Latencies { token, samples }),
+            ) => {
+                self.has_news |= self.inquiries.hear(lane, token, samples);
             }
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Traffic(traffic))) => {
                 self.errands.hear_traffic(world.now, gateway, traffic);

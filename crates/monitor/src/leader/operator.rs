@@ -65,6 +65,9 @@ impl Leader {
             {
                 None
             }
+            Request::Query(Query::Latency { volume }) => {
+                leader.gather_latencies(world, key, volume)
+            }
             Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
                 leader.censuses.pursue(world, key, query).transpose()
             }

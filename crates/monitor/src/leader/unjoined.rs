@@ -47,6 +47,7 @@ fn concerns_volumes(request: &Request) -> bool {
                 | Query::Snapshots { .. }
                 | Query::Diff { .. }
                 | Query::Usage { .. }
+                | Query::Latency { .. }
                 | Query::Locate { .. }
         ) | Request::Order(
             Order::CreateVolumes(_)

@@ -124,7 +124,7 @@ fn requests(traffic: &VolumeTraffic) -> u64 {
 }
 
 fn describe(world: &World, traffic: &VolumeTraffic) -> Option<VolumeActivity> {
-    let VolumeTraffic { volume, reads, writes, bytes, p50_us, p99_us } = *traffic;
+    let VolumeTraffic { volume, reads, writes, bytes, p50_us, p99_us, limited_us } = *traffic;
     let name = world.state.catalogue.get(volume)?.name.clone();
-    Some(VolumeActivity { name, reads, writes, bytes, p50_us, p99_us })
+    Some(VolumeActivity { name, reads, writes, bytes, p50_us, p99_us, limited_us })
 }

@@ -73,6 +73,7 @@ pub struct Remarks {
     pub unheard: FxHashSet<NodeId>,
     pub live_lanes: FxHashSet<(GatewayId, Incarnation)>,
     pub disks: FxHashMap<NodeId, DiskFigures>,
+    pub narrow_paths: Vec<crate::admin::NarrowPath>,
     pub stale_guests: Vec<StaleGuest>,
     pub warnings: Vec<String>,
 }

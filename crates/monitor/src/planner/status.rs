@@ -65,6 +65,7 @@ impl Planner {
             last_copies: names(state, self.last_copies(state)),
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
             salvageable: names(state, salvageable(state)),
+            narrow_paths: self.remarks.narrow_paths.clone(),
             stale_guests: self.remarks.stale_guests.clone(),
             lost_blocks: self.lost_blocks(state),
             warnings: (self.remarks.warnings.iter().cloned())

@@ -142,6 +142,7 @@ fn describe(order: &Order) -> Option<(String, String)> {
         Order::CreateVolumes(_)
         | Order::Set(_)
         | Order::AddMonitor { .. }
+        | Order::MoveMonitor { .. }
         | Order::RemoveMonitor { .. }
         | Order::Revoke { .. }
         | Order::RevokeHolder { .. }

@@ -4,6 +4,7 @@
 //! yields one serial number, however often the join is repeated.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_cast::Cast;
@@ -385,6 +386,17 @@ impl State {
         }
         let missing = || Error::NotFound(format!("monitor: {id}"));
         self.monitors.get_mut(&id).ok_or_else(missing)?.name = name;
+        Ok(())
+    }
+
+    pub(super) fn move_monitor(&mut self, id: MonitorId, address: SocketAddr) -> Result<(), Error> {
+        let missing = || Error::NotFound(format!("monitor: {id}"));
+        let monitor = self.monitors.get_mut(&id).ok_or_else(missing)?;
+        let (old, name) = (std::mem::replace(&mut monitor.address, address), monitor.name.clone());
+        if old != address {
+            self.change(Change::Monitor(id, Some(address)));
+            self.record(EventKind::Ordered, name, format!("moved from {old} to {address}"));
+        }
         Ok(())
     }
 

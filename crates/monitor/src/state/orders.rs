@@ -97,6 +97,7 @@ impl State {
                 self.record(EventKind::Ordered, name, "added");
             }
             Order::NameMonitor { id, name } => self.name_monitor(id, name)?,
+            Order::MoveMonitor { id, address } => self.move_monitor(id, address)?,
             Order::RemoveMonitor { name, .. } => {
                 self.remove_monitor(&name)?;
                 self.record(EventKind::Ordered, name, "removed");

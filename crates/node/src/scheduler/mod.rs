@@ -35,6 +35,7 @@ use ballast_store::Store;
 use ballast_store::device::{Io, IoId, IoResult};
 use ballast_wire::Entry;
 use ballast_wire::client::Request;
+use ballast_wire::delay::Crowd;
 use ballast_wire::replica::Urgency;
 use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
@@ -492,6 +493,12 @@ impl Scheduler {
             // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
+    }
+
+    /// Who has most of the disk, if that is repair, or if work is queueing for it.
+    pub fn crowd(&self, now: Time) -> Option<Crowd> {
+        // A flood may queue at its gateway or in the device, and so not saturate the node.
+        self.users.crowd(now, || self.shares.has_floods(now) || self.is_saturated(now))
     }
 
     /// Those who have used the disk most in the last second.

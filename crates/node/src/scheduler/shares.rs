@@ -132,6 +132,11 @@ impl Shares {
         self.floods.is_present(now) && self.excess > SMALL_COST.into() && !self.are_floods_minor
     }
 
+    /// Whether some volume's gateway has lately said that it floods.
+    pub fn has_floods(&self, now: Time) -> bool {
+        self.floods.is_present(now)
+    }
+
     /// Whether quiet volumes are the lesser part of the load.
     pub fn is_mostly_floods(&self, now: Time) -> bool {
         self.floods.is_present(now) && 2.0 * self.quiet_use < self.steady + self.excess

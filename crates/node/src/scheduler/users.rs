@@ -4,10 +4,14 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ballast_map::{Time, VolumeId};
+use ballast_wire::delay::Crowd;
 use ballast_wire::share::DiskUser;
 use rustc_hash::FxHashMap;
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// In blocks. It bounds how much of others' work it takes to forget a leader that has stopped.
+const MAX_LEAD: u32 = 256;
+const STILL_AT_IT: Duration = Duration::from_millis(250);
 
 /// Unlike [`super::shares`], this counts the writes that reach the disk as a backup too.
 #[derive(Default)]
@@ -17,6 +21,29 @@ pub(super) struct Users {
     since: Time,
     /// Of the period before.
     busiest: Vec<DiskUser>,
+    leader: Leader,
+}
+
+/// A running vote on who has most of the work, which follows a flood from its first moments.
+#[derive(Clone, Copy, Default)]
+struct Leader {
+    volume: Option<VolumeId>,
+    /// Its work less twice everybody else's.
+    lead: u32,
+    /// When it last had any.
+    at: Time,
+}
+
+impl Leader {
+    fn vote(&mut self, at: Time, volume: Option<VolumeId>, cost: u32) {
+        if volume == self.volume {
+            (self.lead, self.at) = (self.lead.saturating_add(cost).min(MAX_LEAD), at);
+        } else if cost <= self.lead / 2 {
+            self.lead -= 2 * cost;
+        } else {
+            *self = Self { volume, lead: (cost - self.lead / 2).min(MAX_LEAD), at };
+        }
+    }
 }
 
 impl Users {
@@ -24,12 +51,23 @@ impl Users {
         if now - self.since >= PERIOD {
             self.end_period(now);
         }
+        self.leader.vote(now, volume, cost);
         *self.costs.entry(volume).or_default() += u64::from(cost);
     }
 
     /// The few that used most of it, the busiest first. None if the disk is idle.
     pub fn busiest(&self, now: Time) -> Vec<DiskUser> {
         if now - self.since < 2 * PERIOD { self.busiest.clone() } else { Vec::new() }
+    }
+
+    /// The one that has had two thirds of the latest work: repair if it is still at it, and a volume
+    /// if work `is_queueing`.
+    pub fn crowd(&self, now: Time, is_queueing: impl FnOnce() -> bool) -> Option<Crowd> {
+        match self.leader.volume {
+            _ if self.leader.lead < MAX_LEAD / 4 => None,
+            None => (now - self.leader.at < STILL_AT_IT).then_some(Crowd::Repair),
+            Some(volume) => is_queueing().then_some(Crowd::Volume(volume)),
+        }
     }
 
     fn end_period(&mut self, now: Time) {

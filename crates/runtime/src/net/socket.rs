@@ -20,10 +20,13 @@ const LIMIT_IF_DOUBLING: Duration = Duration::from_millis(1700);
 /// Only to free the idle links of machines that have vanished.
 const KEEPALIVE: Duration = Duration::from_secs(300);
 const MIN_RETRANSMISSION: Duration = Duration::from_millis(40);
+/// Fits in the 1,280 bytes that any path carries.
+const MAX_SEGMENT: u32 = 1220;
 pub const BACKLOG: i32 = 4096;
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
+    use_short_packets(&socket)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
@@ -33,6 +36,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Starts to connect.
 pub fn dial(source: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
     let socket = open(address)?;
+    use_short_packets(&socket)?;
     if let Some(source) = source.filter(|source| !source.is_unspecified()) {
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
@@ -45,6 +49,12 @@ pub fn start_connecting(socket: &Socket, address: SocketAddr) -> io::Result<()> 
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// TCP hangs on a path that silently drops long packets, such as a switch port without jumbo frames.
+/// Links carry little, so they send none. It holds both ways, and for all that a listener accepts.
+pub fn use_short_packets(socket: &impl AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_mss(MAX_SEGMENT)
 }
 
 pub fn tune(stream: &impl AsFd) -> io::Result<()> {

@@ -93,9 +93,8 @@ impl MapFeed {
 
     /// Where a monitor or a node listens, as far as is known.
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
-        let seeds = &self.subscription.seeds;
         match peer {
-            Peer::Monitor(id) => self.map.monitors.get(&id).or(seeds.get(&id)).copied(),
+            Peer::Monitor(id) => self.subscription.address_of(&self.map, id),
             Peer::Node(id) => Some(self.map.nodes.get(&id)?.address),
             Peer::Gateway(_) => None,
         }

@@ -3,7 +3,7 @@
 //! A monitor cannot call first, so a quiet link is kept to each of them, and one that is elected says
 //! so. The monitors are asked in turn only when the leader's link breaks, or it has long been silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ const POLLS_FOR_EACH_STANDBY: u8 = 20;
 #[derive(Default)]
 pub(super) struct Subscription {
     pub seeds: BTreeMap<MonitorId, SocketAddr>,
+    /// The monitors that are next dialled where the seeds say, rather than where the map does.
+    dialled_as_seeded: BTreeSet<MonitorId>,
     /// The one that is being asked.
     monitor: MonitorId,
     /// The last that was known to lead. One that is only slow is still told everything, or it would
@@ -144,7 +146,17 @@ impl Subscription {
         }
     }
 
+    pub fn address_of(&self, map: &Map, monitor: MonitorId) -> Option<SocketAddr> {
+        let mapped =
+            map.monitors.get(&monitor).filter(|_| !self.dialled_as_seeded.contains(&monitor));
+        mapped.or(self.seeds.get(&monitor)).copied()
+    }
+
     pub fn handle_disconnect(&mut self, map: &Map, monitor: MonitorId) {
+        // The monitors may all have moved, or the seeds may be what is out of date.
+        if !self.dialled_as_seeded.remove(&monitor) && self.is_adrift() {
+            self.dialled_as_seeded.insert(monitor);
+        }
         self.leader.take_if(|leader| *leader == monitor);
         self.stand_by_soon();
         if monitor == self.monitor {
@@ -206,9 +218,12 @@ impl Subscription {
         }
     }
 
+    fn is_adrift(&self) -> bool {
+        self.last_poll.zip(self.unled_since).is_some_and(|(last, first)| last - first >= ADRIFT)
+    }
+
     fn try_next(&mut self, map: &Map) {
-        let unled_for = self.last_poll.zip(self.unled_since).map(|(last, first)| last - first);
-        let needs_seeds = map.monitors.is_empty() || unled_for >= Some(ADRIFT);
+        let needs_seeds = map.monitors.is_empty() || self.is_adrift();
         let known = map.monitors.keys().chain(self.seeds.keys().filter(|_| needs_seeds));
         let next = known.min_by_key(|id| (**id <= self.monitor, **id));
         self.monitor = *next.expect("there is a monitor");

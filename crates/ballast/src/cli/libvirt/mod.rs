@@ -128,6 +128,8 @@ impl Domain<'_> {
         };
         for disk in self.disks {
             disk.check()?;
+            // libvirt tries only once to start a domain at boot, perhaps before the cluster is up.
+            exports::await_start(&disk.directory);
             if disk.transport == Transport::Vhost {
                 exports::order(&disk.directory, &Order::Add(disk.export.clone()))?;
             }

@@ -67,6 +67,8 @@ pub struct Lane {
     pub gateway: Gateway,
     pub reactor: Reactor,
     pub witnesses: Option<Witnesses>,
+    /// With the way by which it answers this lane.
+    pub historian: Option<(super::latencies::Historian, ballast_runtime::Sender<Order>)>,
     writer: Writer,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
@@ -119,6 +121,7 @@ impl Lane {
             gateway,
             reactor,
             witnesses: None,
+            historian: None,
             writer,
             reservations: FxHashMap::default(),
             seats: FxHashMap::default(),
@@ -182,6 +185,11 @@ impl Lane {
             self.handle_event(now, event);
         }
         self.each(now, |lane| &mut lane.to_flush, Self::flush);
+        while let Some(note) = self.gateway.poll_latency_note()
+            && let Some((historian, lane)) = &self.historian
+        {
+            historian.note(note, lane.clone());
+        }
         self.review_pool(now);
         self.accounts.settle(&self.gateway);
         self.wake_waiting(now);

@@ -28,6 +28,7 @@ mod replicate;
 mod room;
 mod stack_merge;
 mod stall;
+mod straggler;
 
 use std::collections::VecDeque;
 

@@ -10,6 +10,7 @@ use ballast_cast::Cast;
 use ballast_map::{ChunkKey, NodeId, Time};
 use ballast_store::NoSpace;
 use ballast_wire::client::Outcome;
+use ballast_wire::delay::Crowd;
 use ballast_wire::replica::{Ack, Lead};
 use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
 use smallvec::SmallVec;
@@ -65,6 +66,8 @@ pub(super) struct Backup {
     /// When it last said that its copy has damage, or was last asked whether it still does.
     pub has_damage: Option<Time>,
     pub needs_mending: bool,
+    /// See [`Ack::crowd`].
+    pub crowd: Option<Crowd>,
 }
 
 pub(super) struct InFlight {
@@ -75,6 +78,8 @@ pub(super) struct InFlight {
     pub new_segments: usize,
     /// The number of the gateway, if its id may take one more run.
     pub adds_run_for: Option<u32>,
+    /// The one member that lacked it once all the others had it, and since when.
+    pub straggler: Option<(NodeId, Time)>,
 }
 
 /// The request that an entry carries out.
@@ -206,6 +211,7 @@ impl Backup {
             keep: Some(keep),
             has_damage: None,
             needs_mending: false,
+            crowd: None,
         };
         backup.open(cx, replica);
         backup
@@ -260,6 +266,7 @@ impl Primary {
             bytes: entry.data_len(),
             new_segments,
             adds_run_for,
+            straggler: None,
         });
         self.admission.merges.follow(&entry);
         self.admission.stack_merges.follow(&entry);
@@ -283,6 +290,7 @@ impl Primary {
             return self.mark_stale(from);
         }
         backup.stream.max_ids = ack.max_ids as usize;
+        backup.crowd = ack.crowd;
         (backup.keep, backup.needs_mending) = (None, ack.needs_mending);
         backup.has_damage = ack.has_damage.then_some(cx.now);
         if ack.durable <= replica.last(cx).sequence {
@@ -317,6 +325,7 @@ impl Primary {
     }
 
     pub(super) fn advance_commit(&mut self, cx: &mut Context, replica: &mut Replica) {
+        self.note_straggler(cx, replica);
         let others =
             self.backups.iter().map(|backup| &backup.stream).chain(self.learners.awaited());
         let durable = others.map(|stream| stream.durable).fold(replica.durable, u64::min);
@@ -345,7 +354,11 @@ impl Primary {
             );
             bytes += entry.bytes;
             if let Some(receipt) = entry.receipt {
-                cx.reply(receipt, Outcome::Written(entry.position));
+                cx.reply_after(
+                    receipt,
+                    Outcome::Written(entry.position),
+                    self.straggler_of(cx.now, &entry),
+                );
             }
         }
         for stream in self.streams() {
