@@ -6,7 +6,7 @@ use ballast_map::{Epoch, Group, GroupId, Members};
 
 use crate::state::State;
 
-/// It counts only while its interval stands.
+/// It counts until the monitors plan another interval, since those of leaves go unreported.
 #[derive(Clone, Default, PartialEq)]
 pub struct Heard {
     pub interval: Epoch,
@@ -46,13 +46,18 @@ impl Reports {
     }
 
     pub fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
-        self.heard.get(id.0 as usize).filter(|heard| heard.interval == group.interval)
+        self.heard.get(id.0 as usize).filter(|heard| heard.interval >= group.planned_interval())
     }
 
     /// Whether a live primary has said nothing of some group in its present interval.
     pub fn has_unreported(&self, state: &State) -> bool {
         let mut groups = state.map.all_groups();
         groups.any(|(id, it)| self.heard_of(id, it).is_none() && state.map.is_alive(it.primary()))
+    }
+
+    /// The interval in which the group last said that it was active, or zero if that no longer counts.
+    pub fn active_in(&self, id: GroupId, group: &Group) -> Epoch {
+        self.heard_of(id, group).filter(|heard| heard.active).map_or(Epoch(0), |it| it.interval)
     }
 
     pub fn is_active(&self, id: GroupId, group: &Group) -> bool {

@@ -13,6 +13,7 @@ use ballast_wire::replica::Urgency;
 use ballast_wire::{MapFeed, Message, Outbox, Position};
 
 use crate::absences::Absences;
+use crate::comeback::Comeback;
 use crate::config::Config;
 use crate::health::Health;
 use crate::news::News;
@@ -44,6 +45,7 @@ pub(crate) struct Context {
     pub feed: MapFeed,
     pub absences: Absences,
     pub out: Outbox,
+    pub comeback: Comeback,
     pub notices: Notices,
     pub peers: Peers,
     pub space: Space,
@@ -79,6 +81,7 @@ impl Context {
             store,
             absences: Absences::default(),
             out: Outbox::new(),
+            comeback: Comeback::default(),
             notices: Notices::default(),
             peers: Peers::default(),
             space: Space::default(),

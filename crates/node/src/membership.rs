@@ -45,17 +45,18 @@ impl Node {
 
     /// Takes note of a lag or a failure among this node's peers.
     fn note_trouble(&mut self, delta: &Delta) {
-        let is_ours = |it: &Change| matches!(it, Change::Group(_, it) if it.involves(self.cx.id));
-        if !delta.changes.iter().any(is_ours) {
-            return;
+        let cx = &mut self.cx;
+        for change in &delta.changes {
+            if let Change::Leave(node) | Change::Back(node) = change
+                && self.groups.shared_with(cx.map(), *node).next().is_some()
+            {
+                cx.scheduler.note_lag(cx.now, matches!(change, Change::Leave(_)));
+            }
         }
-        if delta.changes.iter().any(|it| matches!(it, Change::Leave(_) | Change::Back(_))) {
-            let has_begun = delta.changes.iter().any(|it| matches!(it, Change::Leave(_)));
-            self.cx.scheduler.note_lag(self.cx.now, has_begun);
-        }
+        let is_ours = |it: &Change| matches!(it, Change::Group(_, it) if it.involves(cx.id));
         let is_failure =
             |it: &Change| matches!(it, Change::Node(_, Some(it)) if it.state != NodeState::Up);
-        if delta.changes.iter().any(is_failure) {
+        if delta.changes.iter().any(is_failure) && delta.changes.iter().any(is_ours) {
             // Beside the monitor's log, this shows how long the news took to get here.
             tracing::info!(epoch = %delta.epoch, "carrying on without a peer");
         }
@@ -64,7 +65,9 @@ impl Node {
     fn review(&mut self, change: &Change) {
         match change {
             Change::Group(id, _) => self.review_group(*id),
-            Change::Node(node, _) => self.groups.review_node(&mut self.cx, *node),
+            Change::Node(node, _) | Change::Leave(node) | Change::Back(node) => {
+                self.groups.review_node(&mut self.cx, *node)
+            }
             Change::DeleteVolume(_) => self.cx.upkeep.note_deleted(),
             Change::Gateway(..) => self.cx.upkeep.note_gateway(self.cx.now),
             _ => {}

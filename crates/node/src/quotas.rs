@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GroupId, Map, NodeId, Time};
+use ballast_map::{Group, GroupId, Map, NodeId, Time};
 use ballast_store::Store;
 use ballast_wire::control::{QuotaWanted, unasked_share};
 
@@ -62,8 +62,14 @@ pub(crate) enum Verdict {
 }
 
 impl Quotas {
-    /// Whether a group at home on `node` may grow. `share` is [`left_of_stored_share`].
-    pub fn check(&mut self, now: Time, node: NodeId, share: impl FnOnce() -> u32) -> Verdict {
+    /// Whether `group`, which is at home on `node`, may grow. `share` is [`left_of_stored_share`].
+    pub fn check(
+        &mut self,
+        now: Time,
+        group: &Group,
+        node: NodeId,
+        share: impl FnOnce() -> u32,
+    ) -> Verdict {
         let quota = self.all.entry(node).or_insert_with(Quota::advance);
         // While it lay unused, the node may have come back, filled up and left again.
         if now - quota.used.max(quota.told) >= RENEW_AFTER {
@@ -74,7 +80,12 @@ impl Quotas {
         if is_full && now - quota.told < REFUSAL_LASTS {
             return Verdict::Full;
         }
-        let is_due = quota.left <= quota.granted / 2 || now - quota.told >= RENEW_AFTER;
+        let mut is_due = quota.left <= quota.granted / 2 || now - quota.told >= RENEW_AFTER;
+        // Most leaves are over long before the advance is spent, and each would draw a hundred questions.
+        if is_due && group.out() == Some(node) {
+            quota.left = quota.left.min(ADVANCE);
+            is_due = quota.left <= ADVANCE / 2;
+        }
         if is_due && quota.asked.is_none_or(|asked| now - asked >= PATIENCE) {
             self.to_ask.insert(node);
         }
@@ -130,15 +141,17 @@ impl Quotas {
 
 /// As [`left_of_share`], for a `primary` that has no first writes in flight to the groups of `node`.
 pub(crate) fn left_of_stored_share(map: &Map, store: &Store, primary: NodeId, node: NodeId) -> u32 {
-    let led = map.all_groups().filter(|(_, group)| group.primary() == primary);
-    let sizes: Vec<_> = led.map(|(id, _)| (id, store.size_of(id))).collect();
+    let led =
+        map.groups_of(primary).iter().filter(|id| map.groups[id.0 as usize].primary() == primary);
+    let sizes: Vec<_> = led.map(|&id| (id, store.size_of(id))).collect();
     left_of_share(map, node, &sizes)
 }
 
 /// How much the groups with these `sizes` may grow, of those that are at home on `node`.
 fn left_of_share(map: &Map, node: NodeId, sizes: &[(GroupId, u32)]) -> u32 {
     let shareable = map.nodes.get(&node).map_or(0, |info| info.shareable_segments);
-    let all = map.groups.iter().filter(|group| group.home.contains(&node)).count();
+    let all = map.groups_of(node).iter().filter_map(|id| map.group(*id));
+    let all = all.filter(|group| group.home.contains(&node)).count();
     let ours =
         sizes.iter().filter(|(id, _)| map.group(*id).is_some_and(|it| it.home.contains(&node)));
     let share = unasked_share(shareable, ours.clone().count(), all);

@@ -179,6 +179,7 @@ impl Session {
                 }
             }
             ToNode::ProbeDisk { .. } => {}
+            ToNode::MayReturn { touched } => cx.health.release(touched),
         }
     }
 

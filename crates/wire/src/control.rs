@@ -394,6 +394,11 @@ pub enum ToNode {
     },
     /// On an operator's word, some lost blocks are to read as their old copies.
     Accept(Accept),
+    /// The node keeps up again. Repeated until it is back.
+    MayReturn {
+        /// The epoch of the last fact about it. A later one withdraws this.
+        touched: Epoch,
+    },
 }
 
 /// Why the cluster will not have a node's process.

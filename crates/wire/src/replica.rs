@@ -108,6 +108,12 @@ pub enum Lead {
         /// The feed that this ends.
         feed: FeedId,
     },
+    /// To the member that is out on leave: you hold every acknowledged write, and nothing more commits
+    /// without you in this interval.
+    Consent {
+        /// The feed by which it came to hold them.
+        feed: FeedId,
+    },
 }
 
 /// Begins a feed. A copy whose log meets the outline resumes there. Any other discards its log,
@@ -182,6 +188,8 @@ pub enum Follow {
         /// The one that it gives up.
         feed: FeedId,
     },
+    /// The member that is out on leave keeps up again. Repeated until [`Lead::Consent`].
+    Prompt,
 }
 
 /// Orders what a primary tells a learner within one interval. Backups have number zero.

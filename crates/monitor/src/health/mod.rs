@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
-use ballast_wire::leave::{Back, Leave};
+use ballast_wire::leave::Leave;
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Delay, Outbox};
 
@@ -85,6 +85,8 @@ pub struct Health {
     /// The nodes whose lagging the state may have yet to hear of.
     changed: BTreeSet<NodeId>,
     has_news: bool,
+    /// The nodes that have been told that they may return: from which leave, and when.
+    released: std::collections::BTreeMap<NodeId, (ballast_map::Epoch, Time)>,
     ration: Ration,
     verdicts: Vec<Command>,
 }
@@ -308,14 +310,34 @@ impl Health {
     }
 
     /// Who is to lag and who is not. These never wait for other work.
-    pub fn decide_lagging(&mut self, now: Time, state: &State, commands: &mut Vec<Command>) {
+    pub fn decide_lagging(
+        &mut self,
+        now: Time,
+        state: &State,
+        commands: &mut Vec<Command>,
+        out: &mut Outbox,
+    ) {
+        let map = &state.map;
         self.has_news = false;
+        self.released.retain(|node, (touched, _)| *touched == map.leaves.touched(*node));
         for node in std::mem::take(&mut self.changed) {
             let Some(lags) = self.change_of(now, state, node) else { continue };
-            commands.extend(match lags {
-                true => Leave::of(&state.map, node).map(|it| Command::Leave(node, it)),
-                false => Back::without_consents(&state.map, node).map(|it| Command::Back(node, it)),
-            });
+            if lags {
+                commands.extend(Leave::of(map, node).map(|it| Command::Leave(node, it)));
+            } else if self
+                .released
+                .get(&node)
+                .is_none_or(|(_, told)| now - *told >= crate::consensus::TICK)
+            {
+                let touched = map.leaves.touched(node);
+                self.released.insert(node, (touched, now));
+                out.push_back((
+                    node.into(),
+                    ballast_wire::Message::ToNode(ballast_wire::control::ToNode::MayReturn {
+                        touched,
+                    }),
+                ));
+            }
             // The roll call may hold it back.
             self.changed.insert(node);
         }
@@ -345,7 +367,9 @@ impl Health {
             NodeState::Sidelined => record.reflex.is_unsteady(now),
             _ => record.reflex.lags(now),
         };
-        (state.map.is_alive(node) && lags != state.map.is_lagging(node)).then_some(lags)
+        let lags_again = lags && self.released.contains_key(&node);
+        (state.map.is_alive(node) && (lags_again || lags != state.map.is_lagging(node)))
+            .then_some(lags)
     }
 
     fn note_change(&mut self, now: Time, state: &State, node: NodeId) {

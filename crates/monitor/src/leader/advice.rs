@@ -70,7 +70,9 @@ impl Leader {
             let has_pair = rest().any(|one| rest().any(|other| is_pair(one, other)));
             let is_safe = has_pair && self.groups.is_active(*id, group);
             // A learner that is wanted may take a laggard's place at any moment.
-            let is_wanted = |node: &NodeId| group.learner(*node).is_some_and(|it| it.wanted);
+            let is_wanted = |node: &NodeId| {
+                group.out() == Some(*node) || group.learner(*node).is_some_and(|it| it.wanted)
+            };
             !is_safe && nodes.iter().any(|node| group.acting.contains(node) || is_wanted(node))
         });
         let groups_at_risk = at_risk.count().clamped::<u32>();

@@ -129,9 +129,13 @@ impl Layers {
         });
         waiting.retain(|&id| {
             let group = &map.groups[id.0 as usize];
-            let entered = if groups.is_active(id, group) { group.interval } else { Epoch(0) };
-            let known = |node| self.epochs.get(node).copied().unwrap_or_default().max(entered);
-            group.acting.iter().any(|node| known(node) < group.interval.max(*epoch))
+            let entered = groups.reports.active_in(id, group);
+            let known = |node| self.epochs.get(&node).copied().unwrap_or_default().max(entered);
+            let acting = group.acting.iter().copied();
+            // Leaves may begin intervals faster than heartbeats come, but only these ever lead in them.
+            let mut lineup = acting.clone().chain(group.out());
+            acting.clone().any(|node| known(node) < group.interval.max(*epoch))
+                && lineup.any(|node| known(node) < group.planned_interval().max(*epoch))
         });
         waiting.is_empty().then_some(LayerCommand::Spread(*epoch))
     }

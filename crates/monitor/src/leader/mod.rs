@@ -8,7 +8,6 @@ mod accept;
 mod advice;
 mod barrier;
 mod boots;
-mod calm;
 mod census;
 mod cuts;
 mod deposits;
@@ -124,7 +123,6 @@ pub struct Leader {
     evidence: outdated::Evidence,
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
-    calm: calm::Calm,
     carrier: Carrier,
     cuts: cuts::Cuts,
     deposits: deposits::Deposits,
@@ -166,7 +164,6 @@ impl Leader {
             evidence: outdated::Evidence::new(state),
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
-            calm: calm::Calm::new(state),
             carrier: Default::default(),
             cuts: Default::default(),
             deposits: deposits::Deposits::new(term),
@@ -314,7 +311,7 @@ impl Leader {
             FromNode::DiskProbed(answer) => {
                 self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
             }
-            FromNode::Back(back) if !self.overrule.holds(node) => {
+            FromNode::Back(back) => {
                 self.leaves.hear_back(&world.state.map, node, back);
                 self.has_news = true;
             }
@@ -430,8 +427,6 @@ impl Leader {
 
     pub fn handle_delta(&mut self, delta: &Delta, audience: &Audience) {
         self.publisher.announce(delta.epoch, audience);
-        self.calm.handle_delta(self.clock.1, delta);
-        self.long_lags.handle_delta(delta);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.errands.counts;
             let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
@@ -510,7 +505,7 @@ impl Leader {
         }
         self.marks.decide(world, &mut commands);
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
-        self.health.decide_lagging(world.now, world.state, &mut commands);
+        self.health.decide_lagging(world.now, world.state, &mut commands, world.outbox);
         self.gateways.decide(world, &self.boots, &mut commands);
         if world.now >= self.next_sweep {
             self.next_sweep = world.now + SWEEP_EVERY;
@@ -549,7 +544,6 @@ impl Leader {
         }
         if has_ticked {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
-            commands.extend(self.calm.decide(world.now, self.health.is_overloaded()));
             commands.extend(self.long_lags.decide(world.now, world.state));
             self.groups.decide(commands);
             self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);

@@ -5,40 +5,30 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::NodeId;
-use ballast_wire::leave::{Back, Leave};
+use ballast_map::{Epoch, NodeId};
+use ballast_wire::leave::Leave;
 
 use crate::state::{Command, State};
 
-/// Each node that is to lag until further notice, or is to be taken back once.
+/// Each node that is to lag until further notice, and the last fact about it before that was ordered.
 #[derive(Default)]
-pub struct Overrule(BTreeMap<NodeId, bool>);
+pub struct Overrule(BTreeMap<NodeId, Option<Epoch>>);
 
 impl Overrule {
+    /// It is for the node to come back, once the order is withdrawn.
     pub fn order(&mut self, node: NodeId, is_lagging: bool) {
-        self.0.insert(node, is_lagging);
+        self.0.remove(&node);
+        self.0.extend(is_lagging.then_some((node, None)));
     }
 
+    /// A node that is on leave already gets another, since it may have begun to come back.
     pub fn decide(&mut self, state: &State, commands: &mut Vec<Command>) {
-        self.0.retain(|node, is_lagging| *is_lagging || state.map.is_lagging(*node));
-        if self.0.is_empty() {
-            return;
-        }
-        commands.retain(|it| !matches!(it, Command::Back(node, _) if self.0.contains_key(node)));
         let map = &state.map;
-        for (&node, &is_lagging) in self.0.iter().filter(|_| map.settings.isolation) {
-            commands.extend(match (map.is_lagging(node), is_lagging) {
-                (false, true) => Leave::of(map, node).map(|it| Command::Leave(node, it)),
-                (true, false) => {
-                    Back::without_consents(map, node).map(|it| Command::Back(node, it))
-                }
-                _ => None,
-            });
+        for (&node, before) in self.0.iter_mut().filter(|_| map.settings.isolation) {
+            let touched = map.leaves.touched(node);
+            if touched == *before.get_or_insert(touched) || !map.is_lagging(node) {
+                commands.extend(Leave::of(map, node).map(|leave| Command::Leave(node, leave)));
+            }
         }
-    }
-
-    /// Whether the node is to stay on leave, whatever it says.
-    pub fn holds(&self, node: NodeId) -> bool {
-        self.0.get(&node) == Some(&true)
     }
 }

@@ -73,7 +73,6 @@ impl Steps {
                 self.lagging.extend(may_lag.then_some(*node));
                 may_lag
             }
-            Command::Back(node, _) => self.admit(now, state, *node),
             Command::Node(node, _, NodeCommand::Readmit) => self.admit(now, state, *node),
             Command::Boot(node, _) | Command::Node(node, _, NodeCommand::Up) => {
                 is_awaited(state, *node) || has_map(*node) && self.admit(now, state, *node)

@@ -70,12 +70,16 @@ impl Groups {
         }
     }
 
+    fn has_just_lagged(&self, state: &State, node: NodeId) -> bool {
+        state.map.is_lagging(node) || state.map.leaves.touched(node) > self.asked_in[0]
+    }
+
     /// How many nodes are copying the group, or are about to. One that has lagged is expected to
     /// need only the log, until its primary says otherwise.
     pub fn copiers(&self, state: &State, id: GroupId, group: &Group) -> usize {
         let heard = self.reports.heard_of(id, group);
         let learners = group.learners.iter().filter(|learner| {
-            let has_lagged = state.nodes.get(&learner.node).is_some_and(|it| it.lagged_lately);
+            let has_lagged = self.has_just_lagged(state, learner.node);
             let may_need_to = !has_lagged && (learner.wanted || heard.is_none());
             may_need_to || heard.is_some_and(|heard| heard.copying.contains(&learner.node))
         });
@@ -116,9 +120,7 @@ impl Groups {
                 && group.interval > self.asked_in[0]
                 && state.doubts[id.0 as usize].unproved.is_empty()
                 && self.reports.heard_of(id, group).is_none()
-                && group
-                    .nodes()
-                    .any(|node| state.nodes.get(&node).is_some_and(|it| it.lagged_lately));
+                && group.nodes().any(|node| self.has_just_lagged(state, node));
             counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
         }

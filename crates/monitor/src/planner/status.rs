@@ -134,7 +134,7 @@ impl Planner {
             version: node.version.into(),
             times_sidelined: node.times_sidelined,
             times_lagging: node.times_lagging,
-            lagged_lately: node.lagged_lately,
+            lagged_lately: world.state.has_lagged_lately(id, world.unix_ms),
             id: id.0,
             host: node.host.clone(),
             rack: node.rack.clone(),

@@ -32,8 +32,6 @@ pub enum Command {
     /// No node goes on leave while isolation is off.
     Leave(NodeId, Leave),
     Back(NodeId, Back),
-    /// These nodes have kept up for long enough to be primaries again.
-    Calm(Vec<NodeId>),
     /// These nodes have lagged for seconds without a break, so no group should count on them.
     LongLag(Vec<NodeId>),
     /// From the group's primary. Counts only in that interval.

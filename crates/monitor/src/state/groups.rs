@@ -2,30 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_cast::Cast;
-use ballast_map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState, Peer};
+use ballast_map::{Change, Epoch, Group, GroupId, Members, NodeId, NodeState};
 use ballast_wire::control::{DiskAge, Promotion};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use super::homes::FULLEST;
+use super::leaves::pin;
 use super::nodes::nodes_of;
-use super::plan::{self, Fitness, Fleet, Standing};
-use super::{Doubts, GroupCommand, Node, Presence, State};
+use super::plain::{is_unchanged, may_be_plain};
+use super::plan::{self, Fleet};
+use super::{Doubts, GroupCommand, State};
 
-/// A node that cannot talk with this many others is itself the problem.
-const ISOLATED: usize = 2;
-/// The percentage of a disk that repair can fill.
-const USABLE: i64 = 98;
+type Commands = BTreeMap<GroupId, Vec<GroupCommand>>;
 
 impl State {
-    /// So many nodes have just gone silent that the cause is surely one that will pass, and that
-    /// copying their data would swamp the rest.
-    pub fn is_blackout(&self) -> bool {
-        let homes = || self.nodes.values().filter(|node| node.takes_data());
-        let down = homes().filter(|node| node.state() == NodeState::Down).count();
-        down >= 4 && down * 5 >= homes().count() * 2
-    }
-
     pub(super) fn plan_groups(&mut self) {
         if self.step.cuts_changed {
             // One cut can change the standing of any node that has another.
@@ -37,48 +26,52 @@ impl State {
             self.unite_machines();
         }
         let homes = self.step.homes_outdated.then(|| self.place_homes());
-        let mut commands = BTreeMap::<GroupId, Vec<GroupCommand>>::new();
+        let mut commands = Commands::new();
         for (id, interval, command) in std::mem::take(&mut self.step.groups) {
             if self.map.group(id).is_some_and(|group| group.interval == interval) {
                 commands.entry(id).or_default().push(command);
             }
         }
-        let mut ids = self.unsettled_groups(homes.as_deref());
-        ids.extend(commands.keys());
-        ids.extend(self.step.lag_changed.iter().flat_map(|node| self.groups_of(*node)));
-        ids.sort_unstable();
-        ids.dedup();
-        if ids.is_empty() && self.fleet.is_none() {
+        let mut ids = Vec::from_iter(commands.keys().copied());
+        if !self.step.nodes.is_empty() || homes.is_some() {
+            ids.extend(self.restless_groups());
+        }
+        let nodes = self.step.nodes.iter().chain(&self.step.long_lags);
+        ids.extend(nodes.flat_map(|node| self.groups_of(*node)));
+        let placed = self.map.all_groups().zip(homes.iter().flatten());
+        ids.extend(placed.filter(|((_, group), home)| group.home != **home).map(|((id, _), _)| id));
+        self.plan_each(ids, homes.as_deref(), commands);
+    }
+
+    /// Plans the groups that are not plain, of each node whose leave has been opened or closed.
+    pub(super) fn plan_for_leaves(&mut self) {
+        let ids = self.step.lag_changed.iter().flat_map(|node| self.groups_of(*node));
+        let ids = ids.filter(|id| !self.map.groups[id.0 as usize].is_plain()).collect();
+        self.plan_each(ids, None, Commands::new());
+    }
+
+    fn plan_each(
+        &mut self,
+        mut ids: Vec<GroupId>,
+        homes: Option<&[Members]>,
+        mut commands: Commands,
+    ) {
+        if ids.is_empty() {
             return;
         }
+        ids.sort_unstable();
+        ids.dedup();
         let mut fleet = self.take_fleet();
         for id in ids {
-            let home = homes.as_ref().map(|homes| homes[id.0 as usize].clone());
+            let home = homes.map(|homes| homes[id.0 as usize].clone());
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], 1);
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], -1);
         }
-        self.fleet = Some(fleet);
+        self.fleet.keep(fleet);
     }
 
-    /// A group that is not at rest may be waiting for any node, so any news concerns it.
-    fn unsettled_groups(&self, homes: Option<&[Members]>) -> Vec<GroupId> {
-        if self.step.nodes.is_empty() && homes.is_none() {
-            return Vec::new();
-        }
-        let is_quiet = |node: &NodeId| self.map.is_alive(*node) && !self.step.nodes.contains(node);
-        let quiet: FxHashSet<_> = self.nodes.keys().copied().filter(is_quiet).collect();
-        let unsettled = self.map.all_groups().filter(|(id, group)| {
-            let index = id.0 as usize;
-            let at_home = |node| group.home.contains(node) && quiet.contains(node);
-            let at_rest = group.acting.is_full() && group.acting.iter().all(at_home);
-            let moved = homes.is_some_and(|homes| homes[index] != group.home);
-            let has_outsiders = !group.learners.is_empty() || !group.former_holders.is_empty();
-            !at_rest || moved || has_outsiders || !self.doubts[index].stale.is_empty()
-        });
-        unsettled.map(|(id, _)| id).collect()
-    }
-
+    /// A plain group is pinned and planned like any other. If that changes nothing, the pin is not kept.
     fn plan_group(
         &mut self,
         id: GroupId,
@@ -87,8 +80,9 @@ impl State {
         fleet: &Fleet,
     ) {
         let mut group = self.map.groups[id.0 as usize].clone();
-        let mut doubts = std::mem::take(&mut self.doubts[id.0 as usize]);
-        let old_acting = group.acting.clone();
+        let mut doubts = self.doubts[id.0 as usize].clone();
+        let had_member_out = pin(&mut group, &mut doubts);
+        let pinned_doubts = doubts.clone();
         group.home = home.unwrap_or(group.home);
         // A restart ends the interval, and with it whatever the primary said in that interval.
         let mut new_interval = self.note_restarts(&group, &mut doubts);
@@ -104,15 +98,36 @@ impl State {
         doubts.note_members(&members, &group.acting, self.step.epoch);
         self.note_former_holders(id, &mut group, fleet);
         doubts.last_hopes.retain(|node| group.former_holders.contains(node));
-        if new_interval || group.acting != old_acting {
+        group.emergency = self.is_emergency(&group, &doubts);
+        let old = &self.map.groups[id.0 as usize];
+        let is_idle = !new_interval && doubts == pinned_doubts && is_unchanged(old, &group);
+        if old.is_plain() && is_idle && may_be_plain(old, &doubts, fleet) {
+            return;
+        }
+        if new_interval || had_member_out || group.acting != old.acting {
             group.interval = self.step.epoch;
         }
-        group.emergency = self.is_emergency(&group, &doubts);
+        if may_be_plain(&group, &doubts, fleet) {
+            self.make_plain(&mut group);
+        } else {
+            self.restless.note(id);
+        }
         self.doubts[id.0 as usize] = doubts;
         if group != self.map.groups[id.0 as usize] {
             assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
             self.change(Change::Group(id, group));
         }
+    }
+
+    /// Its members may have had leaves since its interval began, and it must not seem to have followed them.
+    fn make_plain(&self, group: &mut Group) {
+        let mut derived = group.clone();
+        derived.make_plain();
+        derived.derive(&self.map.leaves);
+        if (derived.interval, &derived.acting) != (group.interval, &group.acting) {
+            group.interval = self.step.epoch;
+        }
+        group.make_plain();
     }
 
     /// Whoever the planned `group` has no more place for may still hold a copy.
@@ -237,7 +252,13 @@ impl State {
             || all_lost
             || others.iter().all(|node| self.map.is_alive(*node));
         let has_learner = any_alive || group.learners.iter().any(|learner| learner.wanted);
-        is_sound(&primary) && !others.iter().any(is_sound) && may_feed && has_learner
+        let is_counted_on = |node: &NodeId| is_sound(node) && !self.nodes[node].lagged_long;
+        let is_relieved =
+            group.learners.iter().any(|it| it.wanted && !group.home.contains(&it.node));
+        let has_second = others
+            .iter()
+            .any(|node| if is_relieved { is_counted_on(node) } else { is_sound(node) });
+        is_sound(&primary) && !has_second && may_feed && has_learner
     }
 
     /// The nodes without which some group cannot go on, as none of its live members is a witness.
@@ -309,89 +330,6 @@ impl State {
             node.stale_as != DiskAge::Blank && (node.is_put_back || remnants.contains(id))
         });
         with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
-    }
-
-    /// The last entry's, if nothing but lagging has changed since.
-    fn take_fleet(&mut self) -> Fleet {
-        let Some(mut fleet) = self.fleet.take() else { return self.fleet() };
-        for id in &self.step.lag_changed {
-            let standing = fleet.standings.get_mut(id).expect("the fleet has every node");
-            standing.lagging = self.map.is_lagging(*id);
-            standing.waits_to_lead = self.nodes[id].waits_to_lead;
-            standing.lagged_long = self.nodes[id].lagged_long;
-        }
-        debug_assert_eq!(fleet, self.fleet());
-        fleet
-    }
-
-    fn fleet(&self) -> Fleet {
-        let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
-        fleet.detours.clone_from(&self.detours);
-        let mut shunned = FxHashMap::<NodeId, BTreeSet<u32>>::default();
-        for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {
-            match from {
-                Peer::Node(from) if self.map.is_alive(from) => {
-                    fleet.cuts.extend([(from, to), (to, from)]);
-                }
-                Peer::Gateway(lane) => _ = shunned.entry(to).or_default().insert(lane.number),
-                _ => {}
-            }
-        }
-        let isolated = isolated(&fleet.cuts);
-        let blackout = self.is_blackout();
-        let used: i64 = self.nodes.values().map(|it| i64::from(it.progress.used_segments)).sum();
-        let copy_size = (used / (self.map.groups.len() * COPIES).max(1).exact::<i64>()).max(1);
-        for ((id, node, domain), (.., label)) in self.domains().zip(self.labels()) {
-            let fitness = fitness(node, isolated.contains(&id));
-            let shunned_by = shunned.get(&id).map_or(0, BTreeSet::len);
-            let has_room = u64::from(node.progress.used_segments) * 100
-                < u64::from(node.capacity_segments) * FULLEST;
-            let free = i64::from(node.capacity_segments) * USABLE / 100
-                - i64::from(node.progress.used_segments);
-            let lagging = self.map.is_lagging(id);
-            let (waits_to_lead, lagged_long) = (node.waits_to_lead, node.lagged_long);
-            let standing = Standing {
-                fitness,
-                lagging,
-                waits_to_lead,
-                lagged_long,
-                domain,
-                label,
-                shunned_by,
-                has_room,
-                spare_copies: free / copy_size,
-            };
-            fleet.standings.insert(id, standing);
-            if fitness == Fitness::Good && node.takes_data() && !blackout {
-                let pool = if has_room { &mut fleet.substitutes } else { &mut fleet.last_resorts };
-                pool.push(id);
-            }
-        }
-        self.map.groups.iter().for_each(|group| fleet.credit_substitutes(group, -1));
-        fleet
-    }
-}
-
-/// A cut is held against the end that has more of them, or against both. Otherwise one sick machine
-/// would have everyone who talks to it kept out of acting sets too.
-fn isolated(cuts: &BTreeSet<(NodeId, NodeId)>) -> FxHashSet<NodeId> {
-    let count = |ends: &mut dyn Iterator<Item = &(NodeId, NodeId)>| {
-        let mut counts = FxHashMap::<NodeId, usize>::default();
-        ends.for_each(|cut| *counts.entry(cut.0).or_default() += 1);
-        counts
-    };
-    let all = count(&mut cuts.iter());
-    let held = count(&mut cuts.iter().filter(|(one, other)| all[one] >= all[other]));
-    held.into_iter().filter(|(_, cuts)| *cuts >= ISOLATED).map(|(node, _)| node).collect()
-}
-
-fn fitness(node: &Node, isolated: bool) -> Fitness {
-    match node.presence {
-        Presence::Here if isolated || node.is_kept_out() => Fitness::Sick,
-        Presence::Here => Fitness::Good,
-        Presence::Leaving => Fitness::Leaving,
-        Presence::Missing => Fitness::Missing,
-        Presence::Lost => Fitness::Lost,
     }
 }
 

@@ -105,8 +105,12 @@ impl State {
             return;
         }
         let interval = self.step.epoch;
-        let group =
-            |home: Members| Group { acting: home.clone(), home, interval, ..Group::default() };
+        // Any that may not be plain is pinned by the end of this entry.
+        let group = |home: Members| {
+            let mut group = Group { acting: home.clone(), home, interval, ..Group::default() };
+            group.make_plain();
+            group
+        };
         self.doubts = vec![Doubts::default(); homes.len()];
         self.record(EventKind::Founded, String::new(), format!("{} groups", homes.len()));
         self.change(Change::Found(homes.into_iter().map(group).collect()));

@@ -112,6 +112,7 @@ impl State {
             );
             (node.host, node.rack) = (host, rack);
             self.record(EventKind::Relabelled, name, detail);
+            self.step.nodes.insert(id);
             self.step.homes_outdated = true;
         }
     }

@@ -16,11 +16,12 @@ mod convert;
 mod deposits;
 mod domains;
 mod doors;
+mod fleet;
 mod groups;
 mod homes;
 mod hosts;
 mod imports;
-mod lagging;
+mod leaves;
 mod machines;
 mod members;
 #[cfg(test)]
@@ -30,6 +31,7 @@ mod numbered;
 mod nvme_hosts;
 mod orders;
 mod passes;
+mod plain;
 mod plan;
 mod recall;
 mod reinstate;
@@ -56,6 +58,7 @@ use ballast_map::{
 };
 use ballast_wire::ChecksumKey;
 use ballast_wire::client::PassKey;
+use ballast_wire::leave::{Back, Leave};
 use ballast_wire::old_disks::Continuity;
 pub use ballast_wire::old_disks::Doubts;
 use ballast_wire::{MapKey, Reach};
@@ -120,9 +123,11 @@ pub struct State {
     last_incarnation: Incarnation,
     #[serde(skip)]
     step: Step,
-    /// It follows from the rest, and is kept so that a lag costs only what it touches.
+    /// Both follow from the rest, and are kept so that an entry costs only what it touches.
     #[serde(skip)]
-    fleet: Option<plan::Fleet>,
+    fleet: fleet::KeptFleet,
+    #[serde(skip)]
+    restless: fleet::Restless,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -171,6 +176,10 @@ struct Step {
     nodes: BTreeSet<NodeId>,
     /// Nodes whose lagging has changed, which concerns no groups but their own.
     lag_changed: BTreeSet<NodeId>,
+    /// Those of them whose groups are to be plain no longer.
+    long_lags: BTreeSet<NodeId>,
+    leaves: BTreeMap<NodeId, Leave>,
+    backs: BTreeMap<NodeId, Back>,
     booted: BTreeMap<NodeId, Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
@@ -213,6 +222,7 @@ impl State {
             self.change(Change::Layers(self.catalogue.last_id()));
         }
         self.plan_groups();
+        self.settle_leaves();
         self.review_reserve();
         let changes = std::mem::take(&mut self.step.changes);
         let delta = (!changes.is_empty()).then_some(Delta { epoch, changes })?;
@@ -235,21 +245,10 @@ impl State {
     }
 
     fn execute(&mut self, command: Command) {
-        if !matches!(
-            command,
-            Command::Leave(..)
-                | Command::Back(..)
-                | Command::Calm(_)
-                | Command::LongLag(_)
-                | Command::Group(..)
-                | Command::Deposit(_)
-        ) {
-            self.fleet = None;
-        }
+        self.fleet.expect(&command);
         match command {
-            Command::Leave(node, leave) => self.leave(node, leave),
-            Command::Back(node, back) => self.back(node, &back),
-            Command::Calm(nodes) => self.calm(&nodes),
+            Command::Leave(node, leave) => _ = self.step.leaves.insert(node, leave),
+            Command::Back(node, back) => _ = self.step.backs.insert(node, back),
             Command::LongLag(nodes) => self.note_long_lags(&nodes),
             Command::Boot(node, boot) => self.boot_node(node, *boot),
             Command::Node(node, incarnation, command) => {
@@ -306,6 +305,7 @@ impl State {
 
     /// The one way in which the map changes.
     fn change(&mut self, change: Change) {
+        self.restless.follow(&change);
         let map = Arc::make_mut(&mut self.map);
         map.epoch = self.step.epoch;
         map.change(&change);

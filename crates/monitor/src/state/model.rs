@@ -447,7 +447,7 @@ impl World {
             let (record, disks) = (&self.state.nodes[node], disks(host));
             let is_marked = may_boot(host)
                 && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
-            let standing = (map.is_alive(*node), map.is_lagging(*node), record.lagged_lately);
+            let standing = (map.is_alive(*node), map.is_lagging(*node), record.lagged_long);
             let own =
                 (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
             key = postcard::to_extend(&own, key).unwrap();

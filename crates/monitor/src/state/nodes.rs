@@ -18,6 +18,8 @@ use super::{NodeCommand, Progress, State};
 use crate::admin::{EventKind, MAX_LOCATION, MAX_NAME, abridge};
 use crate::health::judgement;
 
+const LATELY_MS: u64 = 5000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
     pub name: String,
@@ -54,11 +56,10 @@ pub struct Node {
     /// How often it has begun to lag, and when it last did. The map says whether it lags now.
     pub times_lagging: u32,
     pub lagging_since_ms: u64,
-    /// It lags, or did so within the last few seconds, and is not made a primary without need.
-    pub lagged_lately: bool,
-    /// Until it is calm again, it does not take the lead of a group back.
-    pub waits_to_lead: bool,
-    /// One of those lags lasted for seconds.
+    /// When its last leave ended.
+    #[serde(default)]
+    pub(super) kept_up_since_ms: u64,
+    /// It is on leave, and has been for so long that no group counts on it.
     pub lagged_long: bool,
     /// The verdicts that still lengthen its probation, and when the last was.
     pub offences: u32,
@@ -127,8 +128,7 @@ impl Node {
             times_sidelined: 0,
             times_lagging: 0,
             lagging_since_ms: 0,
-            lagged_lately: false,
-            waits_to_lead: false,
+            kept_up_since_ms: 0,
             lagged_long: false,
             offences: 0,
             offended_ms: 0,
@@ -219,6 +219,14 @@ impl State {
         self.map.nodes.get(&node).map(|info| info.incarnation)
     }
 
+    /// Whether the node lags at `unix_ms`, or did within the last few seconds.
+    pub fn has_lagged_lately(&self, id: NodeId, unix_ms: u64) -> bool {
+        let is_recent = |node: &Node| {
+            node.times_lagging > 0 && unix_ms.saturating_sub(node.kept_up_since_ms) < LATELY_MS
+        };
+        self.map.is_lagging(id) || self.nodes.get(&id).is_some_and(is_recent)
+    }
+
     pub fn last_incarnation(&self) -> Incarnation {
         self.last_incarnation
     }
@@ -283,7 +291,7 @@ impl State {
         let shareable_segments = before.map_or(boot.capacity_segments, |it| it.shareable_segments);
         let info = NodeInfo { address, incarnation, state, shareable_segments };
         self.change(Change::Node(id, Some(info)));
-        self.set_lagging(id, false);
+        self.cancel_leave(id);
         let worst = self.step.booted.entry(id).or_insert(continuity);
         *worst = continuity.max(*worst);
         self.touch(id, EventKind::Booted, detail);

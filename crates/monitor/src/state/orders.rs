@@ -355,7 +355,7 @@ impl State {
             return Err(format!("{held} groups still rely on it; drain it first, and wait"));
         }
         self.give_up_last_hope(id);
-        self.set_lagging(id, false);
+        self.cancel_leave(id);
         let node = self.nodes.remove(&id).expect("the node exists");
         self.bytes_copied_before =
             self.bytes_copied_before.saturating_add(node.progress.bytes_copied);
@@ -393,14 +393,16 @@ impl State {
                 for id in judged.map(|(id, _)| *id).collect::<Vec<_>>() {
                     self.readmit(id, "isolation is off");
                 }
-                for id in Vec::from_iter(self.map.leaves.open().filter(|_| !on)) {
-                    self.set_lagging(id, false);
+                if !on {
+                    self.cancel_leaves();
                 }
                 format!("isolation {}", if on { "on" } else { "off" })
             }
             Setting::FailureDomain(domain) => {
                 self.try_layout(|state| &mut state.policy.failure_domain, domain)
                     .map_err(Error::Refused)?;
+                // Two members of any plain group may now share one.
+                self.step.nodes.extend(self.nodes.keys());
                 format!("failure-domain {domain:?}").to_lowercase()
             }
         };

@@ -53,7 +53,6 @@ const BEST: Grade = Grade::Prompt(Fitness::Good);
 pub struct Standing {
     pub fitness: Fitness,
     pub lagging: bool,
-    pub waits_to_lead: bool,
     pub lagged_long: bool,
     pub domain: u32,
     /// The domain that its own file names, which its machine may have overruled.
@@ -81,7 +80,7 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    fn standing(&self, node: NodeId) -> Standing {
+    pub fn standing(&self, node: NodeId) -> Standing {
         self.standings.get(&node).copied().unwrap_or_default()
     }
 
@@ -97,9 +96,10 @@ impl Fleet {
         }
     }
 
-    /// Adds to the room of each substitute that `group` has.
+    /// Adds to the room of each substitute that `group` has. A plain one has none.
     pub fn credit_substitutes(&mut self, group: &Group, copies: i64) {
-        for learner in group.learners.iter().filter(|it| !group.home.contains(&it.node)) {
+        let is_substitute = |it: &&Learner| !group.is_plain() && !group.home.contains(&it.node);
+        for learner in group.learners.iter().filter(is_substitute) {
             self.standings.entry(learner.node).and_modify(|it| it.spare_copies += copies);
         }
     }
@@ -133,7 +133,7 @@ impl Fleet {
     }
 
     /// A member that has been removed is in none.
-    fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
+    pub fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
         let [one, other] = [one, other].map(|node| Some(self.standings.get(&node)?.domain));
         one.is_some() && one == other
     }
@@ -224,9 +224,8 @@ impl Draft<'_> {
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
-    /// third the primary, and all three copies stay. So is a slow path. A node that has lagged
-    /// lately may well lag again, so it does not take the lead back from another. Where no
-    /// member suits every gateway, they take turns.
+    /// third the primary, and all three copies stay. So is a slow path. Where no member suits every
+    /// gateway, they take turns.
     fn choose_primary(&mut self) {
         let heeds_gateways = !self.can_shed_the_sick();
         let cost = |&(_, node): &(usize, NodeId)| {
@@ -234,16 +233,15 @@ impl Draft<'_> {
             let cuts = others().filter(|&to| !self.fleet.reaches(node, to)).count();
             let is_cut_off = cuts > 0 && cuts == others().count();
             let turn = self.doubts.passed_over.iter().position(|other| *other == node);
-            let Standing { shunned_by, waits_to_lead, .. } = self.fleet.standing(node);
+            let shunned_by = self.fleet.standing(node).shunned_by;
             let (turn, shunned_by) = if heeds_gateways { (turn, shunned_by) } else { (None, 0) };
             let grade = self.grade(node);
-            let is_too_soon = waits_to_lead && node != self.group.primary();
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
             let slow_paths = self.fleet.slow_paths(node, &self.group.acting);
             let doubt = (!self.is_sound(node), self.doubts.is_behind(node));
             let gives_way = self.doubts.must_lead.is_some_and(|other| other != node);
             let waits = (gives_way, is_cut_off, self.is_slow(node), turn);
-            (doubt, waits, cuts, shunned_by, grade, slow_paths, is_too_soon, rank)
+            (doubt, waits, cuts, shunned_by, grade, slow_paths, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {

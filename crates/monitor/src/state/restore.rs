@@ -196,9 +196,7 @@ impl State {
         let formats = inventories.iter().map(|it| it.format);
         self.change_settings(|settings| settings.format = formats.fold(settings.format, Ord::max));
         self.note_rewrite(Rewrite::Restored(backup));
-        Vec::from_iter(self.map.leaves.open())
-            .into_iter()
-            .for_each(|id| self.set_lagging(id, false));
+        self.cancel_leaves();
         if !missing.is_empty() {
             self.give_up_writes();
         }

@@ -19,7 +19,7 @@ use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::Replica;
 use crate::context::Context;
-use crate::tails;
+use crate::{comeback, tails};
 
 /// How long the log may stand still before we ask whether we have missed something.
 const ASK_AFTER: Duration = Duration::from_millis(250);
@@ -41,6 +41,14 @@ pub(super) struct Follower {
     gap: Gap,
     /// When the tail last moved, or we last asked the primary something.
     quiet_since: Time,
+    consent: Consent,
+}
+
+/// Whether the primary would have this node [back](crate::comeback) from its leave.
+#[derive(Clone, Copy, PartialEq)]
+enum Consent {
+    Lacking { next_prompt: Time },
+    Given,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,6 +91,7 @@ impl Follower {
             owes_ack: false,
             gap: Gap::None,
             quiet_since: now,
+            consent: Consent::Lacking { next_prompt: now },
         }
     }
 
@@ -143,8 +152,21 @@ impl Follower {
                 (self.stage, self.feed) = (Stage::Released, feed);
                 replica.work.abandon();
             }
+            Lead::Consent { feed } if feed == self.feed => {
+                self.consent = Consent::Given;
+                cx.comeback.stir(cx.now);
+            }
             _ => {}
         }
+    }
+
+    pub fn seek_consent(&mut self, cx: &mut Context, replica: &Replica) -> bool {
+        if matches!(self.consent, Consent::Lacking { next_prompt } if cx.now >= next_prompt) {
+            self.consent = Consent::Lacking { next_prompt: cx.now + comeback::ASK_AGAIN };
+            replica.tell_primary(cx, Follow::Prompt);
+        }
+        let is_complete = matches!(self.stage, Stage::Complete(_)) && replica.is_complete(cx);
+        self.consent == Consent::Given && is_complete
     }
 
     fn adopt(&mut self, cx: &mut Context, replica: &mut Replica, keep: u64) {

@@ -69,6 +69,7 @@ impl Group {
             let acting = cx.layout(self.replica.id).acting.clone();
             let returned = acting.into_iter().filter(|node| !self.replica.acting.contains(node));
             returned.for_each(|node| cx.quotas.note_return(node));
+            cx.comeback.stir(cx.now);
             self.end_interval(cx);
             self.replica.enter_interval(cx);
             self.role = Role::new(cx, &self.replica);
@@ -260,6 +261,19 @@ impl Group {
     pub fn left_to_reclaim(&self, cx: &Context) -> Option<Vec<VolumeId>> {
         let Role::Primary(primary) = &self.role else { return None };
         Some(primary.reclaimer.left_over(cx)?.iter().copied().collect())
+    }
+
+    /// Whether the primary has consented to have this node back, in the map's interval. If not, it is asked.
+    pub fn seek_consent(&mut self, cx: &mut Context) -> bool {
+        assert_eq!(self.replica.interval, cx.layout(self.replica.id).interval);
+        let Role::Follower(follower) = &mut self.role else { return false };
+        follower.seek_consent(cx, &self.replica)
+    }
+
+    /// The node on leave that commits wait for, if this node is the primary and has consented to that.
+    #[expect(dead_code, reason = "the leader still asks for every leave")]
+    pub fn consented_to(&self, cx: &Context) -> Option<NodeId> {
+        self.nominee().filter(|node| cx.layout(self.replica.id).out() == Some(*node))
     }
 
     fn nominee(&self) -> Option<NodeId> {

@@ -41,6 +41,10 @@ impl Groups {
         self.all.get(&id).map(|slot| &*slot.group)
     }
 
+    pub fn get_mut(&mut self, id: GroupId) -> Option<&mut Group> {
+        self.all.get_mut(&id).map(|slot| &mut *slot.group)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
         self.all.values().map(|slot| &*slot.group)
     }
@@ -83,12 +87,15 @@ impl Groups {
         }
     }
 
-    /// Whether `node` is alive decides whom a primary waits for and feeds.
+    /// The groups held here that inform `node`.
+    pub fn shared_with(&self, map: &Map, node: NodeId) -> impl Iterator<Item = GroupId> {
+        map.groups_of(node).iter().copied().filter(|id| self.all.contains_key(id))
+    }
+
+    /// Whether `node` is alive decides whom a primary waits for and feeds, and its leave who acts.
     pub fn review_node(&mut self, cx: &mut Context, node: NodeId) {
-        for (id, slot) in &mut self.all {
-            if cx.layout(*id).informs(node) {
-                slot.stir(&mut self.stirred).follow_map(cx);
-            }
+        for id in Vec::from_iter(self.shared_with(cx.map(), node)) {
+            self.stir(id).into_iter().for_each(|group| group.follow_map(cx));
         }
     }
 

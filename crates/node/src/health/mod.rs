@@ -32,6 +32,8 @@ const FAILED_READ: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub(crate) struct Health {
+    /// The leave from which the leader has last said that the node may return.
+    released_from: ballast_map::Epoch,
     /// For acknowledgements from other nodes.
     acks: Waits,
     /// The groups that may be owed one.
@@ -48,6 +50,15 @@ pub(crate) struct Health {
 }
 
 impl Health {
+    pub fn release(&mut self, touched: ballast_map::Epoch) {
+        self.released_from = self.released_from.max(touched);
+    }
+
+    /// Whether the node keeps up, having last been put on leave in the epoch `touched`.
+    pub fn may_return(&self, touched: ballast_map::Epoch) -> bool {
+        self.released_from == touched
+    }
+
     pub fn io_started(&mut self, now: Time, io: &Io, is_saturated: bool) {
         if self.disk.started(now, io, self.probe.is_its_own(io)) {
             self.own.begin(now);

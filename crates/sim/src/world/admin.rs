@@ -67,9 +67,10 @@ impl Cluster {
         self.order(Order::Node { name: name_of(node), order });
     }
 
-    /// Whichever monitor leads has the node lag until further notice, or takes it back.
+    /// Whichever monitor leads has the node lag until further notice; or it comes back, however ill.
     pub fn order_lag(&mut self, node: NodeId, is_lagging: bool) {
-        self.ledger.ordered_to_lag.extend(is_lagging.then_some(node));
+        self.ledger.ordered_to_lag.insert(node, is_lagging);
+        self.give(node, Input::Lag(node, is_lagging));
         let verb = if is_lagging { "to lag" } else { "back" };
         self.trace.note(self.now, format_args!("order node {node} {verb}"));
         for monitor in self.monitors().collect::<Vec<_>>() {

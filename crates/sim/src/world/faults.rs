@@ -64,7 +64,8 @@ impl Cluster {
                 );
                 let config = process.seat.apply_to(spec.node_config(id, monitors, dice));
                 let config = ballast_node::Config { marker, ..config };
-                *machine = Some(Box::new(Node::new(config, store)));
+                let node = machine.insert(Box::new(Node::new(config, store)));
+                node.order_lag(self.ledger.ordered_to_lag.get(&id) == Some(&true));
             }
             (Role::Monitor { machine, stored, .. }, Peer::Monitor(id), _) => {
                 let config = spec.monitor_config(id, monitors, dice);

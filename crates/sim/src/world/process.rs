@@ -162,6 +162,9 @@ impl Role {
             (Self::Node { machine, .. }, Input::Io(id, result)) => {
                 machine.as_mut()?.handle_io(now, id, result);
             }
+            (Self::Node { machine, .. }, Input::Lag(_, is_lagging)) => {
+                machine.as_mut()?.order_lag(is_lagging)
+            }
             (Self::Node { machine, .. }, Input::Leave) => machine.as_mut()?.leave(now),
             (Self::Node { machine, .. }, Input::StopCleanly) => machine.as_mut()?.stop_cleanly(),
             (Self::Monitor { machine, .. }, Input::Saved) => machine.as_mut()?.handle_saved(now),

@@ -135,6 +135,11 @@ impl Doubts {
         Self { former, dropped_stale, slow, passed_over, last_hopes, ..Self::default() }
     }
 
+    /// Whether nothing is held against any member. A former one may be remembered.
+    pub fn are_none(&self) -> bool {
+        self.slow.is_empty() && self.passed_over.is_empty() && *self == self.settled()
+    }
+
     /// The former member, if it may hold writes that no member of `acting` does.
     pub fn needed_former(&self, acting: &Members) -> Option<NodeId> {
         let has_no_witness = acting.iter().all(|node| self.unproved.contains(node));

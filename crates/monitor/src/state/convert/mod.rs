@@ -47,6 +47,7 @@ fn carry(old: &format7::State, new: &mut State) {
     Arc::make_mut(&mut new.map).settings.restores = old.map.epoch.0 / OLD_LEAP;
     bars::carry(old, new);
     new.adopt_old_labels();
+    new.nodes.values_mut().for_each(|node| node.lagged_long = false);
     // Nothing would end a migration's sharing any more.
     for (id, _) in old.catalogue.volumes.iter().filter(|(_, it)| it.migration.is_some()) {
         new.volume_mut(ballast_map::VolumeId(id.0)).shared_since = None;

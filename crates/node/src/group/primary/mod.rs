@@ -31,6 +31,7 @@ mod stall;
 mod straggler;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ballast_map::{Members, NodeId};
 use ballast_wire::control::GroupStatus;
@@ -47,6 +48,9 @@ use self::stall::Standstill;
 use super::Replica;
 use crate::context::Context;
 
+/// How long a group may take no writes, in an interval that a leave began, before the monitor is told.
+const UNREPORTED_FOR: Duration = Duration::from_secs(1);
+
 pub(super) struct Primary {
     peering: Peering,
     /// Members whose copies are old or incomplete. Nothing commits while there is one.
@@ -60,6 +64,8 @@ pub(super) struct Primary {
     /// One for each entry of this interval in the tail.
     in_flight: VecDeque<InFlight>,
     status: Option<GroupStatus>,
+    /// Whether the monitor has been told any status in this interval.
+    has_told: bool,
     /// How many members were down when the status was last told, if that held the group up.
     told_down: usize,
     stall: Option<Standstill>,
@@ -78,6 +84,7 @@ impl Primary {
             acceptances: Acceptances::default(),
             in_flight: VecDeque::new(),
             status: None,
+            has_told: false,
             told_down: 0,
             stall: None,
         }
@@ -112,6 +119,7 @@ impl Primary {
             }
             Follow::Full => {}
             Follow::Quit { feed } => self.learners.handle_quit(cx.now, from, feed),
+            Follow::Prompt => self.learners.handle_prompt(cx, replica, from),
             Follow::Stray => self.handle_stray(cx, replica, from),
         }
     }
@@ -201,16 +209,27 @@ impl Primary {
             has_damage: active && self.has_damage(replica),
             spare: if is_sound { cx.layout(replica.id).former_holders.clone() } else { Vec::new() },
         };
-        let is_news = match &self.status {
-            Some(told) => *told != status || self.told_down != down,
-            None => {
-                let has_request = status.held_up || status.wants_interval;
-                active || has_request || !status.stale.is_empty() || !status.copying.is_empty()
-            }
+        let has_trouble =
+            status.wants_interval || !status.stale.is_empty() || !status.copying.is_empty();
+        let is_news = if self.has_told {
+            self.status.as_ref() != Some(&status) || self.told_down != down
+        } else if replica.interval == cx.layout(replica.id).planned_interval() {
+            has_trouble || active || held_up
+        } else {
+            // A leave began it, and the monitor takes the group to be as it was.
+            let is_stuck = !active && cx.now - self.peering.began >= UNREPORTED_FOR;
+            has_trouble
+                || is_stuck
+                || needs_mending
+                || status.has_damage
+                || !status.spare.is_empty()
         };
         if is_news {
             cx.news.statuses.push(status.clone());
-            (self.status, self.told_down) = (Some(status), down);
+            (self.has_told, self.told_down) = (true, down);
+        }
+        if is_news || active && !self.has_told {
+            self.status = Some(status);
         }
     }
 }

@@ -38,7 +38,7 @@ pub(super) struct Peering {
     reports: Vec<(NodeId, Report)>,
     /// From the learners, which are asked only while there is no witness.
     testimony: Vec<(NodeId, Report)>,
-    began: Time,
+    pub began: Time,
     asked: Time,
 }
 

@@ -3,10 +3,13 @@
 //! A learner that is wanted and current *joins*: commits wait for it as for a member. Once it holds
 //! all that was in the tail at that moment, we ask. Until then we let it go if it is late. Afterwards
 //! we never do, since we cannot know when the monitor acts: we wait for it until the interval ends.
+//!
+//! The member that is out on leave joins in the same way, once it has said that it keeps up. For that one
+//! we ask nobody, and send it our consent instead. It [comes back](crate::comeback) by itself.
 
 use std::time::Duration;
 
-use ballast_map::{COPIES, Incarnation, Members, NodeId, Time};
+use ballast_map::{COPIES, Incarnation, Learner, Members, NodeId, Time};
 use ballast_wire::control::Promotion;
 use ballast_wire::replica::{Ack, FeedId, Lead};
 
@@ -41,6 +44,8 @@ pub(super) struct Learners {
     next_patience: Duration,
     /// How long the slowest backup last took to acknowledge an entry.
     members_take: Duration,
+    /// The member that is out on leave, if it has said that it keeps up.
+    returning: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,6 +104,19 @@ impl Learners {
         }
     }
 
+    /// Said again, it shows that our consent has been lost.
+    pub fn handle_prompt(&mut self, cx: &mut Context, replica: &Replica, from: NodeId) {
+        if cx.layout(replica.id).out() != Some(from) {
+            return;
+        }
+        self.returning = Some(from);
+        if let Stage::Asked { feed, .. } = self.stage
+            && self.nominee() == Some(from)
+        {
+            self.ask(cx, replica, feed);
+        }
+    }
+
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         let awaited = self.awaited().map(|stream| stream.node);
@@ -153,7 +171,7 @@ impl Learners {
         }
         match self.stage {
             Stage::Joining { feed, through, until } => {
-                match self.feed(feed).filter(|feed| may_join(cx, replica, feed)) {
+                match self.feed(feed).filter(|feed| self.may_join(cx, replica, feed)) {
                     Some(joiner) if joiner.stream.durable >= through => self.ask(cx, replica, feed),
                     Some(_) if cx.now < until => {}
                     _ => self.let_joiner_go(cx, replica),
@@ -166,7 +184,7 @@ impl Learners {
 
     fn pick_joiner(&mut self, cx: &mut Context, replica: &Replica) {
         let log = replica.log(cx);
-        let ready = self.feeds.iter().filter(|feed| may_join(cx, replica, feed));
+        let ready = self.feeds.iter().filter(|feed| self.may_join(cx, replica, feed));
         let Some(best) = ready.max_by_key(|feed| feed.stream.durable) else {
             self.ready_since = None;
             return;
@@ -201,6 +219,9 @@ impl Learners {
             Some(feed.node()),
             "commits wait for a nominee"
         );
+        if self.returning == Some(feed.node()) {
+            return replica.lead(cx, feed.node(), Lead::Consent { feed: id });
+        }
         cx.news.promotions.push(Promotion {
             group: replica.id,
             interval: replica.interval,
@@ -209,16 +230,20 @@ impl Learners {
             bytes_copied: feed.bytes_copied,
         });
     }
-}
 
-/// A stale member is always wanted. Without a monitor to answer, a promotion would only give the
-/// group one more way to stall.
-fn may_join(cx: &Context, replica: &Replica, feed: &Feed) -> bool {
-    feed.state == State::Complete
-        && !feed.is_replaying()
-        && cx.layout(replica.id).learner(feed.node()).is_none_or(|learner| learner.wanted)
-        && cx.feed.term().is_some()
-        && !is_kept_out(cx, replica, feed)
+    fn wants(&self, learner: Learner) -> bool {
+        learner.wanted || self.returning == Some(learner.node)
+    }
+
+    /// A stale member is always wanted. Without a monitor to answer, a promotion would only give the
+    /// group one more way to stall.
+    fn may_join(&self, cx: &Context, replica: &Replica, feed: &Feed) -> bool {
+        feed.state == State::Complete
+            && !feed.is_replaying()
+            && cx.layout(replica.id).learner(feed.node()).is_none_or(|it| self.wants(it))
+            && cx.feed.term().is_some()
+            && !is_kept_out(cx, replica, feed)
+    }
 }
 
 /// Whether a complete learner must wait for [writers](crate::writers), whose proofs it would not get.
@@ -274,7 +299,9 @@ impl Primary {
             return Vec::new();
         }
         let learners = cx.layout(replica.id).learners.iter();
-        let learners = learners.filter(|it| it.wanted || replica.is_active(cx)).map(|it| it.node);
+        let learners = learners
+            .filter(|it| self.learners.wants(**it) || replica.is_active(cx))
+            .map(|it| it.node);
         let alive = learners.chain(self.stale.clone()).filter(|node| cx.map().is_alive(*node));
         alive.map(|node| (node, cx.map().nodes[&node].incarnation)).collect()
     }

@@ -80,8 +80,9 @@ impl Primary {
         key: ChunkKey,
         op: &Op,
     ) -> Result<(), Obstacle> {
-        let mut absent = cx.layout(replica.id).home.clone();
         let map = cx.feed.map();
+        let layout = &map.groups[replica.id.0 as usize];
+        let mut absent = layout.home.clone();
         // The groups that a node has caught up with must leave it room for the others.
         absent.retain(|it| !replica.acting.contains(it) || cx.absences.has(*it));
         absent.retain(|it| map.state_of(*it) != NodeState::Lost);
@@ -90,7 +91,11 @@ impl Primary {
             return self.find_room(cx, replica, key, op);
         }
         let share = |node| left_of_stored_share(map, &cx.store, cx.id, node);
-        match absent.iter().map(|node| cx.quotas.check(cx.now, *node, || share(*node))).max() {
+        match absent
+            .iter()
+            .map(|node| cx.quotas.check(cx.now, layout, *node, || share(*node)))
+            .max()
+        {
             Some(Verdict::Full) => return Err(Obstacle::NoSpace),
             Some(Verdict::Wait) => return Err(Obstacle::Wait),
             Some(Verdict::Room) | None => self.find_room(cx, replica, key, op)?,
