@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Change, GroupId, NodeId, NodeState, Peer};
+use ballast_map::{COPIES, Change, Group, GroupId, NodeId, NodeState, Peer};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::homes::FULLEST;
@@ -32,6 +32,11 @@ pub(super) struct Restless(Option<BTreeSet<GroupId>>);
 impl KeptFleet {
     pub fn keep(&mut self, fleet: Fleet) {
         *self = Self { fleet: Some(fleet), is_room_outdated: false };
+    }
+
+    /// `group` has just been pinned, without being planned.
+    pub fn note_pin(&mut self, group: &Group) {
+        self.fleet.iter_mut().for_each(|fleet| fleet.credit_substitutes(group, -1));
     }
 
     /// `command` is about to be executed.

@@ -83,6 +83,7 @@ impl State {
             if pin(&mut group, &mut self.doubts[id.0 as usize]) {
                 group.interval = self.step.epoch;
             }
+            self.fleet.note_pin(&group);
             self.change(Change::Group(id, group));
         }
     }

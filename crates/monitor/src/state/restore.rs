@@ -515,7 +515,8 @@ mod tests {
         for (at, acting) in [[node, one], [one, other]].into_iter().enumerate() {
             let acting = Members::from_iter(acting);
             state.doubts[at].stale = acting.clone();
-            let group = Group { acting, ..state.map.groups[at].clone() };
+            let mut group = Group { acting, ..state.map.groups[at].clone() };
+            group.pin();
             state.change(Change::Group(GroupId(at.try_into().unwrap()), group));
         }
         state.doubts[1].dropped_stale = Some(node);
