@@ -16,8 +16,8 @@ use crate::Node;
 /// How long the slowest groups are waited for, once half have consented. If it ran from the start, a
 /// node that is slow to return would have the monitors plan each of its groups.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// A prompt, a consent or a [`Back`] may be lost.
-pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// A [`Back`] may be lost.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
 
 /// How far the node has come in ending its leave.
 #[derive(Default)]

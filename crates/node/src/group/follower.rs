@@ -19,7 +19,7 @@ use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::Replica;
 use crate::context::Context;
-use crate::{comeback, tails};
+use crate::tails;
 
 /// How long the log may stand still before we ask whether we have missed something.
 const ASK_AFTER: Duration = Duration::from_millis(250);
@@ -162,7 +162,7 @@ impl Follower {
 
     pub fn seek_consent(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         if matches!(self.consent, Consent::Lacking { next_prompt } if cx.now >= next_prompt) {
-            self.consent = Consent::Lacking { next_prompt: cx.now + comeback::ASK_AGAIN };
+            self.consent = Consent::Lacking { next_prompt: cx.now + ASK_AFTER };
             replica.tell_primary(cx, Follow::Prompt);
         }
         let is_complete = matches!(self.stage, Stage::Complete(_)) && replica.is_complete(cx);

@@ -177,6 +177,7 @@ impl Learners {
                     _ => self.let_joiner_go(cx, replica),
                 }
             }
+            Stage::Asked { .. } if self.nominee() == self.returning => {}
             Stage::Asked { feed, at } if cx.now - at >= ASK_AGAIN => self.ask(cx, replica, feed),
             Stage::Free { .. } | Stage::Asked { .. } => {}
         }
