@@ -41,10 +41,12 @@ pub enum Change {
     DeleteVolume(VolumeId),
     /// The cluster has new settings.
     Settings(Settings),
-    /// The node goes on leave, or stays on it. Each plain group that it is a member of begins an interval.
+    /// The node goes on leave, or has stalled again while it was coming back.
     Leave(NodeId),
-    /// Its leave is over, and those groups begin another.
+    /// Its leave is over.
     Back(NodeId),
+    /// It is now one of the [unsteady](crate::Leaves::unsteady), or no longer.
+    Unsteady(NodeId, bool),
     /// The next round of merging and freeing layers, in place of the last.
     Reclaim(Reclaim),
     /// The volume is new, or its layers have changed. That is not in the map, but it moves the epoch
@@ -118,6 +120,7 @@ impl Map {
             }
             Change::Leave(id) => self.open_leave(*id),
             Change::Back(id) => self.close_leave(*id),
+            Change::Unsteady(id, is_unsteady) => self.set_unsteady(*id, *is_unsteady),
             Change::Gateway(id, incarnation) => {
                 self.gateways.remove(id);
                 self.gateways.extend(incarnation.map(|incarnation| (*id, incarnation)));

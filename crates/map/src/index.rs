@@ -73,7 +73,9 @@ impl Map {
     pub fn changed_by<'a>(&'a self, change: &'a Change) -> &'a [GroupId] {
         match change {
             Change::Group(id, _) => std::slice::from_ref(id),
-            Change::Leave(node) | Change::Back(node) => self.groups_of(*node),
+            Change::Leave(node) | Change::Back(node) | Change::Unsteady(node, _) => {
+                self.groups_of(*node)
+            }
             _ => &[],
         }
     }

@@ -8,10 +8,11 @@
 //! newest, so it never takes the place of the member that is out. To close one can, so the monitors
 //! first [pin](Group::pin) each group whose primary has not consented to have the node back.
 //!
-//! A [`Group`] always shows its derived roles, and nothing outside this file reads the lineup. But it
-//! is stored, sent and signed as it was planned, so a leave changes none of those bytes.
+//! A [`Group`] always shows its derived roles, and nothing outside this file reads the lineup. A fact
+//! begins an interval only where it changes them, or is about the member that is out. So a group's
+//! interval depends on every fact in turn, and none may be skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,7 @@ use crate::{COPIES, Epoch, Group, Learner, Map, Members, NodeId};
 pub struct Leaves {
     left: BTreeMap<NodeId, Epoch>,
     touched: BTreeMap<NodeId, Epoch>,
+    unsteady: BTreeSet<NodeId>,
 }
 
 /// A plain group's members and interval, as they were planned. Any other group has the default.
@@ -47,7 +49,13 @@ impl Leaves {
         self.left.keys().copied()
     }
 
+    /// The nodes that have lately had one leave after another, and lead only where no other can.
+    pub fn unsteady(&self) -> &BTreeSet<NodeId> {
+        &self.unsteady
+    }
+
     pub(crate) fn forget(&mut self, node: NodeId) {
+        self.unsteady.remove(&node);
         self.touched.remove(&node);
     }
 }
@@ -88,29 +96,27 @@ impl Group {
         self
     }
 
-    /// Gives a plain group the roles and the interval that follow from `leaves`.
-    pub fn derive(&mut self, leaves: &Leaves) {
-        if self.is_plain() {
-            let touched = self.lineup.members.iter().map(|node| leaves.touched(*node));
-            self.interval = touched.fold(self.lineup.interval, Ord::max);
-            self.cast(leaves);
+    /// Gives a plain group the roles that follow from `leaves`. Says whether its acting set has changed.
+    pub fn derive(&mut self, leaves: &Leaves) -> bool {
+        if !self.is_plain() {
+            return false;
         }
-    }
-
-    fn cast(&mut self, leaves: &Leaves) {
+        let before = self.acting.clone();
         let Self { home, acting, learners, lineup: Lineup { members, .. }, .. } = self;
         // Leaves of one epoch are told apart by something that no later fact changes.
         let ages = members.iter().filter_map(|&node| Some((leaves.left(node)?, node)));
         let out = ages.min().map(|(_, node)| node).filter(|_| members.is_full());
         *acting = members.iter().copied().filter(|node| Some(*node) != out).collect();
         let rank = |node| home.iter().position(|it| *it == node).unwrap_or(COPIES);
-        let cost = |at: &usize| (leaves.left(acting[*at]).is_some(), rank(acting[*at]));
-        if let Some(primary) = (0..acting.len()).min_by_key(cost) {
+        let cost =
+            |node| (leaves.left(node).is_some(), leaves.unsteady.contains(&node), rank(node));
+        if let Some(primary) = (0..acting.len()).min_by_key(|at| cost(acting[*at])) {
             acting[..=primary].rotate_right(1);
         }
         let others = learners.iter().map(|it| it.node).filter(|node| !members.contains(node));
         let learner = |node| Learner { node, wanted: leaves.left(node).is_none() };
         *learners = out.into_iter().chain(others).take(COPIES).map(learner).collect();
+        *acting != before
     }
 }
 
@@ -131,23 +137,30 @@ impl Map {
         self.touch(node);
     }
 
-    /// Does what [`Group::derive`] would, knowing that no other node has been touched later.
+    pub(crate) fn set_unsteady(&mut self, node: NodeId, is_unsteady: bool) {
+        self.leaves.unsteady.remove(&node);
+        self.leaves.unsteady.extend(is_unsteady.then_some(node));
+        self.derive_groups_of(node);
+    }
+
     fn touch(&mut self, node: NodeId) {
         self.leaves.touched.insert(node, self.epoch);
+        self.derive_groups_of(node);
+    }
+
+    /// Only a new interval frees a primary that has consented to have the node back.
+    fn derive_groups_of(&mut self, node: NodeId) {
         for id in self.index.of(&self.groups, node) {
             let group = &mut self.groups[id.0 as usize];
-            if group.lineup.members.contains(&node) {
+            if group.derive(&self.leaves) || group.out() == Some(node) {
                 group.interval = self.epoch;
-            }
-            if group.is_plain() {
-                group.cast(&self.leaves);
             }
         }
     }
 
     /// Follows a new table of groups. The index is built now, so that no leave has to wait for it.
     pub(crate) fn derive_all(&mut self) {
-        self.groups.iter_mut().for_each(|group| group.derive(&self.leaves));
+        self.groups.iter_mut().for_each(|group| _ = group.derive(&self.leaves));
         self.index.rebuild(&self.groups);
     }
 

@@ -123,7 +123,7 @@ pub struct Group {
     /// are asked for it, and keep it until three members have no damage to mend.
     pub former_holders: Vec<NodeId>,
     /// The epoch at which `acting` last changed, a member restarted, a promotion was answered, or
-    /// a member of a plain group went on leave or came back.
+    /// the leave of the member that is out was renewed.
     pub interval: Epoch,
     /// It is down to one good copy, which can be copied now. That goes before other repair.
     pub emergency: bool,
@@ -131,8 +131,8 @@ pub struct Group {
     pub lineup: Lineup,
 }
 
-/// A group as it was planned, and whether it is plain. Nearly every group is at home, and saying so in
-/// a byte almost halves the map.
+/// A group as it was planned, and if it is plain, how much later its present interval began. Nearly every
+/// group is at home, and saying so in a byte almost halves the map.
 #[derive(Serialize, Deserialize)]
 struct PackedGroup(
     Members,
@@ -141,28 +141,29 @@ struct PackedGroup(
     Vec<NodeId>,
     Epoch,
     bool,
-    #[serde(default)] bool,
+    #[serde(default)] Option<u64>,
 );
 
 impl From<Group> for PackedGroup {
     fn from(group: Group) -> Self {
-        let is_plain = group.is_plain();
+        let later = group.is_plain().then(|| group.interval.0 - group.planned_interval().0);
         let Group { home, acting, learners, former_holders, interval, emergency, lineup: _ } =
             group.into_planned();
         let acting = (acting != home).then_some(acting);
-        Self(home, acting, learners, former_holders, interval, emergency, is_plain)
+        Self(home, acting, learners, former_holders, interval, emergency, later)
     }
 }
 
 impl From<PackedGroup> for Group {
     fn from(packed: PackedGroup) -> Self {
-        let PackedGroup(home, acting, learners, former_holders, interval, emergency, is_plain) =
+        let PackedGroup(home, acting, learners, former_holders, interval, emergency, later) =
             packed;
         let (acting, lineup) = (acting.unwrap_or_else(|| home.clone()), Lineup::default());
         let mut group =
             Self { home, acting, learners, former_holders, interval, emergency, lineup };
-        if is_plain {
+        if let Some(later) = later {
             group.make_plain();
+            group.interval = Epoch(interval.0.saturating_add(later));
         }
         group
     }

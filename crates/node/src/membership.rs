@@ -65,9 +65,10 @@ impl Node {
     fn review(&mut self, change: &Change) {
         match change {
             Change::Group(id, _) => self.review_group(*id),
-            Change::Node(node, _) | Change::Leave(node) | Change::Back(node) => {
-                self.groups.review_node(&mut self.cx, *node)
-            }
+            Change::Node(node, _)
+            | Change::Leave(node)
+            | Change::Back(node)
+            | Change::Unsteady(node, _) => self.groups.review_node(&mut self.cx, *node),
             Change::DeleteVolume(_) => self.cx.upkeep.note_deleted(),
             Change::Gateway(..) => self.cx.upkeep.note_gateway(self.cx.now),
             _ => {}

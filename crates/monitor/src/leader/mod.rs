@@ -544,6 +544,7 @@ impl Leader {
         }
         if has_ticked {
             self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
+            commands.extend(world.state.steadied(world.unix_ms).next().map(|_| Command::Calm));
             commands.extend(self.long_lags.decide(world.now, world.state));
             self.groups.decide(commands);
             self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);

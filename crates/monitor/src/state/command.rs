@@ -32,6 +32,8 @@ pub enum Command {
     /// No node goes on leave while isolation is off.
     Leave(NodeId, Leave),
     Back(NodeId, Back),
+    /// Some unsteady node has kept up for long enough to lead again.
+    Calm,
     /// These nodes have lagged for seconds without a break, so no group should count on them.
     LongLag(Vec<NodeId>),
     /// From the group's primary. Counts only in that interval.

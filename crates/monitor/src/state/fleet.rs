@@ -45,6 +45,7 @@ impl KeptFleet {
             Command::Node(.., NodeCommand::Progress(_)) => self.is_room_outdated = true,
             Command::Leave(..)
             | Command::Back(..)
+            | Command::Calm
             | Command::LongLag(_)
             | Command::Group(..)
             | Command::Deposit(_)
@@ -103,6 +104,7 @@ impl State {
         if let Some(fleet) = &mut self.fleet.fleet {
             let standing = fleet.standings.get_mut(&id).expect("the fleet has every node");
             standing.lagging = self.map.is_lagging(id);
+            standing.is_unsteady = self.map.leaves.unsteady().contains(&id);
             standing.lagged_long = self.nodes[&id].lagged_long;
         }
     }
@@ -134,6 +136,7 @@ impl State {
             let standing = Standing {
                 fitness: fitness(node, isolated.contains(&id)),
                 lagging: self.map.is_lagging(id),
+                is_unsteady: self.map.leaves.unsteady().contains(&id),
                 lagged_long: node.lagged_long,
                 domain,
                 label,

@@ -108,7 +108,10 @@ impl State {
             group.interval = self.step.epoch;
         }
         if may_be_plain(&group, &doubts, fleet) {
-            self.make_plain(&mut group);
+            group.make_plain();
+            if group.clone().derive(&self.map.leaves) {
+                group.interval = self.step.epoch;
+            }
         } else {
             self.restless.note(id);
         }
@@ -117,17 +120,6 @@ impl State {
             assert_interval_follows(&self.map.groups[id.0 as usize], &group, self.step.epoch);
             self.change(Change::Group(id, group));
         }
-    }
-
-    /// Its members may have had leaves since its interval began, and it must not seem to have followed them.
-    fn make_plain(&self, group: &mut Group) {
-        let mut derived = group.clone();
-        derived.make_plain();
-        derived.derive(&self.map.leaves);
-        if (derived.interval, &derived.acting) != (group.interval, &group.acting) {
-            group.interval = self.step.epoch;
-        }
-        group.make_plain();
     }
 
     /// Whoever the planned `group` has no more place for may still hold a copy.

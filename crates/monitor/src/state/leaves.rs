@@ -55,14 +55,31 @@ impl State {
         }
     }
 
+    /// The unsteady nodes that have kept up for long enough to lead again.
+    pub fn steadied(&self, unix_ms: u64) -> impl Iterator<Item = NodeId> {
+        let unsteady = self.map.leaves.unsteady().iter().copied();
+        unsteady.filter(move |node| !self.has_lagged_lately(*node, unix_ms))
+    }
+
+    pub(super) fn calm(&mut self) {
+        for id in Vec::from_iter(self.steadied(self.step.unix_ms)) {
+            self.change(Change::Unsteady(id, false));
+            self.note_leave(id);
+        }
+    }
+
     fn open_leave(&mut self, id: NodeId) {
+        let unix_ms = self.step.unix_ms;
+        let is_unsteady = self.has_lagged_lately(id, unix_ms);
         if !self.map.is_lagging(id) {
-            let unix_ms = self.step.unix_ms;
             let node = self.node_mut(id);
             node.times_lagging = node.times_lagging.saturating_add(1);
             node.lagging_since_ms = unix_ms;
         }
         self.change(Change::Leave(id));
+        if is_unsteady && !self.map.leaves.unsteady().contains(&id) {
+            self.change(Change::Unsteady(id, true));
+        }
         self.note_leave(id);
     }
 

@@ -222,7 +222,7 @@ impl State {
     /// Whether the node lags at `unix_ms`, or did within the last few seconds.
     pub fn has_lagged_lately(&self, id: NodeId, unix_ms: u64) -> bool {
         let is_recent = |node: &Node| {
-            node.times_lagging > 0 && unix_ms.saturating_sub(node.kept_up_since_ms) < LATELY_MS
+            node.times_lagging > 0 && unix_ms.abs_diff(node.kept_up_since_ms) < LATELY_MS
         };
         self.map.is_lagging(id) || self.nodes.get(&id).is_some_and(is_recent)
     }

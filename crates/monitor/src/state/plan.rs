@@ -53,6 +53,7 @@ const BEST: Grade = Grade::Prompt(Fitness::Good);
 pub struct Standing {
     pub fitness: Fitness,
     pub lagging: bool,
+    pub is_unsteady: bool,
     pub lagged_long: bool,
     pub domain: u32,
     /// The domain that its own file names, which its machine may have overruled.
@@ -224,8 +225,8 @@ impl Draft<'_> {
     }
 
     /// Only the primary must reach the others, so a cut between two members is cured by making the
-    /// third the primary, and all three copies stay. So is a slow path. Where no member suits every
-    /// gateway, they take turns.
+    /// third the primary, and all three copies stay. So is a slow path. An unsteady node may well
+    /// lag again, so another leads. Where no member suits every gateway, they take turns.
     fn choose_primary(&mut self) {
         let heeds_gateways = !self.can_shed_the_sick();
         let cost = |&(_, node): &(usize, NodeId)| {
@@ -233,7 +234,7 @@ impl Draft<'_> {
             let cuts = others().filter(|&to| !self.fleet.reaches(node, to)).count();
             let is_cut_off = cuts > 0 && cuts == others().count();
             let turn = self.doubts.passed_over.iter().position(|other| *other == node);
-            let shunned_by = self.fleet.standing(node).shunned_by;
+            let Standing { shunned_by, is_unsteady, .. } = self.fleet.standing(node);
             let (turn, shunned_by) = if heeds_gateways { (turn, shunned_by) } else { (None, 0) };
             let grade = self.grade(node);
             let rank = self.group.home.iter().position(|home| *home == node).unwrap_or(COPIES);
@@ -241,7 +242,7 @@ impl Draft<'_> {
             let doubt = (!self.is_sound(node), self.doubts.is_behind(node));
             let gives_way = self.doubts.must_lead.is_some_and(|other| other != node);
             let waits = (gives_way, is_cut_off, self.is_slow(node), turn);
-            (doubt, waits, cuts, shunned_by, grade, slow_paths, rank)
+            (doubt, waits, cuts, shunned_by, grade, slow_paths, is_unsteady, rank)
         };
         let live = self.members().enumerate().filter(|&(_, node)| self.fleet.is_alive(node));
         if let Some((best, _)) = live.min_by_key(cost) {
