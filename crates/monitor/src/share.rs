@@ -22,6 +22,8 @@ const PER_BYTE: Duration = Duration::from_micros(1);
 /// For each volume that a listing looks at, and for each that it may return.
 const PER_VOLUME_SCANNED: Duration = Duration::from_micros(1);
 const PER_VOLUME_LISTED: Duration = Duration::from_micros(10);
+/// For each group that a returning node has the monitors pin, which goes to every process.
+const PER_PIN: Duration = Duration::from_millis(1);
 /// For a page of a diff, for which every primary is asked.
 const PER_DIFF: Duration = Duration::from_millis(20);
 
@@ -35,7 +37,7 @@ enum Credential {
 enum Kind {
     /// What keeps a member in the cluster: heartbeats, renewals, reports and polls for the map.
     Upkeep,
-    /// About one volume, or the catalogue.
+    /// About one volume, or the catalogue; or a return from a leave.
     Request,
     /// A boot, which sends a new epoch to the whole fleet, or a call for the map to be sent again.
     Start,
@@ -62,7 +64,8 @@ impl Kind {
                 | FromGateway::Diff { .. }
                 | FromGateway::Latencies { .. }
                 | FromGateway::Traffic(_),
-            ) => Self::Request,
+            )
+            | Message::FromNode(FromNode::Back(_)) => Self::Request,
             Message::FromGateway(FromGateway::Relay(_) | FromGateway::Deposit(_)) => Self::Relay,
             _ => Self::Upkeep,
         }
@@ -112,6 +115,9 @@ fn surcharge(message: &Message, volumes: usize) -> Duration {
             work.min(MAX_SAVINGS / 2)
         }
         Message::FromGateway(FromGateway::Diff { .. }) => PER_DIFF,
+        Message::FromNode(FromNode::Back(back)) => {
+            times(PER_PIN, back.except.len()).min(MAX_SAVINGS / 2)
+        }
         _ => Duration::ZERO,
     };
     let bytes = match message {

@@ -39,7 +39,6 @@ struct Attempt {
 
 impl Comeback {
     /// Whether some primary may have consented. If the node stalls now, only another leave frees that one.
-    #[expect(dead_code, reason = "the leader still asks for every leave")]
     pub fn has_begun(&self) -> bool {
         self.attempt.is_some()
     }

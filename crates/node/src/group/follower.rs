@@ -41,14 +41,9 @@ pub(super) struct Follower {
     gap: Gap,
     /// When the tail last moved, or we last asked the primary something.
     quiet_since: Time,
-    consent: Consent,
-}
-
-/// Whether the primary would have this node [back](crate::comeback) from its leave.
-#[derive(Clone, Copy, PartialEq)]
-enum Consent {
-    Lacking { next_prompt: Time },
-    Given,
+    /// The primary would have this node [back](crate::comeback) from its leave, by the present feed.
+    has_consent: bool,
+    next_prompt: Time,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,7 +86,8 @@ impl Follower {
             owes_ack: false,
             gap: Gap::None,
             quiet_since: now,
-            consent: Consent::Lacking { next_prompt: now },
+            has_consent: false,
+            next_prompt: now,
         }
     }
 
@@ -153,7 +149,7 @@ impl Follower {
                 replica.work.abandon();
             }
             Lead::Consent { feed } if feed == self.feed => {
-                self.consent = Consent::Given;
+                self.has_consent = true;
                 cx.comeback.stir(cx.now);
             }
             _ => {}
@@ -161,12 +157,12 @@ impl Follower {
     }
 
     pub fn seek_consent(&mut self, cx: &mut Context, replica: &Replica) -> bool {
-        if matches!(self.consent, Consent::Lacking { next_prompt } if cx.now >= next_prompt) {
-            self.consent = Consent::Lacking { next_prompt: cx.now + ASK_AFTER };
+        if !self.has_consent && cx.now >= self.next_prompt {
+            self.next_prompt = cx.now + ASK_AFTER;
             replica.tell_primary(cx, Follow::Prompt);
         }
         let is_complete = matches!(self.stage, Stage::Complete(_)) && replica.is_complete(cx);
-        self.consent == Consent::Given && is_complete
+        self.has_consent && is_complete
     }
 
     fn adopt(&mut self, cx: &mut Context, replica: &mut Replica, keep: u64) {
@@ -181,7 +177,8 @@ impl Follower {
 
     fn learn(&mut self, cx: &mut Context, replica: &mut Replica, learn: Learn) {
         let (commit, last) = (learn.commit, learn.outline.last());
-        *self = Self::at(cx.now, Stage::CatchingUp, learn.feed);
+        let next_prompt = self.next_prompt;
+        *self = Self { next_prompt, ..Self::at(cx.now, Stage::CatchingUp, learn.feed) };
         self.must_hold = if replica.is_member(cx) { last } else { 0 };
         replica.is_resuming = learn.is_resuming;
         cx.store.set_gaps(replica.id, learn.gaps.clone());
@@ -279,7 +276,11 @@ impl Follower {
     fn needs_whole_tail(&self, cx: &Context, replica: &Replica, entry: &Entry) -> bool {
         match self.stage {
             Stage::Backup => entry.position.interval < replica.interval,
-            Stage::Complete(_) => cx.layout(replica.id).learner(cx.id).is_none_or(|it| it.wanted),
+            Stage::Complete(_) => {
+                let layout = cx.layout(replica.id);
+                layout.learner(cx.id).is_none_or(|it| it.wanted)
+                    || layout.out() == Some(cx.id) && cx.comeback.has_begun()
+            }
             _ => replica.is_member(cx),
         }
     }
