@@ -19,7 +19,8 @@ pub struct Leaves {
 }
 
 impl Leaves {
-    /// The roll has just been called for `node`, and it is to go on leave.
+    /// The roll has just been called for `node`, and it is to go on leave. Both times here are
+    /// [real](super::World::real_now), since a roll call ages while the leader is paused too.
     pub fn wish(&mut self, now: Time, node: NodeId, leave: Leave) {
         self.wishes.insert(node, (now, leave));
     }
@@ -41,5 +42,26 @@ impl Leaves {
         let backs = std::mem::take(&mut self.backs).into_iter();
         let backs = backs.filter(|(node, back)| back.stands(map, *node));
         commands.extend(backs.map(|(node, back)| Command::Back(node, back)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::{Incarnation, NodeInfo, NodeState};
+
+    use super::*;
+
+    #[test]
+    fn a_wish_whose_roll_call_is_out_of_date_is_dropped() {
+        let (node, address) = (NodeId(0), ([127, 0, 0, 1], 1).into());
+        let (incarnation, state) = (Incarnation(1), NodeState::Up);
+        let info = NodeInfo { address, incarnation, state, shareable_segments: 0 };
+        let map = Map { nodes: [(node, info)].into(), ..Map::default() };
+        for (waited, proposed) in [(FRESH_FOR, 1), (2 * FRESH_FOR, 0)] {
+            let (mut leaves, mut commands) = (Leaves::default(), Vec::new());
+            leaves.wish(Time(0), node, Leave::of(&map, node).unwrap());
+            leaves.decide(Time(0) + waited, &map, &mut commands);
+            assert_eq!(commands.len(), proposed);
+        }
     }
 }

@@ -526,10 +526,10 @@ impl Leader {
         self.lag_roll_call.hold_back(world, &mut commands, |it| self.health.warned_of(it));
         for command in commands.extract_if(.., |it| matches!(it, Command::Leave(..))) {
             if let Command::Leave(node, leave) = command {
-                self.leaves.wish(world.now, node, leave);
+                self.leaves.wish(world.real_now, node, leave);
             }
         }
-        self.leaves.decide(world.now, &world.state.map, &mut commands);
+        self.leaves.decide(world.real_now, &world.state.map, &mut commands);
         roll_call::hold_back_drops(world.state, &mut commands, |it| self.liveness.is_linked(it));
         commands
     }

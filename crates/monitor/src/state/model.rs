@@ -1,11 +1,11 @@
-//! Every order in which one group's three nodes can crash, be dropped, and return on old disks.
+//! Every order in which one group's three nodes can crash, go on leave, be dropped, and return on old disks.
 //!
 //! The monitors' [`State`], their roll call and the rules in [`ballast_wire::old_disks`] are the real
 //! ones. A node is reduced to whether its disk has one write, which may be made at any moment. Any
 //! verdict may be wrong, and anything may happen between a roll call and its verdict. What is checked
 //! is that no primary settles on a log without the write, while a disk that took it has not gone back.
 //!
-//! Left out: messages are never late, the monitors forget nothing, and peering here does without the
+//! Left out: no message is late but a verdict or a return, the monitors forget nothing, and peering here does without the
 //! commit points and the gateways' positions, by which a real one convicts more disks.
 
 use std::collections::VecDeque;
@@ -35,6 +35,12 @@ enum Without {
     /// Two unproved members go on without the third.
     WaitingForEveryone,
     TheFormerMember,
+    /// A node comes back from its leave without asking its primary.
+    Consents,
+    /// The monitors take every return to be made on the latest map.
+    ComparingIntervals,
+    /// A primary that has consented goes on without the node.
+    WaitingAfterConsent,
 }
 
 /// How many faults and promotions may still come.
@@ -92,7 +98,11 @@ enum Step {
     SaveMark(NodeId),
     CallRoll(NodeId, Verdict),
     PassVerdict,
+    /// A node that was down is up, and one that is on leave asks to come back.
     LiftVerdict(NodeId),
+    /// The member that is out on leave is fed, and gets the primary's consent.
+    Consent(NodeId),
+    ComeBack,
     /// The primary decides on its log, having heard from the nodes that have a bit here.
     Settle(u8),
     Activate,
@@ -113,6 +123,9 @@ struct World {
     /// The last intervals in which the primary settled its log, and in which the group was active.
     settled_in: Epoch,
     active_in: Epoch,
+    consented_in: Epoch,
+    /// One that is on its way to the monitors.
+    back: Option<(NodeId, Back)>,
     is_written: bool,
     has_lost_write: bool,
 }
@@ -172,6 +185,8 @@ impl World {
             verdict: None,
             settled_in: interval,
             active_in: interval,
+            consented_in: Epoch(0),
+            back: None,
             is_written: false,
             has_lost_write: false,
         };
@@ -195,13 +210,22 @@ impl World {
         self.state.incarnation_of(node).unwrap()
     }
 
-    fn all_members(&self, test: impl Fn(&Host) -> bool) -> bool {
-        self.group().acting.iter().all(|node| test(self.host(*node)))
+    /// The members, and the node that has the primary's consent.
+    fn awaited(&self) -> Members {
+        let is_awaited = self.consented_in == self.group().interval
+            && self.without != Some(Without::WaitingAfterConsent);
+        self.group()
+            .acting
+            .iter()
+            .copied()
+            .chain(self.group().out().filter(|_| is_awaited))
+            .collect()
     }
 
     fn steps(&self) -> Vec<Step> {
         let mut steps = Vec::from_iter(NODES.into_iter().flat_map(|node| self.steps_of(node)));
         steps.extend(self.verdict.map(|_| Step::PassVerdict));
+        steps.extend(self.back.as_ref().map(|_| Step::ComeBack));
         let (group, primary) = (self.group(), self.host(self.group().primary()));
         if !primary.is_up {
             return steps;
@@ -212,7 +236,7 @@ impl World {
             return steps;
         }
         let is_active = self.active_in == group.interval;
-        if self.all_members(|host| host.is_up && host.is_complete()) {
+        if self.awaited().iter().all(|it| self.host(*it).is_up && self.host(*it).is_complete()) {
             steps.extend((!is_active).then_some(Step::Activate));
             steps.extend((is_active && !self.is_written).then_some(Step::Write));
         }
@@ -222,15 +246,19 @@ impl World {
         };
         let fed = NODES.into_iter().filter(|node| is_fed(node) && self.host(*node).is_up);
         steps.extend(fed.filter(|_| self.left.promotions > 0).map(Step::Promote));
+        let may_consent =
+            |node: &NodeId| self.host(*node).is_up && self.consented_in != group.interval;
+        steps.extend(group.out().filter(may_consent).map(Step::Consent));
         steps
     }
 
     fn steps_of(&self, node: NodeId) -> Vec<Step> {
         let (host, mut steps) = (self.host(node), Vec::new());
-        let is_out = !self.state.map.is_alive(node) || self.state.map.is_lagging(node);
+        let is_down = !self.state.map.is_alive(node);
+        let may_ask = self.state.map.is_lagging(node) && self.back.is_none();
         if host.is_up {
             steps.extend((!self.is_written).then_some(Step::SaveMark(node)));
-            steps.extend(is_out.then_some(Step::LiftVerdict(node)));
+            steps.extend((is_down || may_ask).then_some(Step::LiftVerdict(node)));
             if self.left.crashes > 0 && (self.is_written || self.left.stop_at_any_time) {
                 steps
                     .extend([true, false].map(|is_mark_saved| Step::Crash { node, is_mark_saved }));
@@ -247,7 +275,7 @@ impl World {
         }
         let has_passed =
             || absentees(&self.state, [node].into_iter(), |it| self.host(it).is_up).is_empty();
-        if self.left.verdicts > 0 && self.verdict.is_none() && !is_out && has_passed() {
+        if self.left.verdicts > 0 && self.verdict.is_none() && !is_down && has_passed() {
             steps.extend([Verdict::Down, Verdict::Lagging].map(|it| Step::CallRoll(node, it)));
         }
         steps
@@ -277,7 +305,7 @@ impl World {
         match step {
             Step::Write => {
                 self.is_written = true;
-                for node in acting {
+                for node in self.awaited() {
                     self.host_mut(node).record(|disk| disk.has_write = true);
                     self.host_mut(node).is_keeper = true;
                 }
@@ -318,13 +346,29 @@ impl World {
                 self.command(node, NodeCommand::Up);
             }
             Step::LiftVerdict(node) => {
-                let back = Back::without_consents(&self.state.map, node).unwrap();
+                let mut back = Back::without_consents(&self.state.map, node).unwrap();
+                let has_consent =
+                    self.consented_in == interval || self.without == Some(Without::Consents);
+                back.except.retain(|_| self.group().out() == Some(node) && !has_consent);
+                self.back = Some((node, back));
+            }
+            Step::Consent(node) => {
+                self.give_log(node, self.host(acting[0]).disk.interval, has_write);
+                self.consented_in = interval;
+            }
+            Step::ComeBack => {
+                let (node, mut back) = self.back.take().unwrap();
+                if self.without == Some(Without::ComparingIntervals) {
+                    back.seen = self.state.map.epoch;
+                }
                 self.apply(Command::Back(node, back));
             }
             Step::Settle(heard) => self.settle(heard),
             Step::Activate => {
                 self.active_in = interval;
-                acting.into_iter().for_each(|node| self.give_log(node, interval, has_write));
+                self.awaited()
+                    .into_iter()
+                    .for_each(|node| self.give_log(node, interval, has_write));
             }
             Step::TellMonitors => self.tell_monitors(),
             Step::Promote(learner) => {
@@ -430,7 +474,8 @@ impl World {
         let former = doubts.former.map(|it| (it.node, it.may_be_needed));
         let verdict =
             self.verdict.map(|(node, life, it)| (node, life == self.incarnation(node), it as u8));
-        let stage = [self.settled_in, self.active_in].map(|it| it == group.interval);
+        let stage =
+            [self.settled_in, self.active_in, self.consented_in].map(|it| it == group.interval);
         let facts = (
             self.left.crashes,
             self.left.verdicts,
@@ -441,13 +486,20 @@ impl World {
             verdict,
         );
         let layout = (&group.acting, &group.learners, &doubts.stale, &doubts.unproved);
-        let mut key = postcard::to_stdvec(&(facts, layout)).unwrap();
+        let back = self.back.as_ref().map(|(node, it)| {
+            let is_same_life = it.incarnation == self.incarnation(*node);
+            is_same_life
+                .then(|| (node, it.stands(map, *node), it.seen >= group.interval, &it.except))
+        });
+        let leaves = (back, group.is_plain(), group.out(), map.leaves.unsteady());
+        let mut key = postcard::to_stdvec(&(facts, layout, leaves)).unwrap();
+        key.extend(ranks(&NODES.map(|node| map.leaves.left(node))));
         let mut epochs = vec![group.interval];
         for (node, host) in NODES.iter().zip(&self.hosts) {
             let (record, disks) = (&self.state.nodes[node], disks(host));
             let is_marked = may_boot(host)
                 && doubts.former.is_some_and(|it| record.progress.marked_in >= it.dropped_in);
-            let standing = (map.is_alive(*node), map.is_lagging(*node), record.lagged_long);
+            let standing = (map.is_alive(*node), map.is_lagging(*node));
             let own =
                 (host.is_up, host.is_witness, host.is_keeper, is_marked, standing, disks.len());
             key = postcard::to_extend(&own, key).unwrap();
@@ -495,6 +547,7 @@ fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> 
             }
         }
     }
+    println!("{} states", seen.len());
     Ok(seen.len())
 }
 
@@ -503,6 +556,23 @@ fn a_write_outlives_two_old_disks_and_a_wrong_verdict() {
     let faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: true };
     let states = search(faults, None).unwrap();
     assert!(states > 100_000, "only {states} states were reached");
+}
+
+#[test]
+fn a_write_outlives_an_old_disk_and_leaves_that_overlap() {
+    let faults = Faults { crashes: 1, verdicts: 2, promotions: 1, stop_at_any_time: false };
+    let states = search(faults, None).unwrap();
+    assert!(states > 100_000, "only {states} states were reached");
+}
+
+#[test]
+fn each_rule_of_the_return_is_needed() {
+    let faults = Faults { crashes: 0, verdicts: 3, promotions: 0, stop_at_any_time: false };
+    search(faults, None).unwrap();
+    for rule in [Without::Consents, Without::ComparingIntervals, Without::WaitingAfterConsent] {
+        let path = search(faults, Some(rule)).expect_err("the write is lost without it");
+        println!("without {rule:?}: {path:?}");
+    }
 }
 
 #[test]

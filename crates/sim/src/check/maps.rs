@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 
-use ballast_map::{Group, GroupId, Map, MonitorId};
+use ballast_map::{Epoch, Group, GroupId, Map, MonitorId, NodeState};
 use rustc_hash::FxBuildHasher;
 
 use super::{Ledger, copies, pairs, returns};
@@ -50,6 +50,7 @@ fn adopt(cluster: &mut Cluster, map: Map) {
         cluster.ledger.drops.extend(dropped.map(|node| (epoch, map.is_lagging(node))));
         cluster.ledger.acting_changes += u64::from(before.ne(group.acting.iter().copied()));
     }
+    map.all_groups().for_each(|(id, group)| check_derivation(map, id, group));
     pairs::after_map(cluster, &old);
     copies::after_map(cluster, &old);
     returns::after_map(cluster, &old);
@@ -63,6 +64,19 @@ fn check_shape(id: GroupId, group: &Group, before: Option<&Group>) {
         before.is_none_or(|it| it.interval < group.interval || it.acting == *acting),
         "group {id} changed its acting set within an interval"
     );
+}
+
+/// A fact reaches its groups through an index, and a plain group may lose any member at any moment.
+fn check_derivation(map: &Map, id: GroupId, group: &Group) {
+    if group.is_plain() && group.nodes().any(|node| map.leaves.touched(node) > Epoch(0)) {
+        let mut derived = group.clone();
+        derived.derive(&map.leaves);
+        assert!(derived == *group, "the roles in group {id} do not follow from the leaves");
+        assert!(
+            group.nodes().all(|it| map.state_of(it) == NodeState::Up),
+            "group {id} is not plain"
+        );
+    }
 }
 
 /// Any two members may be left to acknowledge a write, so one fault must not be able to take both.

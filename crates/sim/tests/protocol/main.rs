@@ -19,6 +19,7 @@ mod identity;
 mod last_copy;
 mod last_holders;
 mod layers;
+mod leaves;
 mod liars;
 mod markers;
 mod membership;

@@ -3,7 +3,7 @@
 use ballast_map::{NodeId, Peer};
 use ballast_monitor::admin::{Order, VolumeOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{ConnectionState, Route, gateway, millis, seconds};
+use ballast_sim::world::{ConnectionState, Cut, Route, gateway, millis, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -63,6 +63,23 @@ fn a_primary_that_has_asked_for_a_promotion_confirms_nothing() {
     s.mend_all();
     s.await_answer(read);
     the_end!(s);
+}
+
+#[test]
+fn a_primary_that_has_consented_to_a_return_confirms_nothing() {
+    let mut s = Script::shared();
+    let reader = s.open(gateway(1), VOLUME);
+    let ([a, b, c, ..], back) = (s.cast, s.about_to_come_back(Cut::Holds));
+    s.perform(reader, Intent::Read, block(0, 0));
+    [a.into(), b.into(), Peer::from(gateway(1))].into_iter().for_each(|it| s.keep_in_the_dark(it));
+    s.mend(back);
+    s.until("it is back", |it| it.map().groups[0].acting.contains(&c));
+    s.strand(a, b);
+    let read = s.attempt(reader, Intent::Read, block(0, 0));
+    s.run_for(seconds(1));
+    s.mend_all();
+    s.await_answer(read);
+    s.end();
 }
 
 #[test]

@@ -15,13 +15,14 @@ impl Script {
         self.until("it lags", |it| it.map().is_lagging(node));
     }
 
+    /// It is back when this returns, unless something keeps its primary from consenting.
     pub fn take_back(&mut self, node: NodeId) {
         self.order_lag(node, false);
-        self.until("it keeps up", |it| !it.map().is_lagging(node));
+        let _ = self.run_until(millis(2), |it| !it.map().is_lagging(node));
     }
 
     /// The third member lags, and gets no entries until the returned route is mended.
-    fn leave_third_behind(&mut self) -> Route {
+    pub fn leave_third_behind(&mut self) -> Route {
         let [a, b, c, ..] = self.cast;
         self.write(block(0, 0));
         let entries = self.lose(Route::towards(c).only("Append"));
@@ -30,7 +31,7 @@ impl Script {
         entries
     }
 
-    fn sent(&self, kind: &str) -> u64 {
+    pub fn sent(&self, kind: &str) -> u64 {
         self.traffic.by_kind.get(kind).map_or(0, |tally| tally.messages)
     }
 
@@ -46,6 +47,10 @@ impl Script {
 fn a_laggard_is_sent_what_it_missed_and_leads_again_after_a_calm() {
     let mut s = Script::retaining(AMPLE);
     let [a, b, c, ..] = s.cast;
+    s.lag(a);
+    s.take_back(a);
+    s.until_active(&[a, b, c]);
+    assert_eq!(s.group().primary(), a, "one lag alone does not cost it the lead");
     s.pause(a);
     let write = s.begin_write(block(0, 0));
     s.lag(a);
