@@ -111,6 +111,21 @@ fn it_is_awaited_if_it_is_down() {
 }
 
 #[test]
+fn it_is_awaited_if_it_was_on_leave() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    let images = write_to_be_forgotten(&mut s);
+    s.lag(c);
+    lose_power(&mut s);
+    s.power_off(c);
+    let read = return_old(&mut s, images);
+    assert!(!s.is_answered(read), "the group has gone on without proof");
+    s.start(c);
+    s.await_answer(read);
+    s.end();
+}
+
+#[test]
 fn it_cannot_be_removed_while_its_group_has_only_two() {
     let mut s = Script::exclusive();
     let c = s.cast[2];

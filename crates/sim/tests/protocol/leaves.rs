@@ -267,14 +267,14 @@ fn a_leave_that_a_boot_or_an_order_ends_puts_nobody_back() {
     for end_leave in [by_boot, |s| _ = s.order(Order::Set(Setting::Isolation(false)))] {
         let mut s = script();
         let [a, b, c, ..] = s.cast;
-        let entries = s.leave_third_behind();
+        s.leave_third_behind();
         s.write(block(0, 0));
         end_leave(&mut s);
         s.until("its leave is over", |it| !it.map().is_lagging(c));
         s.run_for(millis(100));
         assert!(!s.group().acting.contains(&c));
         s.take_back(c);
-        s.mend(entries);
+        s.mend_all();
         s.until_active(&[a, b, c]);
         s.end();
     }
@@ -289,6 +289,24 @@ fn the_only_live_member_does_not_go_out_on_leave() {
     [a, b].into_iter().for_each(|node| s.kill(node));
     s.until("both are down", |it| !it.map().is_alive(a) && !it.map().is_alive(b));
     s.lag(c);
+    s.mend(offers);
+    let write = s.begin_write(block(0, 1));
+    s.run_for(seconds(1));
+    assert!(s.is_answered(write), "the group has disowned its last copy");
+    s.end();
+}
+
+#[test]
+fn nor_does_the_only_member_whose_disk_is_current() {
+    let mut s = script();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let offers = s.lose(Route::default().only("Learn"));
+    [a, b].into_iter().for_each(|node| s.replace_disk(node, None));
+    [a, b].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(1));
+    s.order_lag(c, true);
+    s.run_for(millis(100));
     s.mend(offers);
     let write = s.begin_write(block(0, 1));
     s.run_for(seconds(1));
