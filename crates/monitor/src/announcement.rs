@@ -49,7 +49,7 @@ impl Audience {
             match change {
                 Change::Group(id, _) => changed.push(*id),
                 Change::Leave(node) => changed.extend(state.map.groups_of(*node)),
-                Change::Back(node) => heralds.push(*node),
+                Change::Back(node) | Change::Unsteady(node, _) => heralds.push(*node),
                 _ => is_general = true,
             }
         }

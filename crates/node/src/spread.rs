@@ -9,7 +9,9 @@ use crate::context::Context;
 
 pub(crate) fn pass_on(cx: &mut Context, delta: &Delta) {
     for change in &delta.changes {
-        if let Change::Leave(subject) | Change::Back(subject) = *change {
+        if let Change::Leave(subject) | Change::Back(subject) | Change::Unsteady(subject, false) =
+            *change
+        {
             for (node, needed) in listeners(cx, subject) {
                 cx.feed.tell(node.into(), needed, &mut cx.out);
             }
