@@ -42,7 +42,11 @@ fn adopt(cluster: &mut Cluster, map: Map) {
         cluster.trace.note(now, format_args!("epoch {epoch}: node {node} {verb}"));
     }
     for (id, group) in map.all_groups().filter(|(id, group)| old.group(*id) != Some(group)) {
-        cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
+        let is_only_made_plain =
+            |it: &Group| Group { lineup: it.lineup.clone(), ..group.clone() } == *it;
+        if !old.group(id).is_some_and(is_only_made_plain) {
+            cluster.trace.note(now, format_args!("epoch {epoch}: group {id} is {}", Shown(group)));
+        }
         check_shape(id, group, old.group(id));
         check_domains(&cluster.spec, id, group);
         let before = old.group(id).into_iter().flat_map(|it| it.acting.iter().copied());
