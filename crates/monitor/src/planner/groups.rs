@@ -39,8 +39,14 @@ impl Groups {
         self.asked_in = [self.asked_in[1], world.state.map.epoch];
         let map = &world.state.map;
         let unsure = map.all_groups().filter(|(id, group)| !self.reports.is_active(*id, group));
-        let (unsure, primaries): (BTreeSet<_>, BTreeSet<_>) =
+        let (unsure, mut primaries): (BTreeSet<_>, BTreeSet<_>) =
             unsure.map(|(id, group)| (id, group.primary())).unzip();
+        // A leave may have ended the interval before its primary could say that the trouble was over.
+        let is_outdated = |(id, group): &(GroupId, &Group)| {
+            let heard = self.reports.heard_of(*id, group).filter(|it| it.interval < group.interval);
+            heard.is_some_and(|it| it.needs_mending || !it.copying.is_empty())
+        };
+        primaries.extend(map.all_groups().filter(is_outdated).map(|(_, group)| group.primary()));
         for node in primaries.into_iter().filter(|node| map.is_alive(*node)) {
             world.tell_node(node, ToNode::ReportGroups);
         }

@@ -217,7 +217,7 @@ fn a_consent_that_is_lost_is_asked_for_again() {
     let c = s.cast[2];
     let (planned, consents) = (s.group().interval, s.lose(Route::default().only("Consent")));
     s.lag(c);
-    s.take_back(c);
+    s.release(c);
     s.run_for(millis(50));
     s.mend(consents);
     s.run_for(millis(300));
@@ -230,7 +230,7 @@ fn only_the_primary_can_consent_and_only_the_node_itself_can_come_back() {
     let [_, b, c, stranger, _] = s.cast;
     s.leave_third_behind();
     s.write(block(0, 0));
-    s.take_back(c);
+    s.release(c);
     let (interval, incarnation) = (s.group().interval, s.map().nodes[&c].incarnation);
     let back = Back { incarnation, seen: s.map().epoch, except: Vec::new() };
     for liar in [b, stranger] {

@@ -73,8 +73,8 @@ fn and_across_a_split_and_changes_of_role() {
     let [primary, backup, .., outsider] = s.cast;
     s.write(block(0, 0));
     s.lag(outsider);
-    s.take_back(outsider);
     s.run_for(seconds(1));
+    s.take_back(outsider);
     s.keep_in_the_dark(primary);
     s.add_node();
     s.until("the group splits", |it| it.map().groups.len() == 2);

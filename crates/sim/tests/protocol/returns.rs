@@ -15,10 +15,16 @@ impl Script {
         self.until("it lags", |it| it.map().is_lagging(node));
     }
 
-    /// It is back when this returns, unless something keeps its primary from consenting.
+    #[track_caller]
     pub fn take_back(&mut self, node: NodeId) {
         self.order_lag(node, false);
-        let _ = self.run_until(millis(2), |it| !it.map().is_lagging(node));
+        assert!(self.run_until(millis(20), |it| !it.map().is_lagging(node)), "it is not back");
+    }
+
+    /// The node sets out to come back, in a story that keeps its primary from consenting for now.
+    pub fn release(&mut self, node: NodeId) {
+        self.order_lag(node, false);
+        self.run_for(millis(1));
     }
 
     /// The third member lags, and gets no entries until the returned route is mended.
@@ -98,7 +104,7 @@ fn a_retry_finds_its_request_among_the_entries_that_were_missed() {
     s.write(block(0, 0));
     s.lose(answers);
     s.mend(entries);
-    s.take_back(c);
+    s.release(c);
     s.until_active(&[a, b, c]);
     [a, b].into_iter().for_each(|node| s.lag(node));
     s.until("it leads", |it| it.map().groups[0].primary() == c);
@@ -131,7 +137,7 @@ fn a_laggard_that_has_missed_more_than_was_retained_catches_up() {
     let entries = s.leave_third_behind();
     (0..8).for_each(|chunk| s.write(block(chunk, 1)));
     s.mend(entries);
-    s.take_back(s.cast[2]);
+    s.release(s.cast[2]);
     s.end_alike();
     assert!(s.sent("AskChunks") > 0);
 }
@@ -145,7 +151,7 @@ fn a_laggard_is_promoted_only_on_what_its_disk_has_flushed() {
     s.write(block(0, 0));
     s.pause(a);
     s.lag(a);
-    s.take_back(c);
+    s.release(c);
     s.run_for(millis(20));
     assert!(!s.group().acting.contains(&c), "it was promoted on entries that it has in memory");
     s.afflict(c, None);
@@ -162,7 +168,7 @@ fn a_joiner_that_is_late_is_let_go() {
     s.run_for(millis(5));
     s.lose(Route::out_of(c).only("Ack"));
     s.write(block(0, 0));
-    s.take_back(c);
+    s.release(c);
     let (until, mut longest) = (s.now() + millis(280), millis(0));
     while s.now() < until {
         let began = s.now();
@@ -181,7 +187,7 @@ fn one_slow_answer_of_a_member_does_not_make_a_joiner_or_a_write_wait_long() {
     s.run_for(millis(5));
     let joiners = s.lose(Route::out_of(c).only("Ack"));
     s.write(block(0, 0));
-    s.take_back(c);
+    s.release(c);
     s.run_for(seconds(20));
     let members = s.hold(Route::out_of(b).only("Ack"));
     let write = s.begin_write(block(0, 0));

@@ -202,7 +202,9 @@ fn every_pin_remembers_the_member_that_was_out_and_begins_an_interval() {
         |script| script.kill(&[script.home[2]]),
         |script| script.sideline(&[script.home[1]]),
         |script| script.apply([Command::LongLag(vec![script.home[2]])]),
-        |script| script.apply([Command::Order(Key(1), Order::Set(Setting::Isolation(false)))]),
+        |script| {
+            script.apply([Command::Order(Key(1), Order::Set(Setting::Isolation(false)), None)])
+        },
     ];
     for pin in pins {
         let mut script = Script::new(6);
