@@ -9,7 +9,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **bugs** | [their index](bugs/README.md) | one page for each bug that has been mended | |
 | **replication** | [peering](peering.md) | where it left the starting design | |
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
-| | [return](return.md) | a return that costs only what was missed | |
+| | [return](return.md) | a return that costs only what was missed | in part, [leaves](leaves.md) |
+| | [leaves](leaves.md) | a lag as one fact about a node | |
 | | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
 | | [markers](markers.md) | proving that a disk has not gone back | |
 | | [damage](damage.md) | what rot may cost | |

@@ -127,3 +127,23 @@ fn surcharge(message: &Message, volumes: usize) -> Duration {
     };
     listing + times(PER_BYTE, bytes.expect("messages serialize"))
 }
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::{Epoch, GroupId, Incarnation};
+    use ballast_wire::leave::Back;
+
+    use super::*;
+
+    #[test]
+    fn a_node_pays_for_the_groups_that_it_has_pinned() {
+        let admitted = |pins| {
+            let except = (0..pins).map(GroupId).collect();
+            let back = Back { incarnation: Incarnation(1), seen: Epoch(1), except };
+            let (mut shares, message) =
+                (Shares::default(), Message::FromNode(FromNode::Back(back)));
+            (0..1000).filter(|_| shares.admit(Time(0), NodeId(0).into(), &message, 0)).count()
+        };
+        assert!(admitted(0) == 1000 && admitted(130) < 20);
+    }
+}

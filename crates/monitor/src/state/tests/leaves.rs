@@ -74,7 +74,7 @@ fn a_node_that_has_had_two_leaves_in_a_row_leads_only_after_a_calm() {
 #[test]
 fn nobody_goes_out_in_favour_of_a_member_that_is_dead_doubted_or_cut_off() {
     let troubles: [fn(&mut Script); 4] = [
-        |script| script.kill(&script.home.clone()[1..]),
+        |script| script.kill(&[script.home[1], script.home[2]]),
         |script| script.command_group(GroupCommand::Stale(script.home[1..].try_into().unwrap())),
         |script| script.cut(script.home[1].into(), script.home[2]),
         |script| {
@@ -259,4 +259,14 @@ fn a_return_names_no_map_to_come_and_pins_no_group_of_others() {
         assert_eq!(before.group(id).unwrap().out(), Some(b));
     }
     assert_eq!(script.group().out(), Some(a));
+}
+
+#[test]
+fn a_leave_is_not_undone_when_the_other_two_prove_stale() {
+    let mut script = Script::new(6);
+    let c = script.home[2];
+    script.lag(&[c], &[]);
+    script.command_group(GroupCommand::Stale(script.home[..2].try_into().unwrap()));
+    assert!(!script.group().acting.contains(&c), "it may lack writes that the two acknowledged");
+    assert_eq!(script.state.salvageable(GROUP, script.group()).next(), Some(c));
 }
