@@ -6,6 +6,8 @@
 //! thread of its own moves memory that is already in use into them. Whoever touches that memory
 //! waits for the copy, so it is moved only once, only while the daemon is busy, and so seldom that no
 //! p99 feels it. The heap grows when a node fails, which is the worst time to stand still.
+//!
+//! The code goes into huge pages at the start, where the kernel and the file system allow that.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -23,8 +25,8 @@ const HUGE_PAGE: usize = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 
 const PERIOD: Duration = Duration::from_millis(500);
-/// A daemon is busy if it uses this much processor time in a period.
-const BUSY: Duration = Duration::from_millis(125);
+/// A daemon is busy if it uses this much processor time in a period. A few hundred requests a second do.
+const BUSY: Duration = Duration::from_millis(40);
 /// It is calm if it uses less than this. Once that has lasted so many periods, and again each time
 /// that it has lasted twice as long, the memory that it has freed goes back to the system.
 const CALM: (Duration, u32) = (Duration::from_millis(300), 4);
@@ -47,6 +49,9 @@ pub fn tune_heap() -> io::Result<()> {
 }
 
 fn watch(has_huge_pages: bool) {
+    if has_huge_pages {
+        gather_code();
+    }
     let (mut gathered, mut calm_periods, mut next_move) = (BTreeSet::new(), 0_u32, Instant::now());
     loop {
         let before = process_time();
@@ -92,6 +97,14 @@ fn gather(gathered: &mut BTreeSet<usize>) -> Option<Duration> {
     None
 }
 
+/// Those pages are the file's, so all the daemons on a host share them.
+fn gather_code() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let here = (gather_code as *const ()).addr();
+    let code = maps.lines().filter_map(range_of).filter(|range| range.contains(&here));
+    _ = code.flat_map(huge_pages_within).try_for_each(collapse);
+}
+
 fn collapse(page: usize) -> io::Result<()> {
     // SAFETY: this changes no byte, and a range that has been unmapped meanwhile is an error.
     match unsafe { libc::madvise(ptr::without_provenance_mut(page), HUGE_PAGE, MADV_COLLAPSE) } {
@@ -100,13 +113,18 @@ fn collapse(page: usize) -> io::Result<()> {
     }
 }
 
-/// The addresses in a line of `/proc/self/maps`, if they are the allocator's kind of memory.
+/// The addresses in a line of `/proc/self/maps`.
+fn range_of(line: &str) -> Option<Range<usize>> {
+    let (start, end) = line.split_whitespace().next()?.split_once('-')?;
+    let address = |text| usize::from_str_radix(text, 16).ok();
+    Some(address(start)?..address(end)?)
+}
+
+/// The same, if they are the allocator's kind of memory.
 fn anonymous_range(line: &str) -> Option<Range<usize>> {
     let mut fields = line.split_whitespace();
-    let (start, end) = fields.next()?.split_once('-')?;
-    let is_anonymous = fields.next()? == "rw-p" && matches!(fields.nth(3), None | Some("[heap]"));
-    let address = |text| usize::from_str_radix(text, 16).ok();
-    is_anonymous.then_some(address(start)?..address(end)?)
+    let is_anonymous = fields.nth(1)? == "rw-p" && matches!(fields.nth(3), None | Some("[heap]"));
+    range_of(line).filter(|_| is_anonymous)
 }
 
 fn huge_pages_within(range: Range<usize>) -> impl Iterator<Item = usize> {

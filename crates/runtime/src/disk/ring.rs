@@ -204,7 +204,8 @@ mod tests {
     #[test]
     fn only_what_the_kernel_never_carried_out_is_tried_again_and_not_for_ever() {
         let (id, class, started, operation) = (IoId(0), IoClass::Apply, Time(0), Operation::Flush);
-        let mut flight = InFlight { id, class, started, operation, vectors: vec![], retries: 0 };
+        let mut flight =
+            InFlight { id, class, started, operation, vectors: SmallVec::new(), retries: 0 };
         let results = [0, -libc::EIO, -libc::ENOSPC, -libc::EAGAIN, -libc::EINTR];
         assert_eq!(results.map(|it| flight.should_retry(it)), [false, false, false, true, true]);
         assert!((0..MAX_RETRIES).any(|_| !flight.should_retry(-libc::EAGAIN)));
