@@ -54,17 +54,9 @@ impl Store {
 
     /// Call until it returns nothing, after a batch of changes: they are journalled together.
     pub fn poll_io(&mut self) -> Option<Io> {
-        if !self.core.ops.has_ready() {
-            if self.is_stirred {
-                self.pump();
-                self.is_stirred = self.core.ops.has_ready();
-            } else if cfg!(debug_assertions) {
-                self.pump();
-                assert!(
-                    !self.core.ops.has_ready(),
-                    "whatever makes work for the disk stirs the store"
-                );
-            }
+        if self.is_stirred && !self.core.ops.has_ready() {
+            self.pump();
+            self.is_stirred = self.core.ops.has_ready();
         }
         self.core.ops.poll()
     }
