@@ -14,6 +14,7 @@ pub mod control;
 mod decay;
 pub mod delay;
 mod doors;
+mod fixed;
 pub mod frame;
 mod histogram;
 pub mod keys;
