@@ -42,7 +42,7 @@ impl Alarm {
     }
 
     pub fn ring_by(&mut self, now: Time, deadline: Time) -> io::Result<()> {
-        let soonest = Time(now.0 + deadline.0.saturating_sub(now.0) / 4);
+        let soonest = Time(now.0 + deadline.0.saturating_sub(now.0) / 4).min(deadline);
         if !(soonest..=deadline).contains(&self.set_for) {
             let it_value = Timespec {
                 tv_sec: (deadline.0 / NANOS_PER_SECOND).exact(),

@@ -69,7 +69,7 @@ impl Poller {
     }
 
     pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
-        self.alarm.ring_by(deadline)
+        self.alarm.ring_by(now(), deadline)
     }
 
     /// Returns the time, by which every event has been passed on.
