@@ -16,6 +16,7 @@ use crate::absences::Absences;
 use crate::comeback::Comeback;
 use crate::config::Config;
 use crate::health::Health;
+use crate::lockstep::Lockstep;
 use crate::news::News;
 use crate::notices::Notices;
 use crate::peers::{Overdue, Peers};
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub layered_reads: LayeredReads,
     pub news: News,
     pub tempo: TempoAdvice,
+    pub lockstep: Lockstep,
     pub reads: StoreReads,
     pub upkeep: Upkeep,
     pub waiting: WaitingBytes,
@@ -94,6 +96,7 @@ impl Context {
             layered_reads: LayeredReads::default(),
             news: News::default(),
             tempo: TempoAdvice::default(),
+            lockstep: Lockstep::default(),
             reads: StoreReads::default(),
             upkeep: Upkeep::default(),
             waiting: WaitingBytes::default(),

@@ -80,6 +80,8 @@ pub enum Lead {
         lacking: u8,
         /// The queueing that the primary lets floods cause. Zero unless it is holding one back.
         flood_queue_us: u16,
+        /// The primary is polling for a guest in [lockstep](crate::client::Haste::Lockstep).
+        is_awaited: bool,
     },
     /// The commit point has moved, and there is no entry to carry it.
     Commit {

@@ -336,7 +336,7 @@ impl NodeDaemon {
         }
         self.reactor.transmit(&mut self.node);
         self.disk.kick(now);
-        self.reactor.stay_awake(self.disk.awake_until());
+        self.reactor.stay_awake(self.disk.awake_until().filter(|_| self.node.is_awaited()));
         if now >= self.next_cpu_reading {
             self.next_cpu_reading = now + CPU_READING;
             self.node.handle_cpu_time(self.reactor.working_time());

@@ -115,7 +115,10 @@ impl Follower {
             {
                 self.learn(cx, replica, *learn);
             }
-            Lead::Append { entry, commit, lacking, flood_queue_us } if self.is_following() => {
+            Lead::Append { entry, commit, lacking, flood_queue_us, is_awaited }
+                if self.is_following() =>
+            {
+                cx.lockstep.hear(cx.now, is_awaited);
                 cx.scheduler.hear_flood_queue(cx.now, flood_queue_us);
                 self.commit(cx, replica, commit);
                 self.append(cx, replica, entry, commit, lacking.into());

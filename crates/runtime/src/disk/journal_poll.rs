@@ -1,7 +1,7 @@
-//! Whether a node stays awake for its journal.
+//! Whether a node can gain by staying awake for its journal.
 //!
 //! Waking a thread takes about as long as a fast disk's write, and the work falls on the kernel
-//! thread that has every other write to finish too. So a node whose appends are quick polls for
+//! thread that has every other write to finish too. So a node whose appends are quick may poll for
 //! them. They are not quick on a disk that is saturated or sick, nor on a machine that is short of
 //! processors, and there it sleeps.
 

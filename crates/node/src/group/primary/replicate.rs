@@ -113,12 +113,13 @@ impl Stream {
         self.owed_since.get_or_insert(cx.now);
         self.time(cx, replica, entry.position.sequence);
         self.expect(cx);
+        let is_awaited = matches!(cx.tempo.tempo(cx.now), ballast_wire::Tempo::Poll { .. });
         let flood_queue_us = cx.scheduler.flood_queue_us(cx.now);
         let lacking = self.others_hold.iter().filter(|held| **held < self.sent).count().exact();
         replica.lead(
             cx,
             self.node,
-            Lead::Append { entry, commit: self.told_commit, lacking, flood_queue_us },
+            Lead::Append { entry, commit: self.told_commit, lacking, flood_queue_us, is_awaited },
         );
     }
 
