@@ -13,6 +13,7 @@
 //! interval depends on every fact in turn, and none may be skipped.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
 
@@ -155,7 +156,17 @@ impl Map {
 
     /// Only a new interval frees a primary that has consented to have the node back.
     fn derive_groups_of(&mut self, node: NodeId) {
-        for id in self.index.of(&self.groups, node) {
+        let ids = self.index.of(&self.groups, node);
+        // They are seldom in the cache, and a loop that does nothing else waits for many at once.
+        for group in ids.iter().map(|id| &self.groups[id.0 as usize]) {
+            black_box((
+                group.home.len(),
+                group.learners.len(),
+                group.lineup.members.len(),
+                group.interval,
+            ));
+        }
+        for id in ids {
             let group = &mut self.groups[id.0 as usize];
             if group.derive(&self.leaves) || group.out() == Some(node) {
                 group.interval = self.epoch;
