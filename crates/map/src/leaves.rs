@@ -102,26 +102,21 @@ impl Group {
         if !self.is_plain() {
             return false;
         }
+        let before = self.acting.clone();
         let Self { home, acting, learners, lineup: Lineup { members, .. }, .. } = self;
-        let left: [_; COPIES] = std::array::from_fn(|at| leaves.left(*members.get(at)?));
         // Leaves of one epoch are told apart by something that no later fact changes.
-        let ages = members.iter().zip(left).filter_map(|(&node, left)| Some((left?, node)));
+        let ages = members.iter().filter_map(|&node| Some((leaves.left(node)?, node)));
         let out = ages.min().map(|(_, node)| node).filter(|_| members.is_full());
-        let (before, mut lowest) = (std::mem::take(acting), None);
-        for (&node, left) in members.iter().zip(left).filter(|(node, _)| Some(**node) != out) {
-            let rank = home.iter().position(|it| *it == node).unwrap_or(COPIES);
-            let cost = ((left.is_some(), leaves.unsteady.contains(&node), rank), acting.len());
-            lowest = Some(lowest.map_or(cost, |lowest| cost.min(lowest)));
-            acting.push(node);
+        *acting = members.iter().copied().filter(|node| Some(*node) != out).collect();
+        let rank = |node| home.iter().position(|it| *it == node).unwrap_or(COPIES);
+        let cost =
+            |node| (leaves.left(node).is_some(), leaves.unsteady.contains(&node), rank(node));
+        if let Some(primary) = (0..acting.len()).min_by_key(|at| cost(acting[*at])) {
+            acting[..=primary].rotate_right(1);
         }
-        let primary = lowest.map_or(0, |(_, at)| at);
-        (0..primary).rev().for_each(|at| acting.swap(at, at + 1));
-        learners.retain(|learner| !members.contains(&learner.node));
-        learners.iter_mut().for_each(|it| it.wanted = leaves.left(it.node).is_none());
-        if let Some(node) = out {
-            learners.truncate(COPIES - 1);
-            learners.insert(0, Learner { node, wanted: false });
-        }
+        let others = learners.iter().map(|it| it.node).filter(|node| !members.contains(node));
+        let learner = |node| Learner { node, wanted: leaves.left(node).is_none() };
+        *learners = out.into_iter().chain(others).take(COPIES).map(learner).collect();
         *acting != before
     }
 }
