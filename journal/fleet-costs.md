@@ -28,4 +28,4 @@ The larger cost is waking up, since an idle process wakes with cold caches. A re
 ## Not built
 
 A backup could keep a short tail for seconds, so that no notice needs a packet of its own. That would save 1.4 packets and as many wake-ups in an idle fleet.
-At the target's load two neighbours exchange about 14 packets a second (computed), so most notices ride already.
+With 30 nodes at 1,000 requests a second each there are 0.95 notices for a request, and they ride: the nodes take 5.99 turns, 0.04 of them for a timer.
