@@ -25,6 +25,8 @@ The larger cost is waking up, since an idle process wakes with cold caches. A re
 | a waiting commit notice sets a timer, where it had kept the node ticking | nodes | 3.64 | 2.42 |
 | a lane calls off its sweep once nothing is in flight | gateways | 2.48 | 1.69 |
 
+Neither is merged, and neither has been timed. They are on the branch `news-idle-timers`, where one test of a lossy link fails, and it is not known whether they are the cause.
+
 ## Not built
 
 A backup could keep a short tail for seconds, so that no notice needs a packet of its own. That would save 1.4 packets and as many wake-ups in an idle fleet.
