@@ -6,7 +6,6 @@
 //! so batching needs no timer.
 
 mod clock;
-mod commons;
 mod courier;
 mod disk;
 pub mod fault;
@@ -24,7 +23,6 @@ pub mod trust;
 
 pub use ballast_transport::Counters;
 pub use clock::now;
-pub use commons::Commons;
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use heap::tune_heap;
 pub use keepsake::Keepsake;

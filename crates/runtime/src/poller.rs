@@ -68,10 +68,6 @@ impl Poller {
         self.poll.registry()
     }
 
-    pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
-        self.alarm.ring_by(now(), deadline)
-    }
-
     /// Returns the time, by which every event has been passed on.
     pub fn wait(
         &mut self,

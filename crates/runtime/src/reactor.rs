@@ -178,7 +178,9 @@ impl Reactor {
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its peers have sent, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let deadline = self.deadline(machine, deadline);
+        let transport = self.port.as_ref().map_or(Time::NEVER, |port| port.endpoint.poll_timeout());
+        let due = machine.poll_timeout().min(transport).min(self.links.ration_due());
+        let deadline = if self.has_input() { Time(0) } else { deadline.min(due) };
         let tempo = self.poll_policy.amend(machine.tempo());
         let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.port {
             Some(port) if token == Udp::TOKEN => port.handle_event(event),
@@ -188,22 +190,6 @@ impl Reactor {
         self.receive(now, machine);
         self.delivered = self.counters().delivered - before;
         Ok(now)
-    }
-
-    /// Has a [`Commons`](crate::Commons) do the sleeping of such a wait. Returns false if none is due.
-    pub fn park(&mut self, machine: &impl Machine, deadline: Time) -> io::Result<bool> {
-        let deadline = self.deadline(machine, deadline);
-        if deadline <= now() { Ok(false) } else { self.poller.ring_by(deadline).map(|()| true) }
-    }
-
-    pub(crate) fn registry(&self) -> &mio::Registry {
-        self.poller.registry()
-    }
-
-    fn deadline(&self, machine: &impl Machine, deadline: Time) -> Time {
-        let transport = self.port.as_ref().map_or(Time::NEVER, |port| port.endpoint.poll_timeout());
-        let due = machine.poll_timeout().min(transport).min(self.links.ration_due());
-        if self.has_input() { Time(0) } else { deadline.min(due) }
     }
 
     fn receive(&mut self, now: Time, machine: &mut impl Machine) {

@@ -40,7 +40,6 @@ mod serials;
 mod snapshots;
 mod space;
 mod takeover;
-mod threads;
 mod tls;
 mod vhost;
 

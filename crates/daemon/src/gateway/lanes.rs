@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{process, thread};
 
 use ballast_gateway::{ClientId, Cost, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::guest::Guest;
-use super::lane::{Lane, Order, Outfit, Threads, Witnesses};
+use super::lane::{Lane, Order, Witnesses};
 use super::latencies::Historian;
 use super::origin;
 use super::probe::Route;
@@ -37,6 +38,8 @@ const MIGRATION_LIMIT: Duration = Duration::from_secs(60);
 /// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
 /// twice when it asks for another, so that it never takes more places than it leaves.
 const MAX_GUESTS_ON_A_LANE: usize = 4096;
+/// With fewer processors than this for each lane, a full lane's helpers would only take them from others.
+const PROCESSORS_FOR_HELP: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -88,7 +91,8 @@ impl Lanes {
     ) -> anyhow::Result<Self> {
         let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
         let historian = Historian::start(&keyring.identity(), path)?;
-        let (pool, threads) = (Pool::default(), Threads::new(count, super::cores())?);
+        let may_get_help = super::cores() >= PROCESSORS_FOR_HELP * usize::from(count);
+        let pool = Pool::default();
         let complain = |error: &std::io::Error| {
             tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
         };
@@ -98,7 +102,7 @@ impl Lanes {
             spawn(
                 config,
                 keyring,
-                (&threads, lane),
+                (lane, may_get_help),
                 pool.clone(),
                 route,
                 files.next(),
@@ -314,7 +318,7 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
 fn spawn(
     config: &GatewayConfig,
     keyring: &Keyring,
-    (threads, lane): (&Threads, u8),
+    (lane, may_get_help): (u8, bool),
     pool: Pool,
     route: Route,
     proofs: Option<(ProofFile, KeptProofs)>,
@@ -338,10 +342,15 @@ fn spawn(
     let (lane_handle, orders) = reactor.mailbox();
     let witnesses =
         config.vhost.clone().map(|directory| Witnesses { directory, lane: lane_handle.clone() });
-    let mut own = Lane::new(gateway, reactor, writer, pool, route);
-    own.witnesses = witnesses;
-    own.historian = Some((historian, lane_handle.clone()));
-    threads.run(lane, Outfit { lane: own, orders, keyring, proof_file })?;
+    let historian = Some((historian, lane_handle.clone()));
+    thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
+        let mut own = Lane::new(gateway, reactor, writer, pool, route);
+        (own.witnesses, own.historian) = (witnesses, historian);
+        if let Err(error) = own.run(&orders, &keyring, proof_file, may_get_help) {
+            tracing::error!(lane, "cannot go on: {error}");
+            process::exit(1);
+        }
+    })?;
     Ok(LaneHandle(lane_handle))
 }
 

@@ -1,4 +1,4 @@
-//! One lane: its gateway machine, its links, and the guests whose volumes live on it.
+//! One lane's thread: its gateway machine, its links, and the guests whose volumes live on it.
 //!
 //! Each turn takes a bounded share of requests from every guest that has some, advances the gateway
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
@@ -6,7 +6,6 @@
 mod arrivals;
 mod relief;
 mod takeover;
-mod threads;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -30,7 +29,6 @@ use super::reload::{Kept, Standing};
 use super::writer::{Writer, Written};
 use arrivals::Newcomer;
 pub use takeover::Witnesses;
-pub use threads::{Outfit, Threads};
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -145,56 +143,66 @@ impl Lane {
         }
     }
 
-    fn deadline(&self) -> Time {
-        let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
-        if busy { Time(0) } else { self.next_review.min(self.next_probe).min(self.next_retry) }
-    }
-
-    /// Sleeps until `deadline` at the latest, and returns when it woke.
-    fn take_turn(
-        &mut self,
-        deadline: Time,
+    pub fn run(
+        mut self,
         orders: &Mailbox<Order>,
         keyring: &Keyring,
-        proof_file: Option<&mut ProofFile>,
-    ) -> io::Result<Time> {
-        let epoch = self.gateway.map().epoch;
-        let now = self.reactor.wait(&mut self.gateway, deadline)?;
-        if self.gateway.map().epoch != epoch {
-            keyring.follow(self.gateway.map()).map_err(io::Error::other)?;
+        mut proof_file: Option<ProofFile>,
+        may_get_help: bool,
+    ) -> io::Result<()> {
+        let mut relief = relief::Relief::default();
+        while !self.is_finished() {
+            let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
+            let due = self.next_review.min(self.next_probe).min(self.next_retry);
+            let deadline = if busy { Time(0) } else { due };
+            let epoch = self.gateway.map().epoch;
+            let now = self.reactor.wait(&mut self.gateway, deadline)?;
+            if self.gateway.map().epoch != epoch {
+                keyring.follow(self.gateway.map()).map_err(io::Error::other)?;
+            }
+            self.take_readiness(now);
+            self.take_written(now);
+            while let Some(order) = orders.take() {
+                order(&mut self, now);
+            }
+            if self.next_probe <= now {
+                self.probe_guests(now);
+            }
+            self.each(now, |lane| &mut lane.to_pull, Self::pull);
+            // Leases are checked here, by a time later than the arrival of every request.
+            let now = ballast_runtime::now();
+            self.gateway.advance(now);
+            self.stirred = false;
+            if let Some(file) = &mut proof_file {
+                self.gateway.take_new_proofs(|proof| file.add(proof));
+                file.flush(|| self.gateway.kept_proofs());
+            }
+            self.reactor.transmit(&mut self.gateway);
+            while let Some(event) = self.gateway.poll_event() {
+                self.handle_event(now, event);
+            }
+            self.each(now, |lane| &mut lane.to_flush, Self::flush);
+            while let Some(note) = self.gateway.poll_latency_note()
+                && let Some((historian, lane)) = &self.historian
+            {
+                historian.note(note, lane.clone());
+            }
+            self.review_pool(now);
+            self.accounts.settle(&self.gateway);
+            self.wake_waiting(now);
+            self.report_drained();
+            if may_get_help && let Some(is_needed) = relief.review(now, || self.work()) {
+                self.reactor.use_courier(is_needed, &mut self.gateway)?;
+                self.stirred = true;
+                self.writer.is_lane_full = is_needed;
+            }
         }
-        self.take_readiness(now);
-        self.take_written(now);
-        while let Some(order) = orders.take() {
-            order(self, now);
-        }
-        if self.next_probe <= now {
-            self.probe_guests(now);
-        }
-        self.each(now, |lane| &mut lane.to_pull, Self::pull);
-        // Leases are checked here, by a time later than the arrival of every request.
-        let (woke, now) = (now, ballast_runtime::now());
-        self.gateway.advance(now);
-        self.stirred = false;
-        if let Some(file) = proof_file {
-            self.gateway.take_new_proofs(|proof| file.add(proof));
-            file.flush(|| self.gateway.kept_proofs());
-        }
-        self.reactor.transmit(&mut self.gateway);
-        while let Some(event) = self.gateway.poll_event() {
-            self.handle_event(now, event);
-        }
-        self.each(now, |lane| &mut lane.to_flush, Self::flush);
-        while let Some(note) = self.gateway.poll_latency_note()
-            && let Some((historian, lane)) = &self.historian
-        {
-            historian.note(note, lane.clone());
-        }
-        self.review_pool(now);
-        self.accounts.settle(&self.gateway);
-        self.wake_waiting(now);
-        self.report_drained();
-        Ok(woke)
+        Ok(())
+    }
+
+    fn work(&self) -> relief::Work {
+        let counters = self.gateway.counters();
+        relief::Work { time: self.reactor.working_time(), pieces: counters.reads + counters.writes }
     }
 
     fn is_finished(&self) -> bool {
