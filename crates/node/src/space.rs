@@ -87,6 +87,9 @@ impl Space {
 
     /// The store itself is about to hold the entry's segments.
     pub fn taken(&mut self, entry: &Entry) {
+        if self.reserved.is_empty() {
+            return;
+        }
         for (segment, _) in entry.span().into_iter().flat_map(|span| span.segments()) {
             self.reserved.remove(&(entry.key, segment));
         }

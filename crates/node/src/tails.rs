@@ -63,6 +63,10 @@ impl Turns {
 
     /// The group whose turn it is, until the next call.
     pub fn poll(&mut self, now: Time, store: &Store) -> Option<GroupId> {
+        if self.waiting.is_empty() {
+            self.current = None;
+            return None;
+        }
         let has_room = store.tail_bytes() + MAX_ENTRY_WEIGHT <= ceiling(store, COPIES);
         let is_due = has_spare(store) || has_room && now - self.last >= TURN_EVERY;
         self.current = if is_due { self.waiting.shift_remove_index(0) } else { None };

@@ -135,6 +135,9 @@ impl Primary {
     /// Requests that are outstanding together have no order, so one may pass another that waits.
     /// That one keeps its place.
     pub(super) fn admit_waiting(&mut self, cx: &mut Context, replica: &mut Replica) {
+        if self.admission.waiting.is_empty() {
+            return;
+        }
         let (mut passed, mut put_off) = (Vec::new(), Vec::new());
         while let Some(next) = self.admission.waiting.front()
             && self.has_room_in_tail(cx, replica, next.entry_bytes())

@@ -314,9 +314,11 @@ impl Primary {
     pub(super) fn compare_streams(&mut self) {
         // Less than our first entry is of no use, since nothing commits without that.
         let first = self.in_flight.front().map_or(0, |entry| entry.position.sequence);
-        let awaited = self.backups.iter().map(|it| &it.stream).chain(self.learners.awaited());
-        let held = awaited.map(|it| (if it.durable < first { 0 } else { it.durable }, it.node));
-        let mut held: SmallVec<[_; 4]> = held.chain(self.stale.iter().map(|it| (0, *it))).collect();
+        let holds = |it: &Stream| (if it.durable < first { 0 } else { it.durable }, it.node);
+        let mut held = SmallVec::<[_; 4]>::new();
+        self.backups.iter().for_each(|backup| held.push(holds(&backup.stream)));
+        self.learners.awaited().into_iter().for_each(|stream| held.push(holds(stream)));
+        self.stale.iter().for_each(|node| held.push((0, *node)));
         held.sort_unstable();
         held.dedup_by_key(|(_, node)| *node);
         for stream in self.streams() {

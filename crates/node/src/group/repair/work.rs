@@ -246,6 +246,10 @@ impl Work {
 
     /// Keeps the disk's word on whether there is damage, so that a restart does not forget it.
     pub(super) fn record_damage(&self, cx: &mut Context, group: GroupId) {
+        let is_clean = |log: &ballast_store::Log| !log.has_damage && log.disputes.is_empty();
+        if !self.has_damage() && cx.store.log(group).is_none_or(is_clean) {
+            return;
+        }
         cx.store.set_has_damage(group, self.has_damage());
         cx.store.set_disputes(group, self.damage.disputes());
     }
