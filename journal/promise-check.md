@@ -5,6 +5,38 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The thirteenth check: leaves, signed steps and the request's path
+
+Each redesign was read by someone who had written none of it, before it landed. No reading found a way to lose a write. These were the chief findings, all by reading:
+
+| design | what was found |
+| --- | --- |
+| leaves | A report that a group needed mending outlived its interval, and nobody asked again, so the group could stay degraded for ever. A return's pins were charged to nobody. |
+| whole maps from the leader | One node could draw a hundred maps a second, and three such would starve every gateway of its map. |
+| the store's skipped turns | A debug build still did the work that a release skips, so its tests could not show a missed wake-up that makes no I/O. |
+| a migration's first write | A copier that has read from elsewhere still wins against an idle source, so X36 stays. |
+| detection on the nodes | Pongs that nobody had asked for let one node get any other sidelined. A leader whose own cut had just ended would declare every slower node dead. Cuts were made on the accuser's own timing. |
+| fronts, and placement on the planner | A clock that stands still let an old pong pass a new roll call. An outdated placement could put two copies in one domain. |
+| repair's new brake | One slow source lifted every destination's limit. A node that filled at full depth refused the log. |
+
+Five new scenarios, `laggard*`, try what the models of leaves leave out: orders, splits, restores and two old disks. They pass on `7c67ab9b` too.
+`laggard-and-two-rewound` first failed on both builds, through its own fault: it gave an order to a tenant that was rightly waiting for a stalled group. It now gives that order earlier, and demands the same.
+
+These were played with seed 1, on debug builds and four crowded cores.
+
+| build | what was played | result |
+| --- | --- | --- |
+| leaves alone | 13 scenarios of lags, power cuts, rot and old disks | all passed |
+| leaves, signed steps and shared lanes | 16 of cuts, lost monitors, monitors that went back, and restores | all passed |
+| the same | the first 80 of 98 reproducers of older bugs | no mended bug was back. As before, guests-8b showed (X32), three were skipped, and store-4, vms-2 and operator-11 no longer fit the program |
+
+A story confirmed an older breach of P20 and P56: a block that two members dispute gave EIO while the third lagged.
+
+**A gap in the check itself.** A scenario has four cores, and there a gateway has one lane and no courier. `--jobs 4` on 32 cores gives it two lanes, and `--jobs 5` allows a courier.
+
+**Changed tests.** The changes that leaves, signed steps, the planner and the alerts made to existing tests were read. One had been loosened: `Script::take_back` no longer demanded that a lag ends. It now demands that within 20 ms.
+Seed 62500000254 failed because its operator forced in the target of a replaced VM, after Ballast had refused that target's write. The trace bears this out. Its operator no longer makes such a migration by hand, so the seeds have lost that refusal too.
+
 ## The twelfth check: one command, kept in the repository
 
 **The problem.** The eleventh check's 109 plays were never committed, so nobody could repeat it. And every check so far had passed `7c67ab9b`, in which the repair of a last copy stops for minutes, a twin ends the real node,
