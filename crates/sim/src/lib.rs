@@ -13,6 +13,7 @@
 
 pub mod check;
 pub mod costs;
+pub mod draws;
 pub mod flood;
 pub mod gray;
 pub mod load;
