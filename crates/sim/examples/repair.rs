@@ -6,6 +6,8 @@ use ballast_sim::draws::spread;
 use ballast_sim::repair::{Case, Hardware, Trial};
 use clap::Parser;
 use rayon::prelude::*;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 #[derive(Parser)]
 struct Options {
@@ -26,6 +28,9 @@ struct Options {
     /// How many seeds to play, from that one on
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     draws: u64,
+    /// Show what each brake does
+    #[arg(long)]
+    trace: bool,
 }
 
 /// About the most requests a second that nine nodes serve.
@@ -41,7 +46,12 @@ fn peak(hardware: Hardware) -> f64 {
 }
 
 fn main() {
-    let Options { hardware, cases, loads, write_share, chunks, seed, draws } = Options::parse();
+    let Options { hardware, cases, loads, write_share, chunks, seed, draws, trace } = Options::parse();
+    if trace {
+        let brakes = Targets::new().with_target("ballast_node::scheduler", tracing::Level::DEBUG);
+        let log = tracing_subscriber::fmt::layer().without_time().with_target(false);
+        tracing_subscriber::registry().with(log).with(brakes.with_target("ballast_sim", tracing::Level::INFO)).init();
+    }
     let mut trials = Vec::new();
     for hardware in hardware {
         for requests_per_second in loads.iter().map(|load| (peak(hardware) * load / 100.0).round())

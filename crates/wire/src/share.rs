@@ -244,19 +244,19 @@ impl Credit {
 pub struct Pressure {
     /// How far its checkpoints are behind.
     pub arrears: Arrears,
-    /// The setting of whichever of its brakes is holding something back.
-    pub pace: Option<Pace>,
+    /// The setting of its brake on floods, in 256ths, if that is holding something back.
+    pub pace: Option<u16>,
     /// Nothing unless it has a standing queue.
     pub allotment: Option<Allotment>,
 }
 
-/// The setting of a brake, in 256ths.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
-    /// The one on floods.
-    Floods(u16),
-    /// The one on repair.
-    Repair(u16),
+/// What the two ends of a repair tell each other, so that they spare tenants alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// The clock by which the sender pauses its repairs, in nanoseconds.
+    pub clock: u64,
+    /// Its tenants' p99 without repair. Nothing if it has no tenants.
+    pub p99_us: Option<u32>,
 }
 
 /// How far a node's checkpoints are behind its journal.

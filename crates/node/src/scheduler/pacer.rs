@@ -1,196 +1,245 @@
-//! Spaces out the pieces of repair, at the pace that its [`Brake`] allows.
+//! Repair's one brake: it may make tenants late for one part in two hundred of the time.
 //!
-//! The pace is in units of cost for each latency of the device, so that it means the same on any disk.
+//! A request is late if it takes about half as long again as the p99 without repair. Some are late in
+//! repair's [pauses](super::pauses) too, and only the rest are its *harm*. If so much work has lately done so much
+//! harm, the pace is the one that would do just the harm that is allowed. With no harm it keeps doubling.
+//!
+//! A node may have too few requests to show harm. So an operation of repair's own that takes as long as
+//! a late request counts too, for as long as a request behind it would have been late.
 
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_cast::Cast;
+use ballast_map::{COPIES, Time};
+use ballast_wire::share::{Beat, fading};
 
-use super::brake::Brake;
+use super::calm::Calm;
+use super::pauses::{CYCLE, DRAINING, PAUSE, Pauses, Phase};
 
-/// At the floor a small piece takes a sixty-fourth of the time.
-const FLOOR: f64 = 0.1;
-const START: f64 = 4.0 * FLOOR;
-/// How long after its last piece a repair is over.
-const OVER_AFTER: Duration = Duration::from_secs(5);
-/// The pace that is really used is averaged over about this long.
+/// The share of the time for which repair may make tenants late. A p99 overlooks twice as much.
+const ALLOWED_HARM: f64 = 0.005;
+/// A request is late at this many times the p99 without repair.
+const LATE: f64 = 1.45;
+/// Tenants may be slower than they are used to already, as when fewer disks carry the load. What is late
+/// is then reckoned from what they are used to, but is always this many times the p99 without repair.
+const LEAST_LATE: f64 = 1.15;
+/// How long work and harm are remembered.
+const MEMORY: Duration = Duration::from_secs(4);
+/// The most that one spell of lateness counts for, in seconds, however long a stall it is.
+const MAX_SPELL: f64 = ALLOWED_HARM * MEMORY.as_secs_f64();
+/// The pace is never more than twice what was done in about this long, and this much.
 const RECENT: Duration = Duration::from_millis(100);
-/// A node that has had no request for this long has too few tenants to go by.
-const UNFELT_AFTER: Duration = Duration::from_millis(10);
-/// A node that has just returned is late with everything for a moment, which is not its repair's doing.
-const SETTLING: Duration = Duration::from_millis(100);
-/// However slow the device has been, repair never pauses for longer.
-const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// A late timer may be made up for by this much.
-const CATCH_UP: Duration = Duration::from_micros(500);
+const FIRST_PACE: f64 = 512.0;
+/// The pace is never less than this, and a share of the tenants' own work.
+const LEAST_PACE: f64 = 48.0;
+/// Sums fade in steps of at least this long.
+const REVIEW_EVERY: Duration = Duration::from_millis(5);
+/// How long after its last piece a repair is over.
+const OVER_AFTER: Duration = Duration::from_secs(1);
 
+/// Paces are in units of [cost](ballast_wire::share::cost) a second.
+#[derive(Default)]
 pub(super) struct Pacer {
-    brake: Brake,
-    next_piece: Time,
-    first_piece: Time,
-    last_piece: Option<Time>,
+    pauses: Pauses,
+    calm: Calm,
+    /// The mean of the p99s that other nodes have told of.
+    others_p99: Option<Duration>,
+    /// The latency beyond which a request is late.
+    limit: Option<Duration>,
+    reviewed: Time,
     last_request: Time,
-    /// When the process last went on after standing still.
-    last_standstill: Time,
-    /// The pace that was really used, as of the last piece.
-    used: f64,
+    last_piece: Option<Time>,
+    /// What has been started beyond the pace, as of `paid`.
+    debt: f64,
+    paid: Time,
+    /// These fade with the [`MEMORY`].
+    work: f64,
+    running: Lateness,
+    overdue: Lateness,
+    late_anyway: f64,
+    /// These fade in one cycle.
+    requests: f64,
+    tenants_work: f64,
+    recent_work: f64,
+    /// Lateness without repair, in this cycle and in the last.
+    late_in_cycles: [f64; 2],
+    /// Operations that waited together count once, so only lateness after this is news.
+    overdue_until: Time,
 }
 
-impl Default for Pacer {
-    fn default() -> Self {
-        let brake = Brake::new(START, FLOOR..=f64::MAX).with_start();
-        Self {
-            brake,
-            next_piece: Time(0),
-            first_piece: Time(0),
-            last_piece: None,
-            last_request: Time(0),
-            last_standstill: Time(0),
-            used: 0.0,
-        }
+/// For how many seconds tenants have been late.
+#[derive(Default)]
+struct Lateness {
+    all: f64,
+    spell: f64,
+    worst_spell: f64,
+}
+
+impl Lateness {
+    fn add(&mut self, seconds: f64) {
+        let counted = seconds.min(MAX_SPELL - self.spell);
+        (self.all, self.spell) = (self.all + counted, self.spell + counted);
+        self.worst_spell = self.worst_spell.max(self.spell);
+    }
+
+    fn fade(&mut self, elapsed: Duration) {
+        let kept = fading(elapsed, MEMORY);
+        (self.all, self.worst_spell) = (self.all * kept, self.worst_spell * kept);
+        self.spell *= fading(elapsed, RECENT);
+    }
+
+    /// One spell may be chance. If it was repair's doing, there will be another.
+    fn recurring(&self) -> f64 {
+        self.all - self.worst_spell
     }
 }
 
 impl Pacer {
-    pub fn brake(&self) -> &Brake {
-        &self.brake
+    /// Tenants' p99 without repair. A node that joins or returns has only other nodes' word for it.
+    /// Every volume is spread over the nodes, so none need be stricter than the others are.
+    pub fn p99(&self) -> Option<Duration> {
+        self.calm.p99().max(self.others_p99)
     }
 
-    /// A request that is late beyond `limit` has taken `latency`.
-    pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration) {
-        self.brake.observe(now, latency, limit, self.is_binding(now));
+    pub fn tell(&self, now: Time) -> Beat {
+        let p99 = self.calm.p99().filter(|_| now - self.last_request < OVER_AFTER);
+        Beat { clock: self.pauses.tell(now), p99_us: p99.map(|it| it.as_micros().clamped()) }
     }
 
-    /// Whether repair goes about as fast as the brake allows, so that its pace has been tried.
-    pub fn is_binding(&self, now: Time) -> bool {
-        self.brake.pace() < 2.0 * self.used(now)
-    }
-
-    /// A quiet tenant has been answered.
-    pub fn note_request(&mut self, now: Time) {
-        self.last_request = now;
-    }
-
-    pub fn note_standstill(&mut self, now: Time) {
-        self.last_standstill = now;
-    }
-
-    /// A piece on the links, or an append at the disk, `took` so long. While there are too few requests
-    /// to go by, it counts as the one that might have been behind it. If the process stood still
-    /// meanwhile, it says nothing of links or disks.
-    pub fn stand_in(&mut self, now: Time, took: Duration, limit: Duration) {
-        let is_settling = took > limit && now - self.first_piece < SETTLING;
-        let is_excused = is_settling || now - took < self.last_standstill;
-        if now - self.last_request > UNFELT_AFTER && !is_excused {
-            self.observe(now, took, limit);
+    pub fn hear(&mut self, now: Time, beat: Beat) {
+        self.pauses.hear(now, beat.clock);
+        if let Some(p99) = beat.p99_us.map(|micros| Duration::from_micros(micros.into())) {
+            self.others_p99 = Some(self.others_p99.map_or(p99, |mean| (mean * 15 + p99) / 16));
         }
     }
 
-    /// A request that has taken `latency` here had been kept waiting before, and so is late.
-    pub fn note_overload(&mut self, now: Time, latency: Duration) {
-        self.observe(now, latency, latency / 2);
+    /// A quiet tenant's request has taken `latency`, with no flood or lag to account for that.
+    pub fn observe(&mut self, now: Time, latency: Duration) {
+        self.review(now);
+        (self.requests, self.last_request) = (self.requests + 1.0, now);
+        let is_late = self.limit.is_some_and(|limit| latency > limit);
+        let seconds = if is_late { CYCLE.as_secs_f64() / self.requests } else { 0.0 };
+        let weight = match self.pauses.phase(now - latency) {
+            _ if !self.is_under_way(now) => 1.0,
+            Phase::Running => return self.running.add(seconds),
+            // The repair of a last copy does not pause.
+            Phase::Still if !self.has_worked_in_pause() => (CYCLE - PAUSE).div_duration_f64(PAUSE - DRAINING),
+            _ => return,
+        };
+        self.calm.add(latency);
+        self.late_in_cycles[0] += seconds * weight;
     }
 
-    pub fn hear(&mut self, told: u16) {
-        self.brake.hear(told);
-    }
-
-    /// When the next piece may start.
-    pub fn next_piece(&self) -> Time {
-        self.next_piece
-    }
-
-    /// A piece has started, which takes `time` at a pace of one. After a rest, small ones go together
-    /// as far as they make up one whose pause is `whole`. One that did not wait for its turn leaves
-    /// its own pause and no more, so pauses never add up.
-    pub fn charge(&mut self, now: Time, time: Duration, whole: Duration) {
-        if !self.is_under_way(now) {
-            *self = Self { first_piece: now, last_request: self.last_request, ..Self::default() };
+    /// An operation of repair's own `took` so long, at the disk or on the links.
+    pub fn stand_in(&mut self, now: Time, took: Duration) {
+        if let Some(limit) = self.limit.filter(|limit| took > *limit) {
+            let since = std::mem::replace(&mut self.overdue_until, now - limit).max(now - took);
+            // A write is late if any of its nodes is, and the others are repairing too.
+            self.overdue.add((now - limit - since).as_secs_f64() * COPIES as f64);
         }
-        let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
-        let earliest = now - whole.saturating_sub(pause).max(CATCH_UP);
-        self.next_piece = self.next_piece.clamp(earliest, now) + pause;
-        self.used = self.used(now) + time.div_duration_f64(RECENT);
+    }
+
+    /// Tenants have given the disk work of this `cost`.
+    pub fn note_tenants_work(&mut self, now: Time, cost: u32) {
+        self.review(now);
+        self.tenants_work += f64::from(cost);
+    }
+
+    /// The pace at which repair does this `share` of the work that tenants do.
+    pub fn pace_for(&self, share: f64) -> f64 {
+        LEAST_PACE + share * self.tenants_work / CYCLE.as_secs_f64()
+    }
+
+    /// The pace that tenants can bear.
+    pub fn harmless_pace(&self) -> f64 {
+        let harm = self.running.recurring().max(self.overdue.recurring()) - self.late_anyway;
+        let untried = FIRST_PACE + 2.0 * self.recent_work / RECENT.as_secs_f64();
+        if harm > 0.0 { untried.min(ALLOWED_HARM * self.work / harm) } else { untried }
+    }
+
+    /// When the next piece may start at this `pace`. Small ones go together, as far as they make up one
+    /// `whole` piece.
+    pub fn next_piece(&mut self, now: Time, pace: f64, whole: u32) -> Time {
+        self.review(now);
+        let repaid = pace * (now - std::mem::replace(&mut self.paid, now)).as_secs_f64();
+        self.debt = (self.debt - repaid).max(-f64::from(whole));
+        let owed = if self.debt > 0.0 { self.debt + f64::from(whole) / 2.0 } else { 0.0 };
+        self.pauses.next_run(now + Duration::from_secs_f64(owed / pace))
+    }
+
+    /// A piece has started that waited for its turn.
+    pub fn charge(&mut self, now: Time, cost: u32) {
+        self.note_piece(now);
+        // One that did not wait leaves its own debt and no more.
+        self.debt = self.debt.min(0.0);
+        for sum in [&mut self.debt, &mut self.work, &mut self.recent_work] {
+            *sum += f64::from(cost);
+        }
+    }
+
+    /// A piece has started that may not be braked. Its harm is not held against other repair.
+    pub fn excuse(&mut self, now: Time) {
+        self.note_piece(now);
+        (self.running, self.overdue) = Default::default();
+    }
+
+    pub fn is_under_way(&self, now: Time) -> bool {
+        self.last_piece.is_some_and(|then| now - then < OVER_AFTER)
+    }
+
+    fn note_piece(&mut self, now: Time) {
+        self.review(now);
         self.last_piece = Some(now);
     }
 
-    /// Whether a repair has begun and is not over.
-    pub fn is_under_way(&self, now: Time) -> bool {
-        self.has_worked_within(now, OVER_AFTER)
+    fn has_worked_in_pause(&self) -> bool {
+        self.last_piece.is_some_and(|then| self.pauses.phase(then) != Phase::Running)
     }
 
-    pub fn has_worked_within(&self, now: Time, period: Duration) -> bool {
-        self.last_piece.is_some_and(|then| now - then < period)
+    fn limit(&self) -> Option<Duration> {
+        let p99 = self.p99()?;
+        let used_to = self.calm.long_run().map_or(p99, |it| it.min(p99));
+        Some(used_to.mul_f64(LATE).max(p99.mul_f64(LEAST_LATE)))
     }
 
-    fn used(&self, now: Time) -> f64 {
-        self.last_piece
-            .map_or(0.0, |then| self.used * RECENT.div_duration_f64(RECENT + (now - then)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PIECE: Duration = Duration::from_micros(600);
-
-    /// The share of ten seconds that repair takes, if every request takes `latency` against a limit of 1 ms.
-    fn share_of_time(latency: Duration) -> f64 {
-        let (mut pacer, mut busy) = (Pacer::default(), Duration::ZERO);
-        for millis in 0..10_000 {
-            let now = Time(0) + Duration::from_millis(millis);
-            if pacer.next_piece() <= now {
-                pacer.charge(now, PIECE, PIECE);
-                busy += PIECE;
-            }
-            pacer.note_request(now);
-            pacer.observe(now, latency, Duration::from_millis(1));
+    fn review(&mut self, now: Time) {
+        if now < self.reviewed + REVIEW_EVERY {
+            return;
         }
-        busy.as_secs_f64() / 10.0
-    }
-
-    #[test]
-    fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
-        let pace_after = |pieces, took| {
-            let mut pacer = Pacer::default();
-            for _ in 0..pieces {
-                let now = pacer.next_piece();
-                pacer.charge(now, PIECE, PIECE);
-                pacer.stand_in(now, took, 2 * PIECE);
-            }
-            pacer.brake().pace()
-        };
-        for pieces in [1000, 4000] {
-            assert!(pace_after(pieces, PIECE) > 10.0 * START, "after {pieces}");
-            assert!(pace_after(pieces, 3 * PIECE) <= START, "after {pieces}");
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        self.limit = self.limit();
+        self.work *= fading(elapsed, MEMORY);
+        self.late_anyway *= fading(elapsed, MEMORY);
+        self.running.fade(elapsed);
+        self.overdue.fade(elapsed);
+        self.requests *= fading(elapsed, CYCLE);
+        self.tenants_work *= fading(elapsed, CYCLE);
+        self.recent_work *= fading(elapsed, RECENT);
+        if self.pauses.advance(now) {
+            self.end_cycle(now);
         }
     }
 
-    #[test]
-    fn a_piece_that_waited_for_a_stopped_process_does_not_slow_it() {
-        let (mut pacer, stop) = (Pacer::default(), 100 * PIECE);
-        let now = Time(0) + 2 * stop;
-        pacer.note_standstill(now);
-        pacer.stand_in(now, stop, PIECE);
-        assert!(pacer.brake().pace() >= START);
-        pacer.stand_in(now + stop, stop, PIECE);
-        assert!(pacer.brake().pace() < START);
-    }
-
-    #[test]
-    fn what_is_late_in_its_first_moments_does_not_slow_it() {
-        let (mut pacer, now) = (Pacer::default(), Time(0) + OVER_AFTER);
-        pacer.charge(now, PIECE, PIECE);
-        pacer.stand_in(now + PIECE, 2 * PIECE, PIECE);
-        assert!(pacer.brake().pace() >= START);
-        pacer.stand_in(now + SETTLING, 2 * PIECE, PIECE);
-        assert!(pacer.brake().pace() < START);
-    }
-
-    #[test]
-    fn repair_speeds_up_while_nobody_is_late_and_goes_on_when_everybody_is() {
-        assert!(share_of_time(Duration::from_micros(500)) > 0.55);
-        assert!((0.09..0.11).contains(&share_of_time(Duration::from_millis(5))));
+    fn end_cycle(&mut self, now: Time) {
+        // One pause that is far later than the last may only have met a queue that repair left.
+        let [late, last] = self.late_in_cycles;
+        self.late_anyway += late.min(last + MAX_SPELL / 2.0);
+        self.late_in_cycles = [0.0, late];
+        self.calm.end_cycle();
+        if self.is_under_way(now) {
+            tracing::debug!(
+                pace = self.harmless_pace().round(),
+                work = self.work.round(),
+                p99 = ?self.p99(),
+                limit = ?self.limit,
+                late = self.running.recurring(),
+                overdue = self.overdue.recurring(),
+                late_anyway = self.late_anyway,
+                "repair's brake"
+            );
+        } else {
+            self.calm.add_to_long_run();
+            self.others_p99 = None;
+        }
     }
 }

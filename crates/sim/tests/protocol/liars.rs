@@ -132,7 +132,7 @@ fn a_repair_takes_an_answer_only_from_the_node_that_it_asked() {
     });
     let finding = Finding::Chunks { versions: Vec::new(), more: false };
     let (token, commit) = (token.unwrap(), Position::ZERO);
-    let nothing = Answer { token, commit, finding, usual_tail_us: None, spent_us: 0 };
+    let nothing = Answer { token, commit, finding, beat: Default::default(), spent_us: 0 };
     let nothing = envelope(&s, Body::Answer(nothing));
     s.inject(liar, away, nothing);
     s.run_for(millis(200));

@@ -604,7 +604,7 @@ impl ChunkRepair {
             }
             _ => None,
         });
-        spans.flat_map(Span::blocks).collect()
+        spans.map(BlockSet::from).fold(BlockSet::default(), BlockSet::with)
     }
 
     fn note_lack(&mut self, source: NodeId, blocks: BlockSet) {
