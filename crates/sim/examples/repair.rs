@@ -46,11 +46,15 @@ fn peak(hardware: Hardware) -> f64 {
 }
 
 fn main() {
-    let Options { hardware, cases, loads, write_share, chunks, seed, draws, trace } = Options::parse();
+    let Options { hardware, cases, loads, write_share, chunks, seed, draws, trace } =
+        Options::parse();
     if trace {
         let brakes = Targets::new().with_target("ballast_node::scheduler", tracing::Level::DEBUG);
         let log = tracing_subscriber::fmt::layer().without_time().with_target(false);
-        tracing_subscriber::registry().with(log).with(brakes.with_target("ballast_sim", tracing::Level::INFO)).init();
+        tracing_subscriber::registry()
+            .with(log)
+            .with(brakes.with_target("ballast_sim", tracing::Level::INFO))
+            .init();
     }
     let mut trials = Vec::new();
     for hardware in hardware {

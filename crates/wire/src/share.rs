@@ -211,13 +211,17 @@ pub struct Credit {
     piece_blocks: u16,
     /// The most that the volume may have outstanding at all nodes. Nothing unless the request met a standing queue.
     pub window: Option<u32>,
+    /// The node is copying a last copy flat out, so reads are better sent elsewhere.
+    pub is_rescuing: bool,
 }
 
 impl Credit {
     /// What a volume has until a node says otherwise. It is little, in case others would feel more.
-    pub const FIRST: Self = Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS, window: None };
+    pub const FIRST: Self =
+        Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS, window: None, is_rescuing: false };
     /// The most that it can have.
-    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS, window: None };
+    pub const AMPLE: Self =
+        Self { cost: 768, piece_blocks: MAX_BLOCKS, window: None, is_rescuing: false };
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
@@ -225,6 +229,7 @@ impl Credit {
             cost: cost.clamped(),
             piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX),
             window: None,
+            is_rescuing: false,
         }
     }
 
@@ -257,6 +262,8 @@ pub struct Beat {
     pub clock: u64,
     /// Its tenants' p99 without repair. Nothing if it has no tenants.
     pub p99_us: Option<u32>,
+    /// The [`cost`] that its brake allows in a second. Nothing unless it is braking.
+    pub pace: Option<u32>,
 }
 
 /// How far a node's checkpoints are behind its journal.

@@ -9,12 +9,12 @@ use ballast_cast::Cast;
 
 /// A step is one part in this many.
 const STEPS: u64 = 32;
-/// The first figure is twice the quickest of so many requests.
-const FIRST_REQUESTS: u32 = 16;
+/// The first figure is the slowest of so many requests.
+const FIRST_REQUESTS: u32 = 48;
 /// It rises by at most one part in this many in a cycle, so that one stall or burst leaves little trace.
 const RISES: u64 = 3;
 /// If so many requests over so many cycles were all quicker, it falls to the slowest of them.
-const BATCH: (u32, u32) = (512, 4);
+const BATCH: (u32, u32) = (200, 3);
 /// The long run is half an hour of cycles.
 const LONG_RUN: u64 = 3600;
 
@@ -50,7 +50,7 @@ impl Calm {
     pub fn add(&mut self, latency: Duration) {
         let latency = latency.as_nanos().clamped::<u64>();
         if self.requests < FIRST_REQUESTS {
-            self.p99 = if self.requests == 0 { 2 * latency } else { self.p99.min(2 * latency) };
+            self.p99 = self.p99.max(latency);
             self.requests += 1;
         } else if latency <= self.p99 {
             self.p99 -= self.p99 / (99 * STEPS);
@@ -66,12 +66,14 @@ impl Calm {
         if self.batch.requests >= BATCH.0 && self.batch.cycles >= BATCH.1 {
             self.p99 = self.p99.min(std::mem::take(&mut self.batch).slowest);
         }
+        // A figure that is too high would loosen the brake, so a busy past is soon forgotten.
+        self.long_run = self.long_run.min(self.p99 + self.p99 / 8);
         self.ceiling = self.p99 + self.p99 / RISES + 1;
     }
 
-    /// A whole cycle has passed without repair.
-    pub fn add_to_long_run(&mut self) {
-        if self.p99().is_some() {
+    /// During a repair it stands still, once there is one.
+    pub fn add_to_long_run(&mut self, is_repairing: bool) {
+        if self.p99().is_some() && (!is_repairing || self.cycles == 0) {
             self.cycles = (self.cycles + 1).min(LONG_RUN);
             self.long_run = (self.long_run * (self.cycles - 1) + self.p99) / self.cycles;
         }
@@ -87,7 +89,8 @@ mod tests {
     /// The figure in ms, after so many cycles of requests that are spread evenly up to `slowest` ms.
     fn after(calm: &mut Calm, cycles: u32, slowest: u32) -> f64 {
         for _ in 0..cycles {
-            (0..1000).for_each(|request| calm.add(MS * slowest * (request * 379 % 1000 + 1000) / 2000));
+            (0..1000)
+                .for_each(|request| calm.add(MS * slowest * (request * 379 % 1000 + 1000) / 2000));
             calm.end_cycle();
         }
         calm.p99().unwrap().div_duration_f64(MS)

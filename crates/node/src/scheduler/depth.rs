@@ -20,8 +20,8 @@ const SIZES: RangeInclusive<f64> = SMALL_COST as f64..=1024.0;
 const GAIN: f64 = 0.25;
 /// How long a measure of a lone operation is good for.
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
-/// The queue that keeps any disk busy: so many times its latency, and at least this.
-const AMPLE_QUEUE: (u32, Duration) = (2, Duration::from_micros(750));
+/// The queue that keeps any disk busy, unless half of its own latency is longer.
+const AMPLE_QUEUE: Duration = Duration::from_micros(1250);
 
 /// Amounts are in the units of [`share::cost`].
 pub(super) struct Depth {
@@ -44,18 +44,20 @@ impl Depth {
         self.size
     }
 
+    /// How long the slower kind of small operation takes alone.
+    pub fn latency(&self) -> Duration {
+        self.lone[0].0.max(self.lone[1].0)
+    }
+
     /// The most blocks in one operation.
     pub fn slice(&self) -> usize {
         share::blocks_for(self.size).min(MAX_BLOCKS.into())
     }
 
     /// How many of an operation's `blocks` may go to the disk now, if it may begin.
-    pub fn room(&self, now: Time, way: Option<Direction>, blocks: usize) -> Option<usize> {
-        let is_stale = |way| {
-            let (latency, measured) = self.lone[way as usize];
-            now - measured > MEASURE_EVERY + 8 * latency
-        };
-        if way.is_some_and(is_stale) {
+    pub fn room(&self, now: Time, way: Direction, blocks: usize) -> Option<usize> {
+        let (latency, measured) = self.lone[way as usize];
+        if now - measured > MEASURE_EVERY + 8 * latency {
             return (self.in_flight == 0).then(|| blocks.min(share::blocks_for(*SIZES.start())));
         }
         let blocks = blocks.min(self.slice());
@@ -89,7 +91,7 @@ impl Depth {
     /// How long an operation should take, if it may meet so long a `queue`, or else one that is ample.
     pub fn target(&self, way: Direction, queue: Option<Duration>) -> Duration {
         let lone = self.lone[way as usize].0;
-        lone + queue.unwrap_or((lone * AMPLE_QUEUE.0).max(AMPLE_QUEUE.1))
+        lone + queue.unwrap_or((lone / 2).max(AMPLE_QUEUE))
     }
 
     /// An operation has taken this `part` of its target. A depth that holds nothing back does not grow.

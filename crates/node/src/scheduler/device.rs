@@ -123,7 +123,12 @@ impl Device {
 
     fn start_background(&mut self, now: Time) -> Option<Io> {
         let op = &self.background.front()?.io.op;
-        let blocks = self.depth.room(now, way_of(kind_of(op)), op.bytes().div_ceil(BLOCK_SIZE))?;
+        let Some(way) = way_of(kind_of(op)) else {
+            // A discard waits for its turn, but may take long, and so takes no room.
+            let next = self.background.pop_front()?;
+            return Some(self.launch(now, next, None, None));
+        };
+        let blocks = self.depth.room(now, way, op.bytes().div_ceil(BLOCK_SIZE))?;
         let (mut next, rest);
         next = self.background.pop_front()?;
         (next.io.op, rest) = split(next.io.op, blocks * BLOCK_SIZE);
@@ -217,11 +222,15 @@ impl Device {
             self.lane(flight.class).window.finish(now, slot, now);
         }
         if flight.class == IoClass::Background {
-            self.depth.finish(flight.cost);
             let Some(way) = way_of(flight.kind) else { return };
+            self.depth.finish(flight.cost);
             let target = self.depth.target(way, terms.repair_queue);
             let is_binding = flight.rest.is_some() || !self.background.is_empty();
-            return self.depth.adjust(flight.cost, (now - flight.started).div_duration_f64(target), is_binding);
+            return self.depth.adjust(
+                flight.cost,
+                (now - flight.started).div_duration_f64(target),
+                is_binding,
+            );
         }
         let Some(kind) = flight.kind else { return };
         let (latency, target) =
@@ -250,7 +259,11 @@ impl Device {
     }
 
     fn queue(&mut self, class: IoClass) -> &mut VecDeque<Sliced> {
-        if class == IoClass::Background { &mut self.background } else { &mut self.lane(class).waiting }
+        if class == IoClass::Background {
+            &mut self.background
+        } else {
+            &mut self.lane(class).waiting
+        }
     }
 
     fn lane(&mut self, class: IoClass) -> &mut Lane {

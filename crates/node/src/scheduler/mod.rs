@@ -62,8 +62,9 @@ const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
 /// How long tenants are expected after the last sign of them.
 const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
 
-/// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
+/// The queueing that floods may cause, against quiet tenants' usual p99.
 const FLOOD_QUEUE: f64 = 0.25;
+/// Repair keeps a queue at the disk of one part in so many of that p99.
 const REPAIR_QUEUES_IN_P99: u32 = 3;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
@@ -82,8 +83,8 @@ const FLOOD_LIMIT: f64 = 1.8;
 
 /// Repair keeps so many times the disk's depth on its way there, since a write is first journalled.
 const DEPTHS_UNDER_WAY: f64 = 6.0;
-/// Stands in for tenants' p99 until that is known.
-const FIRST_P99: Duration = Duration::from_millis(1);
+/// That is 4 MiB at most. A learner whose disk is far behind takes no entries.
+const MAX_BLOCKS_UNDER_WAY: usize = 1024;
 /// Among floods, deferred work may keep this part of their queue, and so much more for each generation
 /// that checkpoints are behind.
 const CHECKPOINT_QUEUE: f64 = 0.5;
@@ -195,6 +196,7 @@ impl Scheduler {
         let mut credit =
             self.intake.credit(turn, self.shares.part_for(turn.claim.weight.get().into()));
         credit.window = self.congestion.window(now, gateway, turn.claim, || turn.members(map, key));
+        credit.is_rescuing = now < self.emergency_until;
         (credit, now - turn.arrived)
     }
 
@@ -310,11 +312,14 @@ impl Scheduler {
     }
 
     fn pace(&self, now: Time, urgency: Urgency) -> f64 {
-        if self.shares.is_flooded(now) {
+        let share = self.pacer.pace_for(share_among_floods(urgency));
+        let harmless = self.pacer.harmless_pace(self.device.depth.latency());
+        match urgency {
             // Floods take up whatever repair leaves, so a pause would show nothing.
-            return self.pacer.pace_for(share_among_floods(urgency));
+            _ if self.shares.is_flooded(now) => share,
+            Urgency::SickMember => share.max(harmless),
+            _ => harmless,
         }
-        self.pacer.harmless_pace().max(self.pacer.pace_for(least_share(urgency)))
     }
 
     fn is_braked(&self, now: Time, urgency: Urgency) -> bool {
@@ -327,7 +332,7 @@ impl Scheduler {
         // Pieces that the disk would take long over would keep more urgent ones waiting.
         let mut cost = DEPTHS_UNDER_WAY * self.device.depth.size();
         if self.is_braked(now, urgency) {
-            let p99 = self.pacer.p99().unwrap_or(FIRST_P99);
+            let p99 = self.pacer.p99();
             cost = cost.min(self.pace(now, urgency) * p99.as_secs_f64());
         }
         Credit::new(0.0, share::blocks_for(cost)).piece_blocks()
@@ -335,7 +340,7 @@ impl Scheduler {
 
     /// How many blocks repair should have on their way to the disk, or from it, to fill its depth.
     pub fn blocks_under_way(&self) -> usize {
-        (DEPTHS_UNDER_WAY * self.device.depth.size()).clamped()
+        (DEPTHS_UNDER_WAY * self.device.depth.size()).clamped::<usize>().min(MAX_BLOCKS_UNDER_WAY)
     }
 
     /// The most blocks that a tenant should find ahead of it at the disk. Nothing if there are no tenants.
@@ -362,7 +367,7 @@ impl Scheduler {
     /// unless a member has lagged since: the question may have waited for the source's process to go on.
     pub fn note_answer(&mut self, now: Time, sent: Time, spent: Duration) {
         if sent >= self.unsettled_until.max(self.last_standstill) {
-            self.pacer.stand_in(now, (now - sent).saturating_sub(spent));
+            self.pacer.note_transit(now, (now - sent).saturating_sub(spent));
         }
     }
 
@@ -418,7 +423,7 @@ impl Scheduler {
             && let Some(started) = self.device.start_of_repair(id)
             && started >= self.last_standstill
         {
-            self.pacer.stand_in(now, now - started);
+            self.pacer.note_operation(now, now - started, self.unsettled_until);
         }
         self.device.finish(now, id, result, self.terms(now))
     }
@@ -480,18 +485,13 @@ impl Scheduler {
         Terms {
             queue,
             defers_checkpoints,
-            repair_queue: spares_tenants.then(|| self.pacer.p99().unwrap_or(FIRST_P99) / REPAIR_QUEUES_IN_P99),
+            repair_queue: spares_tenants.then(|| self.pacer.p99() / REPAIR_QUEUES_IN_P99),
             is_flooded: is_flooded || floods.is_some(),
         }
     }
 }
 
-/// What repair may use whatever harm it does, against all tenants together.
-fn least_share(urgency: Urgency) -> f64 {
-    if urgency <= Urgency::SickMember { 1.0 } else { 1.0 / 64.0 }
-}
-
-/// What it may use among floods.
+/// What repair may use among floods, against all tenants together.
 fn share_among_floods(urgency: Urgency) -> f64 {
     match urgency {
         Urgency::Now | Urgency::OneCopy | Urgency::SickMember => 1.0,

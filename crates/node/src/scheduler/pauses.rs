@@ -48,7 +48,8 @@ impl Pauses {
         if now < self.start + PAUSE {
             return false;
         }
-        let (earliest, cycle) = (now.max(self.start + CYCLE / 2), CYCLE.as_nanos().clamped::<u64>());
+        let (earliest, cycle) =
+            (now.max(self.start + CYCLE / 2), CYCLE.as_nanos().clamped::<u64>());
         let wait = Duration::from_nanos(cycle - self.tell(earliest) % cycle);
         self.last_start = std::mem::replace(&mut self.start, earliest + wait);
         true

@@ -105,7 +105,13 @@ fn a_node_cannot_read_a_group_that_is_not_its_own() {
     let ([a, b, .., outsider], tap) = (s.cast, Tap::new(&mut s));
     s.write(block(0, 0));
     let question = Question::Data { key: ChunkKey::new(VICTIM, 0), span: Span::block(0) };
-    let ask = Ask { token: 1, since: Position::ZERO, urgency: Urgency::Now, question };
+    let ask = Ask {
+        token: 1,
+        since: Position::ZERO,
+        urgency: Urgency::Now,
+        question,
+        beat: Default::default(),
+    };
     let answered = [b, outsider].map(|asker| {
         let ask = envelope(&s, Body::Ask(ask.clone()));
         s.inject(asker, a, ask);

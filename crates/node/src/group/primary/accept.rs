@@ -169,7 +169,7 @@ impl Acceptance {
                 _ => Question::Kept { key, span: self.order.span },
             };
             let (since, beat) = (replica.log(cx).commit, cx.scheduler.beat(cx.now));
- let ask = Ask { token, since, urgency: Urgency::Now, question, beat };
+            let ask = Ask { token, since, urgency: Urgency::Now, question, beat };
             replica.send(cx, node, Body::Ask(ask));
         }
     }

@@ -17,8 +17,8 @@ const MAX_QUEUED: usize = 4096;
 const SMALL_READ: u16 = 4;
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
-    let asker = Asker { node: from, token: ask.token, arrived: cx.now };
     cx.scheduler.hear_beat(cx.now, ask.beat);
+    let asker = Asker { node: from, token: ask.token, arrived: cx.now };
     replica.learn_commit(cx, ask.since);
     if replica.is_member(cx) && !replica.is_complete(cx) {
         return decline(cx, replica, asker, ask);
@@ -104,7 +104,8 @@ fn nothing(question: Question) -> Option<Finding> {
 /// Starts the next read if it is time to. If not, says when it may be.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     let source_reads = &mut cx.repairs.source_reads;
-    let reading: usize = source_reads.reading.iter().map(|it| usize::from(it.blocks().max(SMALL_READ))).sum();
+    let reading: usize =
+        source_reads.reading.iter().map(|it| usize::from(it.blocks().max(SMALL_READ))).sum();
     let has_room = reading < cx.scheduler.blocks_under_way();
     let next =
         source_reads.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
