@@ -38,7 +38,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [lossy-links](lossy-links.md) | lossy links and slow paths | [reflex](reflex.md) |
 | **sharing a disk** | [scheduler](scheduler.md) | one scheduler | |
 | | [windows](windows.md) | overload waits at its source | |
-| | [repair](repair.md) | a repair that starts quickly, and a false verdict | |
+| | [repair-brake](repair-brake.md) | a brake that measures what repair costs | |
+| | [repair](repair.md) | a repair that starts quickly, and a false verdict | [repair-brake](repair-brake.md) |
 | | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |
 | | [below-the-floor](below-the-floor.md) | repair's floor | [scheduler](scheduler.md) |
 | | [last-copy](last-copy.md) | what may hold back a second copy, and who is blamed | |

@@ -10,7 +10,7 @@
 //! - [`hearsay`] keeps one gateway's word from doing that to the others.
 //!
 //! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
-//! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
+//! same, a [`brake`] slows the floods. A node with neither floods nor repair holds nothing back.
 
 mod baseline;
 mod brake;

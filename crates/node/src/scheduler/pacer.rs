@@ -47,6 +47,9 @@ const RISE_TIMES: (f64, f64) = (0.15, 1.5);
 /// The pace is never less than this, and this share of the tenants' own work.
 const LEAST_PACE: f64 = 24.0;
 const LEAST_SHARE: f64 = 1.0 / 128.0;
+/// Where tenants are used to waiting behind many requests, their tail is mostly noise, and a piece more is
+/// little beside it. The least share then rises, to this much if they do so much work, some 30 requests, in a p99.
+const SHARE_IN_CROWD: (f64, f64) = (1.0 / 6.0, 400.0);
 /// So few requests in a cycle may all miss a stall.
 const FEW_REQUESTS: f64 = 50.0;
 /// Sums fade in steps of at least this long.
@@ -227,9 +230,19 @@ impl Pacer {
         self.last_piece.is_some_and(|then| self.pauses.phase(then) != Phase::Running)
     }
 
+    fn used_to(&self) -> Duration {
+        self.calm.long_run().map_or(self.p99(), |it| it.clamp(LEAST_P99, self.p99()))
+    }
+
+    fn least_share(&self) -> f64 {
+        let (most, crowd) = SHARE_IN_CROWD;
+        let part = self.pace_for(1.0) * self.used_to().as_secs_f64() / crowd;
+        (most * part * part).clamp(LEAST_SHARE, most)
+    }
+
     fn limit(&self) -> Option<Duration> {
         let p99 = self.known_p99().map(|_| self.p99())?;
-        let used_to = self.calm.long_run().map_or(p99, |it| it.clamp(LEAST_P99, p99));
+        let used_to = self.used_to();
         let leeway = (p99.div_duration_f64(used_to) / CHANGED).min(LATE.sqrt());
         Some(used_to.mul_f64(LATE).max(p99.mul_f64(leeway)))
     }
@@ -274,7 +287,7 @@ impl Pacer {
             change += elapsed.min(RECENT).as_secs_f64()
                 / quickest.max(harm.max(self.late / 2.0) / ALLOWED_HARM);
         }
-        self.pace = (self.pace * libm::exp(change.min(1.0))).max(self.pace_for(LEAST_SHARE));
+        self.pace = (self.pace * libm::exp(change.min(1.0))).max(self.pace_for(self.least_share()));
     }
 
     fn is_in_use(&self) -> bool {
