@@ -50,7 +50,8 @@ fn main() {
         let runs: Vec<_> = seeds.map(|seed| Trial { seed, ..trial }.run()).collect();
         let Trial { kind, floods, hardware, .. } = trial;
         println!(
-            "{hardware:?}, {floods} of {kind:?}: quiet p99 {}x, p99.9 {}x; floods {}/s, {}% of alone, evenness {}; in bursts p99.9 {}x, {}/s",
+            "{hardware:?}, {floods} of {kind:?}: healthy p99 {} ms; quiet p99 {}x, p99.9 {}x; floods {}/s, {}% of alone, evenness {}; in bursts p99.9 {}x, {}/s",
+            spread(&runs, 2, |it| it.healthy.as_secs_f64() * 1e3),
             spread(&runs, 2, |it| it.during),
             spread(&runs, 2, |it| it.far_tail),
             spread(&runs, 0, |it| it.among_others),
