@@ -47,8 +47,6 @@ pub struct Appetite {
     /// For each second, while the backlog did not stand.
     usual: f64,
     allowance: f64,
-    /// The backlog that the volume has for most of the time.
-    steady: f64,
 }
 
 #[derive(Default)]
@@ -69,13 +67,8 @@ impl Appetite {
         self.commands += 1;
         self.window.peak = self.window.peak.max(self.commands);
         self.window.sent += if is_large { 0.0 } else { cost };
-        if share::is_tried("one-queue") {
-            return is_large || self.backlog > SHALLOW;
-        }
         let is_covered = cost <= self.allowance;
-        let is_burst =
-            share::is_tried("bursts") && self.backlog > 2.0 * SHALLOW + 8.0 * self.steady;
-        if is_large || is_burst || self.is_flooding() && !is_covered {
+        if is_large || self.is_flooding() && !is_covered {
             return true;
         }
         self.allowance = (self.allowance - cost).max(0.0);
@@ -100,17 +93,11 @@ impl Appetite {
     }
 
     fn is_flooding(&self) -> bool {
-        if share::is_tried("one-queue") {
-            return false;
-        }
-        self.is_standing() || self.backlog > if share::is_tried("at-once") { SHALLOW } else { VAST }
+        self.is_standing() || self.backlog > VAST
     }
 
     fn advance(&mut self, now: Time) {
         let elapsed = (now - std::mem::replace(&mut self.changed, now)).as_secs_f64();
-        let step = (self.steady + 3.0) * (elapsed / 0.1).min(1.0);
-        self.steady =
-            (self.steady + if self.backlog > self.steady { step } else { -step }).max(0.0);
         let rate = HEADROOM * self.usual;
         self.allowance = (self.allowance + rate * elapsed).min(rate * BURST.as_secs_f64());
         self.window.area += f64::from(self.commands) * elapsed;

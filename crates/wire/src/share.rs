@@ -332,10 +332,3 @@ impl Action {
         }
     }
 }
-
-/// Whether `BALLAST_TRY` names this rival design. It is for experiments only.
-pub fn is_tried(design: &str) -> bool {
-    static TRIED: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BALLAST_TRY").unwrap_or_default());
-    TRIED.contains(design)
-}

@@ -285,7 +285,6 @@ impl Lane {
 
 fn goes_at_once(io: &Io, terms: Terms) -> bool {
     match io.class {
-        IoClass::Journal | IoClass::Read if share::is_tried("no-window") => true,
         // A small append does, so that a flooded disk is prompt with the monitor's probe.
         IoClass::Journal => !terms.is_flooded || cost_of(&io.op) <= SMALL_COST,
         IoClass::Read => !terms.is_flooded,

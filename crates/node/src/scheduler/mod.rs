@@ -224,9 +224,7 @@ impl Scheduler {
 
     /// The queueing that floods may cause. Nothing if there is no limit.
     fn flood_queue(&self, now: Time) -> Option<Duration> {
-        let part = FLOOD_QUEUE
-            * if share::is_tried("no-brake") { 1.5 } else { self.flood_brake.pace() }
-            * self.shares.leeway(now)?;
+        let part = FLOOD_QUEUE * self.flood_brake.pace() * self.shares.leeway(now)?;
         Some(self.usual_p99().mul_f64(part))
     }
 
