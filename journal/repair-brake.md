@@ -15,7 +15,7 @@ The brake compared tenants' latency with a figure from before the failure, so th
 The copying is deeper too. A group has eight chunks under way where it had two, a destination 24 pieces where it had 16, and the store writes 64 runs of 256 KiB at once where it wrote eight of 64 KiB.
 The smallest of equally urgent groups goes first. A node that is copying a last copy says so in its answers, and gateways then read elsewhere. **None of these was measured alone.**
 
-The old pacer, its quick start, the rescue mode, the haste of urgent repair and the rule for recurring lags are gone. The new parts are about as long as those were, so this is no smaller.
+The old pacer, its quick start, the rescue mode, the haste of urgent repair and the rule for recurring lags are gone. But the node has grown by about 290 lines, tests included.
 
 ## On real processes
 

@@ -38,6 +38,7 @@ const RECENT: Duration = Duration::from_millis(100);
 const FIRST_PACE: f64 = 1.5;
 /// Stands in for that time until it is known.
 const FIRST_P99: Duration = Duration::from_millis(1);
+const LATENCIES_IN_P99: u32 = 4;
 /// Clocks and wake-ups are too coarse for a shorter one to mean much.
 const LEAST_P99: Duration = Duration::from_micros(100);
 /// A pace must not outrun the signs of its harm. So it rises by a factor of e only while tenants do this
@@ -184,7 +185,7 @@ impl Pacer {
 
     /// The pace that tenants can bear. If they have been too few to tell, it goes by the `disk`'s latency.
     pub fn harmless_pace(&self, disk: Duration) -> f64 {
-        let guess = FIRST_PACE / disk.max(FIRST_P99).as_secs_f64();
+        let guess = FIRST_PACE / (disk * LATENCIES_IN_P99).max(FIRST_P99).as_secs_f64();
         LEAST_PACE.max(if self.limit.is_some() { self.pace } else { guess })
     }
 
