@@ -21,7 +21,7 @@ The old pacer, its quick start, the rescue mode, the haste of urgent repair and 
 
 These are release builds without LTO on a quiet machine of 32 cores, with two or three clusters at once on 8 or 16 cores each. Big groups held 1.5 GiB, and 70% of the peak was 41,500 requests a second.
 Rebuilds were watched for about 20 s. **Every run is given, and there are only one or two of each.** The older figures are [single runs](loaded-scoreboard.md) with four clusters at once, and were not taken in turn with these.
-"Midway" lacks the last four changes of the next section. Bold figures miss their targets.
+"Midway" is the law of the row "nothing is forgiven" in the next section. Bold figures miss their targets.
 
 | incident | target | `7c67ab9b`; `1d602248` | midway | finished |
 | --- | --- | --- | --- | --- |
@@ -38,7 +38,7 @@ Rebuilds were watched for about 20 s. **Every run is given, and there are only o
 
 The weak and thin rebuilds were stopped after a minute, and their older figures are from [own-7](bugs/own-7-the-floor-crept-up.md).
 
-**Why rebuilds still miss.** The four slow runs each had 18 to 23 lags, and the three quick ones had one to four. Each slow one began beside another cluster that was taking many GiB of fresh memory.
+**Why rebuilds still miss.** The four slow runs each had 18 to 23 lags, and the three quick ones had one to four. Each slow one was among the first on its machine to take so much memory.
 We suspect the host's faults on memory that is touched for the first time, and have not shown it. Such a stall comes only while repair writes, so the brake rightly holds it against repair, as it does on a thin disk.
 **Why a last copy misses** has not been profiled. Primaries are not handed over, since a write waits for the busy disk whoever leads its group.
 
@@ -49,7 +49,7 @@ These are **simulated,** with `examples/repair.rs`. Each cell is the median rate
 | law, each adding to the last | slow disks at 20% | at 60% | thin disks | narrow links |
 | --- | --- | --- | --- | --- |
 | the old brake | 6; 1.56x | 1; 1.84x | 14; 1.31x | 30; 1.60x |
-| the pace is recent work over recent harm, and doubles while there is none | 1 to 21; 3.5x | 16; 16x | 4; 1.05x | 9; 1.24x |
+| the pace is recent work over recent harm, and doubles while there is none (like `456dd722`) | 1 to 21; 3.5x | 16; 16x | 4; 1.05x | 9; 1.24x |
 | the worst spell of lateness is forgiven | | | 7; 1.08x | 11; 12.9x |
 | harm takes steps off the pace, which rises only with the number of requests seen | 1; 1.40x | 3; 2.59x | 11; 1.45x | 9; 5.8x |
 | nodes draw each other's paces together, and late is 1.6x in place of 1.45x | 4; 1.48x | 2; 2.05x | 80; 8.0x | 25; 1.51x |
