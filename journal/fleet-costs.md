@@ -15,7 +15,7 @@ Among 1,500 nearly idle nodes a request took 1,700 µs and 11.7 packets, where t
 | pings and their answers | 0.02 |
 | reminders, tickets, steps of the map | none |
 
-**Nothing there grows with the fleet. It grows with idleness.** A commit notice waits 150 ms for another packet to the same node, and with 260 neighbours and seven requests a second none comes.
+**At this size the excess comes from idleness.** A commit notice waits 150 ms for another packet to the same node, and with 260 neighbours and seven requests a second none comes.
 The rig also counted the tenants' own NBD traffic, which shares the loopback. It now counts datagrams apart.
 
 The larger cost is waking up, since an idle process wakes with cold caches. A request took 14.2 turns, and 6.1 of them were only for a timer.
@@ -26,6 +26,8 @@ The larger cost is waking up, since an idle process wakes with cold caches. A re
 | a lane calls off its sweep once nothing is in flight | gateways | 2.48 | 1.69 |
 
 Neither is merged, and neither has been timed. They are on the branch `news-idle-timers`, where one test of a lossy link fails, and it is not known whether they are the cause.
+
+This does not explain a real fleet of 1,500. Just after its volumes opened, a request there took 2,400 to 2,500 µs and 12 to 18 datagrams, [while the leader was full](news.md#the-runs).
 
 ## Not built
 

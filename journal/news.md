@@ -25,8 +25,31 @@ Only the chosen designs were built. The figures of the others are computed, for 
 ## What it costs
 
 - A planned change of a group now goes to every process. A dead rack of 80 changes about 10,000 groups, and its return changes them at least twice more.
+- `Keyring::follow` still lists every node for each message of news.
 - No signature covers the whole map, so only monitors send one. A lane that reaches none, and is further behind than any node's steps go, must wait.
 - Steps that go unasked must fit in one packet. At the highest rate of leaves that is a tenth of a second of them, so a lane with few requests pays a second round trip after a refusal. This has not been counted.
+
+## The runs
+
+In the simulator, a rack of 6 among 60 nodes was killed and started again, and the longest waits were 3.9 and 0.8 ms. But the simulator does not charge for the size of news.
+
+**On real processes every target is missed.** This is `bench/shape steady lags rack` at dffa5062, which has leaves but still has the old detector and one thread for the monitor's links.
+It ran on 32 cores of an AMD EPYC, without LTO. 7c67ab9b was not run beside it, so it is not known which figures are regressions.
+
+| 1,500 nodes, 1,000 gateways, 10,000 requests a second | second run | third run | target |
+| --- | --- | --- | --- |
+| cold start | 29 s | 22 s | 20 s |
+| p99, from 4 to 12 s after the load begins | 693 ms | 1,416 ms | 2 ms |
+| the monitors' busiest thread meanwhile, in cores | 0.92 | 0.93 | 0.15 |
+| p99 in two later calm windows | 5.0 and 5.8 ms | 37 and 4.3 ms | 2 ms |
+| lags a second, for 25 stalls | 5.7 | 5.2 | |
+| for each of those: the ordering thread; all processes | 33 ms; 1,035 ms | 38 ms; 1,160 ms | 1 ms; 400 ms |
+| p99 among those stalls | 1,094 ms | 1,244 ms | 1.5 times the calm one |
+| a rack of 80 is killed, and started after 2 s: the longest wait | 7.7 s | 9.1 s | 100 ms |
+| nodes sidelined, though none was sick | 10 | 10 | none |
+
+The cost of a lag includes the harm of the stalls that got none. Over four fifths of it was in the gateways. No cause has been traced.
+In the first run one of the loads ended with an error, and its message was not kept. So that run gives no figures, and a wrong answer has not been ruled out.
 
 ## Wrong guesses, and what a review found
 
