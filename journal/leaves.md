@@ -87,3 +87,31 @@ A name is a patch in `crates/sim/sabotage`, each of which was seen to fail its s
 | 23. a liar harms only its own groups | `only_the_primary_can_consent_…`, `a_return_names_no_map_to_come_…`, `a_node_pays_for_the_groups_that_it_has_pinned` |
 
 `state/model.rs`, which tries every order of crashes and old disks on the real state machine, now has consents, second leaves and late returns. It loses the write without a consent, without comparing intervals, and without the primary's wait.
+The seeds alone, within the first 150, caught nine of the thirteen patches that were tried on them. They missed `second-leave-frees`, `pin-records-former`, `consent-makes-nominee` and `consent-while-held-up`.
+Leaves as modelled are commit 1d978fba, and bd647af5 is where they left the model.
+
+## What it costs
+
+**Every process pays for every fact,** and the groups that it names are seldom in the cache. `cargo run --example facts` times a leave and its return on 100 maps of 1,500 nodes in turn. These figures are from a
+development build on a crowded machine, two runs each, so only their ratio means much.
+
+| | for each process |
+| --- | --- |
+| as first written | 145 and 163 µs |
+| each member's leave is looked up once (09ee3590, removed) | 149 and 156 µs |
+| that, and the groups are fetched together first (kept) | 91 and 90 µs |
+
+A node could skip the groups that it does not hold, since a planned change carries its interval. That was not built: a stray copy needs its group's interval in order to be released.
+
+**The target was missed.** It was 1 ms of the ordering thread and 400 ms of all processes for each lag, with 1,500 nodes and 25 stalls a second. `bench/shape lags` on dffa5062, without LTO, gave 33 to 38 ms for the
+ordering thread, 70 to 150 ms for the nodes and 910 to 960 ms for the gateways. The leader granted only 5 or 6 lags a second, and p99 was 1.1 to 1.2 s. 7c67ab9b was not run beside it.
+
+Those figures divide all that the stalls cost among the few that got a leave, and the old detector still ran on the ordering thread, which the load alone had filled at times. Five a second is what `leader/steps.rs` admits while the leader is crowded or the
+fleet is behind. Nothing was profiled, so what a leave itself costs at that size is not known, and nor is what the gateways were doing.
+
+**It added code.** Outside tests, the map gained 312 lines, the node 257, the messages 84 and the monitor 284, with seven more constants. The old planning of a lag had to stay, for groups that are not plain.
+
+## What is left
+
+- The old detector's steps still limit leaves, and go with that detector. They go by the number of groups that are peering, which a leave no longer raises. So they admit about thirty leaves between two counts, however many are open.
+- A host's nodes now come back from their leaves together, and not eight at a time. That was not measured.
