@@ -148,6 +148,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
+- [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged
 - [marks-1](marks-1-a-hung-holder-was-not-named.md): `status` did not name a hung disk that held the last good copy, and advised replacing it
 - [repair3-1](repair3-1-a-mended-block-was-called-lost.md): a block that had been mended was still called lost
 - [repair3-2](repair3-2-a-rebuild-among-stalls.md): a rebuild among stalls could take twice as long

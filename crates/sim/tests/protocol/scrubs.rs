@@ -273,3 +273,23 @@ fn a_dispute_that_a_write_has_settled_does_not_come_back_after_a_power_cut() {
         s.history.check();
     }
 }
+
+#[test]
+fn a_read_of_a_disputed_block_waits_for_a_third_member_that_lags() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.lag(c);
+    falsify(&mut s, b, 0);
+    s.until_active(&[a, b]);
+    s.order(Order::Scrub);
+    s.run_for(seconds(2));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(2));
+    assert!(!s.is_answered(read), "{:?}", s.history.request(read));
+    s.order_lag(c, false);
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.history.check();
+}

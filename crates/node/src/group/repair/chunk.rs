@@ -379,7 +379,11 @@ impl ChunkRepair {
         if !nowhere.is_empty() && self.awaits_absent(cx, members) {
             return None;
         }
-        let is_nowhere = holders.is_active && !holders.is_any_away && !self.is_unsure;
+        // Only a third member can settle a dispute between two, and a holder outside may yet become it.
+        let may_be_settled =
+            !self.disputed.is_empty() && members.len() == 1 && !holders.outsiders.is_empty();
+        let is_nowhere =
+            holders.is_active && !holders.is_any_away && !self.is_unsure && !may_be_settled;
         let blocks = nowhere.with(self.disputed).without(self.fresh);
         self.finish(cx, damage, Left { blocks, is_nowhere, is_unread: self.is_unread })
     }
