@@ -224,10 +224,16 @@ impl State {
             _ if volume.attachments.standing.get(&door).is_some_and(|it| it.may_be_stale) => return,
             Some(Role::Target) => {
                 let sources = volume.attachments.numbers(Attachment::is_owner);
+                // An earlier target may have had the guest, and passed it on without writing.
+                let mut earlier = volume.attachments.numbers(|it| it.role == Role::Target);
+                earlier.retain(|it| *it < door);
                 if sources.is_empty() {
                     self.cut_off_plain_clients(id);
                 }
-                sources.into_iter().for_each(|it| self.evict(id, it, "its guest has migrated"));
+                sources
+                    .into_iter()
+                    .chain(earlier)
+                    .for_each(|it| self.evict(id, it, "its guest has migrated"));
             }
             Some(Role::Writer | Role::Heir) | None => {}
         }

@@ -160,6 +160,22 @@ fn a_target_that_has_won_waits_for_its_source_to_be_ended_even_across_an_electio
 }
 
 #[test]
+fn a_target_that_passed_its_guest_on_without_writing_is_ended_by_the_next_ones_write() {
+    let quorum = &mut cluster();
+    let ((source, middle, old), last) = (migration(quorum), Gateway::boot(quorum, 3));
+    last.step(quorum, 1, DomainStep::Arrive);
+    [source, middle].into_iter().for_each(|it| _ = it.heed(quorum));
+    let grant = last.attach(quorum, 2).unwrap().unwrap();
+    source
+        .say(quorum, FromGateway::Detach { incarnation: source.1, token: 3, volume: grant.volume });
+    source.step(quorum, 4, DomainStep::Depart { was_attached: true });
+    last.write(quorum, 3, &grant, Writer::Guest);
+    middle.write(quorum, 3, &old, Writer::Guest);
+    assert_eq!(attachments(quorum), ["g3 Writer"]);
+    assert_eq!(middle.outcome(quorum, 3), Some(Err(AttachError::Ended)));
+}
+
+#[test]
 fn a_mirrors_write_is_refused_for_good_even_if_its_source_has_been_released() {
     for is_released in [false, true] {
         let quorum = &mut cluster();
