@@ -124,7 +124,7 @@ impl Claim {
     /// are on the busiest node, and could never make up for a moment in which it got little.
     pub fn part(self, usual_rank: u32) -> f64 {
         let shortfall = (f64::from(usual_rank) + 1.0) / (f64::from(self.rank) + 1.0);
-        let correction = shortfall * shortfall;
+        let correction = (shortfall * shortfall) * (shortfall * shortfall);
         self.weight.part() * correction.clamp(Self::MAX_CORRECTION.recip(), Self::MAX_CORRECTION)
     }
 }
