@@ -59,6 +59,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [relay](relay.md) | a relay on each host | [transport](transport.md) |
 | | [tls-records](tls-records.md) | making TLS records ourselves | [transport](transport.md) |
 | **guests** | [lanes](lanes.md) | how many lanes, and past their peak | |
+| | [drafts](drafts.md) | changes that are in the history, and not yet in the program | |
 | | [lane-threads](lane-threads.md) | more threads for a full lane, and fewer for calm ones | |
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |

@@ -25,7 +25,7 @@ The larger cost is waking up, since an idle process wakes with cold caches. A re
 | a waiting commit notice sets a timer, where it had kept the node ticking | nodes | 3.64 | 2.42 |
 | a lane calls off its sweep once nothing is in flight | gateways | 2.48 | 1.69 |
 
-Neither is merged, and neither has been timed. They are on the branch `news-idle-timers`, where one test of a lossy link fails, and it is not known whether they are the cause.
+Neither is merged, and neither has been timed. They are in bbb590d8, where one test of a lossy link fails, and it is not known whether they are the cause.
 
 This does not explain a real fleet of 1,500. Just after its volumes opened, a request there took 2,400 to 2,500 µs and 12 to 18 datagrams, [while the leader was full](news.md#the-runs).
 

@@ -29,6 +29,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
 - [salvage-1 to salvage-6](salvage-1-the-list-was-still-wrong.md): in six more cases `status` listed a worse disk first
 - [a volume copied onto itself](migration-copied-a-volume-onto-itself.md): `--copy-storage-all` put old blocks back
+- [an earlier target](an-earlier-target-took-its-volume-back.md): a guest that had migrated twice could lose its volume to its old self
 - [saved-1](saved-1-stale-memory-was-restored.md): a failed boot, or a save on another hypervisor, let an old image be restored
 - [overlooked disks](the-hook-overlooked-disks.md): libvirt's hook passed over disks that it did not recognise
 - [serial numbers](serial-numbers.md): two disks of one guest had the same serial number

@@ -83,3 +83,15 @@ Seeds 256 to 767 had no such tail to lose, and so few bad seeds are weak evidenc
 
 **What is left.** Nodes are still dropped in the first 100 ms, before any queue is long enough for a grace. And 71 seeds of 2,048 are over 100 ms, against 68 before.
 The worst two that remain, 1930 and 1422, have no drop at all. We take them for the luck of a volume that asks for nine tenths of its share, but did not trace them. So a new draw may still fail the test, though more seldom.
+
+## Catching up
+
+A new draw did fail, with 208 ms in seed 214. The cluster served a third less for one second, with no drop. The modest volume then got no more than the others, though it had had less, and so hardly gained on its backlog.
+A window now grows with the fourth power of a volume's shortfall, and not with its square. The bounds of a quarter and four times are the same, and so is the test.
+
+| the modest volume's median, in ms | median seed | worst three of seeds 0 to 383 | of 1,000 to 1,383, run after the choice | served in 2 s |
+| --- | --- | --- | --- | --- |
+| the square | 67 | 208, 173, 136 | 278, 206, 199 | 4,202 |
+| **the fourth power** | 61 | 129, 117, 116 | 116, 114, 113 | 4,198 |
+
+No other power was tried, and this was not timed on real processes.
