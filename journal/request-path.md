@@ -68,6 +68,34 @@ On files on ext4, in the same runs:
 
 So other guests pay for it: their median rises by 8 to 15%, and by a third in one run. Their p99 fell by a tenth at the target's load, and went either way at 4,000 a second.
 
+## The result
+
+`26470fd0` and `7c67ab9b` took turns three times on that EPYC, with thin link-time optimisation and rows of 3 to 5 s. The rows on a disk ran beside the others, on other cores.
+`26470fd0` also has other work: on lanes, leaves, the spread of the map, explaining slow volumes, and repair. The host withheld over a minute of processor time from
+`7c67ab9b`'s third run and from `26470fd0`'s second.
+
+| | `7c67ab9b` | `26470fd0` | ratio of medians | aim |
+| --- | --- | --- | --- | --- |
+| µs for a request at the target's load | 303, 324, 335 | 314, 311, 304 | 0.96 | 0.5 |
+| for a write at 4,000 a second | 429, 464, 499 | 445, 537, 458 | 0.99 | 0.5 |
+| its p50 | 502, 571, 624 | 539, 758, 554 | 0.97 | 0.67 |
+| µs for the same on a real disk | 1,127, 1,042, 1,153 | 589, 728, 626 | **0.56** | 0.33 |
+| its p50 | 917, 810, 942 | 1,035, 4,762, 1,084 | 1.18 | |
+| µs at the target's load on a real disk | 481, 488, 467 | 400, 399, 404 | **0.83** | |
+| its p50 | 1,095, 1,199, 1,405 | 1,456, 1,509, 1,379 | 1.21 | |
+| µs for a write at the peak | 59.5, 61.5, 64.6 | 64.7, 80.9, 69.0 | 1.12 | 0.6 |
+| for a read at the peak | 18.1, 16.2, 16.1 | 18.7, 25.0, 17.1 | 1.15 | 0.6 |
+| for a write of 1 MiB, through NBD | 6,178, 5,798, 5,927 | 5,749, 7,342, 5,619 | 0.97 | 0.8 |
+| for a read of 1 MiB | 2,394, 2,191, 2,138 | 1,974, 2,935, 2,189 | 1.00 | 0.8 |
+| p50 at 40,000 writes a second | 868, 942, 1,463 | 1,321, 3,287, 1,443 | 1.53 | |
+| p50 of a write at depth 1 | 337, 337, 334 | 344, 843, 353 | 1.05 | 1 |
+| of a read at depth 1 | 153, 154, 168 | 168, 228, 171 | 1.11 | 1 |
+| of a write at depth 1 on a real disk | 588, 590, 691 | 627, 1,603, 672 | 1.14 | 1 |
+| thousands a second from one volume | 168, 158, 157 | 225, 88, 216 | 1.37 | 2.2 |
+
+Every aim is missed, and the peaks and depth 1 are worse than before. We have not found which change did that. At `096afa68`, which has none of the other work,
+a write at the peak cost 80, 78 and 73 µs against 83, 83 and 74. Depth 1 in memory was not measured there, so the alarm is a suspect for it. The gain for one volume is the lanes'.
+
 ## Where the rest is
 
 Of a write's instructions in nodes, the store has 26,000, the groups and their routing 22,000, the transport 15,000, encoding and other work on messages 12,000,
@@ -76,7 +104,7 @@ The one allocation for each copy that a request itself still makes is its block'
 the simulator's disks of 1 GiB than on a real one.
 
 On the EPYC the same write costs 450 µs at 4,000 a second and 80 at the peak. The difference is about five wake-ups, so each costs over 60 µs there, with the cold code
-that follows it. Removing a tenth of the instructions cannot show beside that.
+that follows it. At the target's load, 56 to 57% of the busy time of the daemons' cores is in the kernel. Removing a tenth of our instructions cannot show beside that.
 
 ## Wrong guesses
 
