@@ -23,12 +23,14 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [restore](restore.md) | restoring them from a backup | |
 | | [placement](placement.md) | quotas and tickets | |
 | | [machines](machines.md) | knowing a machine by more than its name | |
-| | [liveness](liveness.md) | who is down | |
+| | [slow-verdicts](slow-verdicts.md) | deaths and cuts without excuses | |
+| | [liveness](liveness.md) | who is down | [slow-verdicts](slow-verdicts.md) |
 | | [twins](twins.md) | telling a twin from a move | |
-| | [overload](overload.md) | busy is not dead | |
+| | [overload](overload.md) | busy is not dead | [slow-verdicts](slow-verdicts.md) |
 | | [collapse](collapse.md) | why they collapsed, and what bounds them | in part, [cold-start](cold-start.md) |
 | | [cold-start](cold-start.md) | how 2,500 processes get the map | |
-| **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |
+| **gray failure** | [self-report](self-report.md) | the leader times nobody | |
+| | [reflex](reflex.md) | a reflex and a judgement | in part, [self-report](self-report.md) |
 | | [starved-host](starved-host.md) | one starved host | in part, [reflex](reflex.md) and [transport](transport.md) |
 | | [gray-detector](gray-detector.md) | the first detector | [reflex](reflex.md) |
 | | [hiccups](hiccups.md) | its false verdicts | [reflex](reflex.md) |

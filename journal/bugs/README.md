@@ -192,8 +192,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
 - [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md): starved hosts passed for slow disks
 - [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lied about its queues or its use held back others' volumes
-- [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down; it is open for small fleets
-- [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined; it is open
+- [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down
+- [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined
 - [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then, which no longer blames a node; it is open
 - [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls still slow some rebuilds by more than half; it is open
 - [core-1](core-1-a-stall-of-every-disk.md): a stall of every disk sidelined whoever met it first

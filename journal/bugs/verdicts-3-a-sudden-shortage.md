@@ -1,6 +1,6 @@
 # verdicts-3: a sudden shortage of processors has healthy nodes marked down
 
-**This bug is mended in a fleet of 24 nodes or more, and open in small ones.** It was found by a reviewer who ran the test of [ci-2](ci-2-the-scale-test-shared-its-processors.md) on other seeds.
+**This bug went with [hasty verdicts](../slow-verdicts.md).** The rest of this page is about an earlier fix, which left it open in small fleets. It was found by a reviewer who ran the test of [ci-2](ci-2-the-scale-test-shared-its-processors.md) on other seeds.
 
 **How it showed.** In the simulator, all 24 nodes begin at the same moment to wait up to a second for each turn of 20 ms. Some 400 ms later, a healthy node was marked down because "it does not answer".
 No node is sidelined. A shortage that builds up over a few seconds has no such effect (`under_load_only_the_dead_get_a_verdict`).

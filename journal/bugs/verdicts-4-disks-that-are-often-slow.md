@@ -1,6 +1,6 @@
 # verdicts-4: among idle disks that are all often slow, some are sidelined
 
-**This bug is open.** A fix was tried, and dropped. It breaks P60. It was found in the attack on [ci-2](ci-2-the-scale-test-shared-its-processors.md), but the verdicts come from the older rule of lags.
+**This bug went with [the leader's probes](../self-report.md):** one prompt read now clears a disk, and the test below passes. Before that a fix was tried, and dropped. It broke P60. It was found in the attack on [ci-2](ci-2-the-scale-test-shared-its-processors.md), but the verdicts come from the older rule of lags.
 
 **How it shows.** In the simulator, 24 idle nodes have the same disk, on which 30% of reads take 15 ms longer. Within two minutes one to four are sidelined, on every seed that was tried, and the first after as little as 20 s.
 Each "has lagged for 2.0 s, against the median node's 0.0 s".

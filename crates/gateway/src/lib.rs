@@ -407,8 +407,8 @@ impl Machine for Gateway {
         }
         match (from, message) {
             (Peer::Node(node), Message::Reply(reply)) => self.handle_reply(now, node, reply),
-            (Peer::Node(node), Message::Pong { token, .. }) => {
-                self.in_flight.handle_pong(now, node, token)
+            (Peer::Node(_), Message::Pong { token, weather: Some(weather), .. }) => {
+                self.in_flight.handle_pong(now, token, weather)
             }
             (Peer::Node(node), Message::Reminded(incarnation)) => {
                 self.in_flight.reminders.handle_answer(self.lane.feed.map(), node, incarnation)

@@ -26,6 +26,7 @@ mod share;
 mod state;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ballast_map::{FailureDomain, MonitorId};
 use ballast_wire::Marker;
@@ -54,6 +55,9 @@ pub struct Config {
     pub founding: Founding,
 }
 
+/// Longer than any shortage of processors or bandwidth that a cluster can work through.
+const DOWN_AFTER: Duration = Duration::from_secs(5);
+
 /// How a new cluster is to be made.
 #[derive(Clone, Copy, Debug)]
 pub struct Founding {
@@ -71,6 +75,8 @@ pub struct Founding {
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
     pub max_copies_per_node: u32,
+    /// How long a node must be silent to be found down. Tests shorten it, to meet more verdicts.
+    pub down_after: Duration,
 }
 
 impl Default for Founding {
@@ -80,6 +86,7 @@ impl Default for Founding {
             expected_nodes: 0,
             failure_domain: FailureDomain::Host,
             max_copies_per_node: 180,
+            down_after: DOWN_AFTER,
         }
     }
 }

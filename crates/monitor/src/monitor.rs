@@ -32,6 +32,7 @@ pub struct Monitor {
     own: Option<MonitorInfo>,
     unix_ms_at_zero: u64,
     awaits_node: bool,
+    down_after: Duration,
     consensus: Consensus,
     state: State,
     applier: Applier,
@@ -85,6 +86,7 @@ impl Monitor {
             own: config.monitors.get(&config.id).cloned(),
             unix_ms_at_zero: config.unix_ms_at_zero,
             awaits_node: config.founding.awaits_order,
+            down_after: config.founding.down_after,
             consensus: Consensus::new(
                 &config,
                 stored,
@@ -289,7 +291,7 @@ impl Monitor {
         }
         if let Some(term) = term {
             tracing::info!(term, epoch = %self.state.map.epoch, "leading");
-            self.leader = Some(Leader::new(now, term, &self.state));
+            self.leader = Some(Leader::new(now, term, &self.state, self.down_after));
             let redirect = self.redirect();
             self.outbox.extend(self.standbys.iter().map(|peer| (*peer, redirect.clone())));
         }
@@ -355,7 +357,7 @@ impl Monitor {
         Message::Map(MapMessage::Redirect { leader })
     }
 
-    /// Until a node knows of a new leader, its answers to that one's probes go to the old one.
+    /// Until a node knows of a new leader, its requests for leaves go to the old one.
     fn announce(&mut self, leader: MonitorId) {
         for seeker in self.seekers.follow(leader) {
             self.outbox.push_back((seeker, self.redirect()));
@@ -492,7 +494,6 @@ impl Machine for Monitor {
                 admin_message,
             );
         }
-        self.lead(now, Leader::advance);
         self.propose(now);
         self.apply_committed(now);
         self.lead(now, Leader::publish);
@@ -501,8 +502,7 @@ impl Machine for Monitor {
     fn poll_timeout(&self) -> Time {
         let is_idle = self.consensus.is_idle();
         let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
-        let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
-        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe) }
+        if self.has_news || has_work { Time(0) } else { self.next_tick }
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -76,7 +76,8 @@ impl Node {
         let earlier = cx.comeback.attempt.filter(|attempt| attempt.touched == touched);
         let fresh =
             Attempt { touched, next_look: now, patience_ends: Time::NEVER, next_back: Time(0) };
-        let is_lagging = cx.comeback.ordered_to_lag.unwrap_or(!cx.health.may_return(touched));
+        let is_lagging =
+            cx.comeback.ordered_to_lag.unwrap_or(!cx.health.may_return(now, map, cx.id));
         self.cx.comeback.attempt = match earlier {
             _ if is_lagging || cx.store.is_faulty() => {
                 earlier.map(|_| Attempt { next_look: Time::NEVER, ..fresh })

@@ -212,7 +212,8 @@ impl Context {
 
     pub fn pong(&mut self, to: Peer, token: u64) {
         let allowance = self.space.allowance(&self.store);
-        self.out.push_back((to, Message::Pong { token, allowance }));
+        let weather = self.health.weather(self.now);
+        self.out.push_back((to, Message::Pong { token, allowance, weather }));
     }
 
     /// Whether the chunk's group, which is being caught up, may take more space.
@@ -248,9 +249,8 @@ impl Context {
     }
 
     pub fn heard(&mut self, node: NodeId) {
-        if let Some(silence) = self.peers.heard(self.now, node) {
-            self.complain(node, Trouble::Over(silence));
-        }
+        self.peers.heard(node);
+        self.health.watch.handle_heard(self.now, node);
     }
 
     pub fn disconnected(&mut self, node: NodeId) {

@@ -31,7 +31,6 @@ struct Debt {
     next_ping: Time,
     next_complaint: Time,
     disconnected: bool,
-    complained: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -43,7 +42,7 @@ pub(crate) enum Overdue {
 impl Debt {
     fn new(now: Time) -> Self {
         let (next_ping, next_complaint) = (now + PING_AFTER, now + COMPLAIN_AFTER);
-        Self { since: now, next_ping, next_complaint, disconnected: false, complained: false }
+        Self { since: now, next_ping, next_complaint, disconnected: false }
     }
 }
 
@@ -52,9 +51,8 @@ impl Peers {
         self.owing.entry(node).or_insert_with(|| Debt::new(now));
     }
 
-    /// Returns how long the silence lasted, if it was complained of.
-    pub fn heard(&mut self, now: Time, node: NodeId) -> Option<Duration> {
-        self.owing.remove(&node).filter(|debt| debt.complained).map(|debt| now - debt.since)
+    pub fn heard(&mut self, node: NodeId) {
+        self.owing.remove(&node);
     }
 
     /// Returns whether this is news.
@@ -93,7 +91,7 @@ impl Peers {
             }
             if now >= debt.next_complaint && complaints < CROWD {
                 complaints += 1;
-                (debt.next_complaint, debt.complained) = (now + repeat, true);
+                debt.next_complaint = now + repeat;
                 overdue.push((node, Overdue::Complain(now - debt.since)));
             }
         }

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, Epoch, GroupId, Lineage, NodeState, Time, Version};
+use ballast_map::{ChunkKey, Epoch, GroupId, Lineage, Time, Version};
 use ballast_store::{OtherKey, Ticket};
 use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
@@ -167,19 +167,11 @@ impl Session {
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
-            ToNode::ProbeDisk { number } if self.is_serving() => {
-                cx.health.begin_probe(cx.now, &mut cx.store, number);
-                let (map, id) = (cx.feed.map(), cx.id);
-                if map.is_lagging(id) && map.state_of(id) == NodeState::Up {
-                    cx.health.examine(
-                        cx.now,
-                        |turn| groups.peers_in_turn(map, id, turn),
-                        &mut cx.out,
-                    );
-                }
+            ToNode::Check(node) if self.is_serving() => {
+                cx.health.watch.check(cx.now, node, &mut cx.out)
             }
-            ToNode::ProbeDisk { .. } => {}
-            ToNode::MayReturn { touched } => cx.health.release(touched),
+            ToNode::Check(_) => {}
+            ToNode::StayOut(time) => cx.health.stay_out(cx.now + time),
         }
     }
 
@@ -334,7 +326,8 @@ impl Session {
             bytes_to_copy: cx
                 .repairs
                 .bytes_to_copy(groups.iter().map(|it| it.replica.work.chunks_to_catch_up()).sum()),
-            vitals: cx.health.poll_vitals(cx.now),
+            vitals: cx.health.poll_vitals(cx.now, cx.scheduler.is_saturated(cx.now)),
+            symptoms: cx.health.poll_symptoms(cx.now),
             scrub: cx.repairs.scrub.status(groups.scrub_part(cx)),
             lost_blocks: self.told_lost.clone(),
             users: cx.scheduler.users(cx.now),

@@ -182,7 +182,7 @@ fn two_sick_nodes_of_five_are_both_sidelined() {
 }
 
 #[test]
-fn an_idle_disk_is_caught_by_probes() {
+fn an_idle_disk_is_caught_by_its_own_trials() {
     let mut rig = rig(Hardware::Fast, 0.001);
     rig.sicken(SLOW);
     time_until(&mut rig, true, seconds(3));
@@ -324,7 +324,7 @@ fn a_node_whose_answers_are_only_late_is_not_declared_down() {
 fn a_node_that_sends_and_hears_nothing_is_declared_down_and_not_sidelined() {
     let mut rig = rig(Hardware::Fast, 1000.0);
     rig.cluster.cut(Route::towards(rig.patient), Cut::Drops);
-    let samples = rig.run(seconds(5), |_, _| {});
+    let samples = rig.run(seconds(10), |_, _| {});
     assert!(samples.quantile(1.0) < millis(20));
     assert_eq!((rig.events(EventKind::Down).len(), rig.verdicts().len()), (1, 0));
 }
@@ -454,7 +454,7 @@ fn a_stall_on_a_slow_network_costs_under_twelve_round_trips() {
     }
 }
 
-/// The roll is called before the probe has run out, and must not count answers from before the stall.
+/// The roll is called before the stall is certain, and must not count answers from before the stall.
 #[test]
 fn members_that_stop_together_are_not_dropped_in_favour_of_each_other() {
     for hardware in [Hardware::Fast, Hardware::SlowNetwork] {

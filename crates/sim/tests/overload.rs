@@ -89,14 +89,18 @@ fn a_swamped_machine_gets_no_verdict_but_one_on_the_whole() {
 
 #[test]
 fn a_swamped_machine_hides_no_real_failure() {
-    for mut fleet in [false, true].map(Fleet::swamped) {
+    for isolation in [false, true] {
+        let mut fleet = Fleet::swamped(isolation);
         let (there, elsewhere) = (fleet.machine(0), fleet.machine(1));
+        let silence = Spec::default().down_after;
         fleet.cluster.pause(elsewhere[0]);
-        assert!(fleet.is_down_after(elsewhere[0], millis(500)));
+        fleet.run(millis(500));
+        assert_eq!(fleet.cluster.map().is_lagging(elsewhere[0]), isolation);
+        assert!(fleet.is_down_after(elsewhere[0], if isolation { silence } else { seconds(1) }));
         fleet.cluster.kill(there[0]);
         assert!(fleet.is_down_after(there[0], millis(750)));
         fleet.cluster.pause(there[1]);
-        assert!(fleet.is_down_after(there[1], millis(2500)));
+        assert!(fleet.is_down_after(there[1], silence + millis(2500)));
     }
 }
 
@@ -107,6 +111,9 @@ fn a_machine_that_loses_power_is_out_as_soon_as_one_node_would_be() {
         earlier.retain(|(kind, _)| *kind == EventKind::Sidelined);
         machine.iter().for_each(|node| fleet.cluster.power_off(*node));
         fleet.run(millis(500));
+        let map = fleet.cluster.map();
+        assert!(machine.iter().all(|node| map.is_lagging(*node) == map.settings.isolation));
+        fleet.run(Spec::default().down_after);
         assert!(machine.iter().all(|node| !fleet.cluster.map().is_alive(*node)));
         assert_eq!(fleet.verdicts().len(), earlier.len() + machine.len());
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{Group, NodeId, Time};
 use ballast_monitor::admin::{EventKind, Query, Reply, Request};
 use ballast_sim::gray::{Hardware, Rig};
 use ballast_sim::load::{Load, Profile};
@@ -116,7 +116,9 @@ fn nodes_that_keep_stopping_do_not_pass_for_a_starved_fleet() {
 
     rig.cluster.pause(paused);
     let longest = stutter(&mut rig, 1);
-    assert!(!rig.cluster.map().is_alive(paused) && longest < seconds(2), "{longest:?}");
+    assert!(rig.is_dropped(paused) && longest < seconds(2), "{longest:?}");
+    stutter(&mut rig, 1);
+    assert!(!rig.cluster.map().is_alive(paused));
 }
 
 #[test]
@@ -204,33 +206,43 @@ fn a_sudden_shortage_gets_nobody_marked_down() {
 }
 
 #[test]
-#[should_panic = "known issue verdicts-3"]
-fn nor_in_a_small_fleet() {
-    assert_eq!(first_marked_down(6), None, "known issue verdicts-3");
+fn a_sudden_shortage_in_a_small_fleet_gets_nobody_marked_down() {
+    assert_eq!(first_marked_down(6), None);
 }
 
-/// How long it takes to mark down some of 24 nodes in so many `racks`, once they have stopped together.
-fn time_to_mark_down(racks: u32, is_lost: fn(NodeId) -> bool) -> Duration {
+/// How long it takes until some of 24 nodes in so many `racks` are all on leave, once they have stopped
+/// together. They must then be marked down too.
+fn time_to_leave_out(racks: u32, is_lost: fn(NodeId) -> bool) -> Duration {
     let mut cluster = Cluster::serving(Spec { nodes: 24, racks, ..Spec::default() });
     let mut load = Load::attach(&mut cluster, Profile::default());
     load.run(&mut cluster, seconds(6));
     let (lost, began) = (Vec::from_iter(cluster.nodes().filter(|it| is_lost(*it))), cluster.now());
     lost.iter().for_each(|node| cluster.pause(*node));
+    let mut took = Duration::ZERO;
     while lost.iter().any(|node| cluster.map().is_alive(*node)) {
+        // A group that has lost more can drop nobody, whatever is said of them.
+        let waits_needlessly = |group: &Group| {
+            let mut its = group.home.iter().filter(|node| lost.contains(node));
+            its.clone().count() == 1 && its.any(|node| group.acting.contains(node))
+        };
+        let is_needed = cluster.map().groups.iter().any(waits_needlessly);
         load.run(&mut cluster, SLICE);
-        assert!(cluster.now() - began < seconds(10));
+        if is_needed {
+            took = cluster.now() - began;
+        }
+        assert!(cluster.now() - began < Spec::default().down_after + millis(750));
     }
-    cluster.now() - began
+    took
 }
 
 #[test]
 fn a_lost_rack_does_not_pass_for_a_shortage() {
-    let took = time_to_mark_down(3, |node| node.0 % 3 == 0);
+    let took = time_to_leave_out(3, |node| node.0 % 3 == 0);
     assert!(took < millis(750), "{took:?}");
 }
 
 #[test]
-fn nodes_that_stop_all_over_pass_for_one_only_for_a_second() {
-    let took = time_to_mark_down(0, |node| node.0 < 8);
+fn nodes_that_stop_all_over_are_left_out_within_a_second_and_a_half() {
+    let took = time_to_leave_out(0, |node| node.0 < 8);
     assert!(took < millis(1500), "{took:?}");
 }

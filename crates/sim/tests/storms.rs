@@ -68,6 +68,8 @@ fn a_leader_that_is_behind_convicts_only_the_dead() {
 
     cluster.pause(NodeId(3));
     load.run(&mut cluster, seconds(4));
+    assert!(cluster.map().is_lagging(NodeId(3)));
+    load.run(&mut cluster, Spec::default().down_after);
     assert!(!cluster.map().is_alive(NodeId(3)));
     assert_eq!(count(&mut cluster, EventKind::Down), 1);
 }
@@ -79,6 +81,8 @@ fn a_storm_hides_no_death_while_the_living_are_heard_on_time() {
     load.run(&mut cluster, millis(300));
     cluster.pause(NodeId(30));
     load.run(&mut cluster, millis(500));
+    assert!(cluster.map().is_lagging(NodeId(30)));
+    load.run(&mut cluster, Spec::default().down_after);
     assert!(!cluster.map().is_alive(NodeId(30)));
 }
 

@@ -13,6 +13,7 @@ use ballast_map::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Mark;
 use crate::accept::{Accept, Accepted};
 use crate::client::{Pass, PassKey};
 pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
@@ -21,9 +22,8 @@ use crate::leave::{Back, Leave};
 use crate::old_disks::{Deposit, Proof};
 use crate::origin::{ClientReport, Origins};
 use crate::share::{DiskUser, Weight};
-use crate::vitals::{ProbeAnswer, Vitals};
+use crate::vitals::{Accusation, Late, Symptoms, Vitals};
 use crate::{Checksum, ChecksumKey};
-use crate::{Delay, Mark};
 
 /// What a node tells the leading monitor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,10 +32,10 @@ pub enum FromNode {
     Boot(Boot),
     /// The node is alive, and has these figures.
     Heartbeat(Heartbeat),
-    /// Its backups and learners, or its own disk, have kept it waiting.
-    Delays(Vec<Delay>),
-    /// Answers [`ToNode::ProbeDisk`].
-    DiskProbed(ProbeAnswer),
+    /// These nodes have fallen silent.
+    Accusations(Vec<Accusation>),
+    /// It would ask for a leave, but its roll call drags on. Repeated twice a second.
+    Stuck,
     /// From a primary: on each change, and in full to a new leader and now and then.
     Groups(Vec<GroupStatus>),
     /// Repeated until the interval changes. Granted or refused, the answer is a new interval.
@@ -162,6 +162,8 @@ pub struct Heartbeat {
     pub scrub: ScrubStatus,
     /// About once a second.
     pub vitals: Option<Box<Vitals>>,
+    /// Unless nothing is amiss.
+    pub symptoms: Option<Box<Symptoms>>,
     /// Some of the blocks of which this node found no good copy anywhere.
     pub lost_blocks: Vec<(ChunkKey, u16)>,
     /// Groups whose copy here needs a block that only a node that is down or silent might have.
@@ -322,8 +324,6 @@ pub enum Trouble {
     Silent(Duration),
     /// It has no room for an entry of this group.
     Full(GroupId),
-    /// It was complained of as silent, and has been heard from after all, after this long.
-    Over(Duration),
 }
 
 /// What the leading monitor tells a node.
@@ -375,11 +375,10 @@ pub enum ToNode {
         /// The order lapses when this interval ends.
         interval: Epoch,
     },
-    /// Asks for one durable write and one read, at the head of the disk's queue. Repeated until answered.
-    ProbeDisk {
-        /// To be echoed in the answer.
-        number: u64,
-    },
+    /// Somebody has accused this node. Asks for it to be pinged, and accused if it is silent.
+    Check(NodeId),
+    /// The node has a fault that only others can see, and is to be on leave for this long.
+    StayOut(Duration),
     /// How many segments the primary may add to the groups of each of these home nodes while it is
     /// not acting in them, so that it will have room to catch up.
     Quotas(Vec<(QuotaWanted, u32)>),
@@ -394,11 +393,6 @@ pub enum ToNode {
     },
     /// On an operator's word, some lost blocks are to read as their old copies.
     Accept(Accept),
-    /// The node keeps up again. Repeated until it is back.
-    MayReturn {
-        /// The epoch of the last fact about it. A later one withdraws this.
-        touched: Epoch,
-    },
 }
 
 /// Why the cluster will not have a node's process.
@@ -593,8 +587,10 @@ pub enum FromGateway {
         /// Oldest first. There are none if this gateway has not served the volume lately.
         samples: Vec<crate::delay::Sample>,
     },
-    /// These nodes have kept it waiting, even for the answer to a ping.
-    Delays(Vec<Delay>),
+    /// These nodes have fallen silent.
+    Accusations(Vec<Accusation>),
+    /// These nodes' answers have been late on the way since it last said so.
+    Late(Vec<Late>),
     /// Answers each [`ToGateway::Flatten`], and is sent unasked at the end.
     Flattening(FlattenProgress),
     /// It cannot get answers from these nodes.

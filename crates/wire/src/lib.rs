@@ -39,7 +39,7 @@ mod steps;
 mod traffic;
 mod uplink;
 pub mod vitals;
-mod waits;
+pub mod watch;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,7 +61,6 @@ pub use signature::{Chain, MapKey, Reach, Signature, Signer};
 pub use steps::Steps;
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
-pub use waits::{Debt, Delay, Stake, Waits};
 
 /// Anything that one daemon sends another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +94,8 @@ pub enum Message {
         token: u64,
         /// How many new segments each group may have in flight to this node, unannounced.
         allowance: u32,
+        /// Nothing unless the node serves.
+        weather: Option<vitals::Weather>,
     },
     /// Between the transports of two processes. No machine sees it.
     Keys(keys::KeyMessage),

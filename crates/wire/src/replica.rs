@@ -240,6 +240,8 @@ pub struct Ack {
     pub bytes_copied: u64,
     /// Its catch-up waits for answers from other members than the primary, and for nothing else.
     pub awaits_backups: bool,
+    /// For how long the node has had the first entry that it now acknowledges.
+    pub spent: crate::vitals::Micros,
 }
 
 /// A question from a repair to another copy.

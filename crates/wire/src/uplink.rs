@@ -58,11 +58,9 @@ pub struct Complaints {
     resume: (NodeId, Sort),
 }
 
-/// A retraction that waits beside a complaint is of an earlier silence, so it goes first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Sort {
     #[default]
-    Over,
     Disconnected,
     Silent,
     Full(GroupId),
@@ -75,14 +73,10 @@ impl Complaints {
     /// Adds a complaint, in place of any of its sort about the same node.
     pub fn add(&mut self, complaint: Complaint) {
         let sort = match complaint.trouble {
-            Trouble::Over(_) => Sort::Over,
             Trouble::Disconnected => Sort::Disconnected,
             Trouble::Silent(_) => Sort::Silent,
             Trouble::Full(group) => Sort::Full(group),
         };
-        if sort == Sort::Over {
-            self.waiting.remove(&(complaint.node, Sort::Silent));
-        }
         self.waiting.insert((complaint.node, sort), complaint);
     }
 
@@ -122,16 +116,6 @@ mod tests {
             allowance.spend(allowance.next_turn(), &Map::default());
         }
         assert_eq!(turns[BURST as usize - 1..], [Duration::ZERO, MAX_GAP, MAX_GAP * 2]);
-    }
-
-    #[test]
-    fn a_retraction_cancels_a_complaint_that_is_unsent_and_precedes_the_next() {
-        let mut complaints = Complaints::default();
-        let (silent, over) = (about(1, Trouble::Silent), about(1, Trouble::Over));
-        [silent, over].into_iter().for_each(|it| complaints.add(it));
-        assert_eq!(complaints.take_digest(), [over]);
-        [silent, over, silent].into_iter().for_each(|it| complaints.add(it));
-        assert_eq!(complaints.take_digest(), [over, silent]);
     }
 
     #[test]

@@ -1,12 +1,13 @@
-//! What a node says of its own disk.
+//! What a node says of its own health, and of its peers'.
 
 use std::time::Duration;
 
+use ballast_map::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Histogram;
 
-/// The disk's timings since the last report. Most only explain a verdict to an operator.
+/// The disk's figures since the last report, about a second ago.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     /// The time that the report covers.
@@ -17,8 +18,16 @@ pub struct Vitals {
     pub writes: Timing,
     /// How many operations of any kind the disk finished.
     pub operations: u64,
-    /// The probe that is under way, so far. It is all that the monitor hears of a disk that hangs.
-    pub probe: Option<ProbeTiming>,
+    /// How many blocks it moved for tenants and for repair.
+    pub blocks: u64,
+    /// What a small read or append now takes with nothing ahead of it.
+    pub alone: Micros,
+    /// The same, or what it used to take if that is less.
+    pub at_best: Micros,
+    /// The longer of [`Weather::hiccup`] and [`Weather::queueing`].
+    pub hiccup: Micros,
+    /// Tenants ask for more than the node can start at once.
+    pub is_saturated: bool,
 }
 
 /// How long one kind of operation took.
@@ -28,49 +37,82 @@ pub struct Timing {
     pub waits: Histogram,
     /// The age of the oldest that has not.
     pub pending: Duration,
-    /// The small ones that had nothing ahead of them, if any did.
-    pub alone: Option<Bounds>,
 }
 
-/// What is certain of some operations' times, however long the node waited for a processor.
+/// What has been amiss since the last heartbeat. Nothing else leads to sidelining.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Symptoms {
+    /// For how long its disk was slow with nothing else to do.
+    pub slow: Micros,
+    /// For how long its pings to every peer were late. Load may have caused that.
+    pub far: Micros,
+    /// What its disk's stalls and failed reads count for. Load may have caused those.
+    pub stalled: Micros,
+    /// The copies that were behind another with the same write, though their disks were not.
+    pub late: Vec<Late>,
+}
+
+/// A node's answers have been late on the way, by its link or its processor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bounds {
-    /// One was seen to be done after this long.
-    pub quickest: Duration,
-    /// One was seen not to be after this long.
-    pub slowest: Duration,
+pub struct Late {
+    /// The node.
+    pub node: NodeId,
+    /// For how long in all. Waits that overlap count once.
+    pub by: Micros,
+    /// Bit `n` is set if a late answer came `n` [moments](Self::MOMENT) before this report. A pause
+    /// ends at one moment for all who waited through it, and a bad link is late again and again.
+    pub moments: u32,
 }
 
-/// A probe by the node's own clock, which no queue on the way to the monitor can lengthen.
+impl Late {
+    /// See [`Self::moments`].
+    pub const MOMENT: Duration = Duration::from_millis(10);
+    /// The leader reads no more of one report.
+    pub const MAX_IN_REPORT: usize = 8;
+}
+
+/// A node has not answered a ping, though another has answered a later one. Repeated while that lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Accusation {
+    /// The node.
+    pub node: NodeId,
+    /// For how long nothing has come from it.
+    pub silence: Micros,
+    /// It is on leave, but the accuser has consented to its return and so waits for it.
+    pub has_consented: bool,
+}
+
+impl Accusation {
+    /// The leader reads no more of one message.
+    pub const MAX_IN_REPORT: usize = 32;
+}
+
+/// How long things take at a node just now. Its pongs say so, so that no peer need guess.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ProbeTiming {
-    /// Since the node was asked.
-    pub took: Duration,
-    /// How many operations of any kind the disk finished meanwhile.
-    pub operations: u64,
-    /// How many bytes those moved.
-    pub bytes: u64,
-    /// What a small read or append last took with nothing ahead of it, whichever was longer.
-    pub alone: Duration,
+pub struct Weather {
+    /// The longest wait for its processor, or brief wait for its disk, that keeps recurring.
+    pub hiccup: Micros,
+    /// What a small read, and a small append, take with nothing ahead of them.
+    pub disk: [Micros; 2],
+    /// How long the network's queues may hold an answer up.
+    pub queueing: Micros,
+    /// To the nearer of the two peers that answered it last.
+    pub round_trip: Micros,
 }
 
-/// A node has done the durable write and the read that the monitor asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ProbeAnswer {
-    /// Echoes [`ToNode::ProbeDisk`](crate::control::ToNode::ProbeDisk).
-    pub number: u64,
-    /// How it went at the node.
-    pub timing: ProbeTiming,
-    /// What a ping to its peers takes at best. It is zero unless the node lags, and has had an answer.
-    pub round_trip: Duration,
-    /// The work that its disk has lately done in a second, counted in small operations.
-    pub load: u32,
-    /// Work has lately had to queue for its disk or its processor.
-    pub is_saturated: bool,
-    /// Most of its work is for tenants that would send more if they were answered sooner.
-    pub is_pressed: bool,
-    /// How long its backups usually take to acknowledge an entry.
-    pub usual_ack: Duration,
-    /// The longest wait for its own disk and processor that keeps recurring under load.
-    pub hiccup: Duration,
+/// A time that a peer has measured. It is short on the wire, and no sum of them overflows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Micros(u32);
+
+impl Micros {
+    /// The time itself.
+    pub fn get(self) -> Duration {
+        Duration::from_micros(self.0.into())
+    }
+}
+
+impl From<Duration> for Micros {
+    fn from(time: Duration) -> Self {
+        Self(time.as_micros().try_into().unwrap_or(u32::MAX))
+    }
 }

@@ -44,8 +44,6 @@ use crate::metrics::{self, Page, node::Snapshot};
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 /// And then for its disk, which may have hung.
 const CLEAN_STOP_LIMIT: Duration = Duration::from_secs(1);
-/// How often the node is told how much processor time it has used.
-const CPU_READING: Duration = Duration::from_millis(5);
 
 /// `path` is the file that `config` was read from.
 pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()> {
@@ -132,7 +130,6 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     };
     let node = Node::new(node_config.clone(), store);
     marker_file.keep(node.marker());
-    let next_cpu_reading = Time(0);
     NodeDaemon {
         node,
         node_config,
@@ -141,7 +138,6 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         marker_file,
         credential: config.credential.clone(),
         revival,
-        next_cpu_reading,
         keyring,
         scrapes,
         configurations,
@@ -240,7 +236,6 @@ struct NodeDaemon {
     marker_file: MarkerFile,
     credential: PathBuf,
     revival: Revival,
-    next_cpu_reading: Time,
     keyring: Keyring,
     scrapes: Scrapes,
     configurations: Mailbox<Monitors>,
@@ -337,10 +332,6 @@ impl NodeDaemon {
         self.reactor.transmit(&mut self.node);
         self.disk.kick(now);
         self.reactor.stay_awake(self.disk.awake_until().filter(|_| self.node.is_awaited()));
-        if now >= self.next_cpu_reading {
-            self.next_cpu_reading = now + CPU_READING;
-            self.node.handle_cpu_time(self.reactor.working_time());
-        }
         if self.node.map().epoch != epoch {
             self.keyring.follow(self.node.map()).map_err(io::Error::other)?;
         }

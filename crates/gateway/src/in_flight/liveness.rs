@@ -5,7 +5,6 @@
 //! Answers are late mostly because of overload, so the later they are the fewer pings are added.
 
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::time::Duration;
 
 use ballast_map::{Map, NodeId, Peer, Time};
@@ -26,7 +25,6 @@ const WATCH_FOR: Duration = Duration::from_millis(30);
 #[derive(Default)]
 pub struct Liveness {
     watched: BTreeMap<NodeId, Watch>,
-    retractions: Vec<(NodeId, Duration)>,
     complaints: Complaints,
     allowance: Allowance,
 }
@@ -43,7 +41,6 @@ struct Watch {
     is_disconnected: bool,
     /// Nothing has come from it since it was last asked something.
     is_awaited: bool,
-    is_accused: bool,
 }
 
 impl Liveness {
@@ -61,9 +58,6 @@ impl Liveness {
 
     pub fn handle_heard(&mut self, now: Time, node: NodeId) {
         if let Some(watch) = self.watched.get_mut(&node) {
-            if take(&mut watch.is_accused) {
-                self.retractions.push((node, now - watch.silent_since));
-            }
             let since = now + ((now - watch.latest_debt) / 2).min(MAX_RESPITE);
             (watch.heard, watch.silent_since, watch.next_ping) = (now, since, since + PING_AFTER);
             (watch.is_disconnected, watch.is_awaited) = (false, false);
@@ -100,8 +94,7 @@ impl Liveness {
         self.watched.retain(|node, watch| {
             now - watch.last_owed < WATCH_FOR || (watch.is_awaited && map.is_alive(*node))
         });
-        let mut troubles: Vec<_> =
-            self.retractions.drain(..).map(|(node, after)| (node, Trouble::Over(after))).collect();
+        let mut troubles = Vec::new();
         for (&node, watch) in &mut self.watched {
             if now >= watch.next_ping {
                 // The longer the silence, the fewer pings queue up behind it.
@@ -109,9 +102,8 @@ impl Liveness {
                 watch.is_awaited = true;
                 out.push_back((Peer::Node(node), Message::Ping { token: now.0 }));
             }
-            if let Some(trouble) = watch.trouble(now) {
+            for trouble in watch.troubles(now) {
                 watch.next_complaint = now + COMPLAIN_EVERY;
-                watch.is_accused |= trouble != Trouble::Disconnected;
                 troubles.push((node, trouble));
             }
         }
@@ -137,18 +129,15 @@ impl Liveness {
             next_complaint: now,
             is_disconnected: false,
             is_awaited: true,
-            is_accused: false,
         })
     }
 }
 
 impl Watch {
-    fn trouble(&self, now: Time) -> Option<Trouble> {
-        let silence = now - self.silent_since;
-        match self.is_disconnected {
-            _ if now < self.next_complaint => None,
-            true => Some(Trouble::Disconnected),
-            false => (silence >= SILENCE).then_some(Trouble::Silent(silence)),
-        }
+    fn troubles(&self, now: Time) -> impl Iterator<Item = Trouble> + use<> {
+        let (silence, is_due) = (now - self.silent_since, now >= self.next_complaint);
+        let disconnected = self.is_disconnected.then_some(Trouble::Disconnected);
+        let silent = (silence >= SILENCE).then_some(Trouble::Silent(silence));
+        disconnected.into_iter().chain(silent).filter(move |_| is_due)
     }
 }

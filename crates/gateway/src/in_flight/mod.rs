@@ -12,7 +12,6 @@ mod groups;
 mod hedge;
 mod heirs;
 mod liveness;
-mod overdue;
 mod relays;
 mod reminders;
 mod retry;
@@ -29,13 +28,14 @@ use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::{KeptProofs, Proof};
 use ballast_wire::share::SMALL_COST;
+use ballast_wire::vitals::Weather;
+use ballast_wire::watch::Watch;
 use ballast_wire::{Blocks, MapNews, Message, Position};
 use rustc_hash::FxHashMap;
 
 use self::groups::Groups;
 use self::hedge::Hedging;
 use self::liveness::Liveness;
-use self::overdue::Overdue;
 use self::reminders::Reminders;
 use self::steer::Steering;
 pub use self::steer::usual_member;
@@ -49,6 +49,7 @@ use crate::slot::{JobSlot, VolumeSlot};
 
 /// A sweep that is this late means that the lane itself was not running.
 const OWN_PAUSE: Duration = Duration::from_millis(30);
+const REPORT_LATE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct InFlight {
@@ -62,7 +63,9 @@ pub struct InFlight {
     heirs: heirs::Heirs,
     transits: Transits,
     liveness: Liveness,
-    overdue: Overdue,
+    watch: Watch,
+    /// When the monitor may next be told of late answers.
+    next_late: Time,
     slowest_write: retry::Slowest,
     retry_budget: retry::Budget,
     /// When to look at the piece with each number.
@@ -139,8 +142,8 @@ impl InFlight {
         piece.asked.push((node, now));
         piece.alarm = None;
         if !piece.is_read() {
-            self.overdue.handle_write_sent(now);
-            self.plan_watch(now + self.overdue.patience(), number, piece);
+            self.watch.expect(now, node);
+            self.plan_watch(now + self.watch.patience(), number, piece);
         }
         piece.tries = piece.tries.saturating_add(1);
         piece.latest_epoch = group.interval.max(grant.epoch);
@@ -225,7 +228,14 @@ impl InFlight {
             }
             Outcome::Written(position) if !is_read => {
                 self.slowest_write.record(now, now - piece.latest().1);
-                self.overdue.handle_written(now, piece.latest().1);
+                if piece.tries == 1 {
+                    let times = (sent, Duration::from_micros(spent_us.into()));
+                    let control =
+                        self.watch.transit_beside(from).filter(|_| piece.cost() <= SMALL_COST);
+                    // A node that is slow to work is as slow to read its socket, which is no bad path.
+                    let control = control.map(|transit| transit.max(times.1));
+                    self.watch.handle_answer(now, from, times, control);
+                }
                 self.handle_written(lane, now, number, from, (position, proof))
             }
             Outcome::Refused(refusal) if is_latest => {
@@ -385,11 +395,12 @@ impl InFlight {
 
     pub fn handle_heard(&mut self, now: Time, node: NodeId) {
         self.liveness.handle_heard(now, node);
+        self.watch.handle_heard(now, node);
         self.reminders.relays.last_heard = Some(node);
     }
 
-    pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) {
-        self.overdue.handle_pong(now, node, token);
+    pub fn handle_pong(&mut self, now: Time, token: u64, weather: Weather) {
+        self.watch.handle_pong(now, token, weather);
     }
 
     pub fn handle_disconnect(&mut self, lane: &mut Lane, now: Time, node: NodeId) {
@@ -420,7 +431,7 @@ impl InFlight {
     pub fn poll_timeout(&self) -> Time {
         let timer = self.timers.peek().map_or(Time::NEVER, |Reverse((due, _))| *due);
         let timer = timer.min(self.reminders.poll_timeout()).min(self.offers.poll_timeout());
-        timer.min(self.sweep_due.unwrap_or(Time::NEVER)).min(self.overdue.poll_timeout())
+        timer.min(self.sweep_due.unwrap_or(Time::NEVER)).min(self.watch.poll_timeout())
     }
 
     /// When the lane should have run, if it is so late that it cannot have been running.
@@ -441,11 +452,7 @@ impl InFlight {
         has_failed: impl Fn(JobSlot) -> bool,
     ) -> Vec<Piece> {
         let mut abandoned = Vec::new();
-        let writes = self.pieces.values().filter(|piece| !piece.is_read()).map(Piece::latest);
-        if let Some(delays) = self.overdue.advance(now, lane.feed.map(), writes, &mut lane.out) {
-            lane.tell_monitor(FromGateway::Delays(delays));
-            lane.feed.check_leader(now, &mut lane.out);
-        }
+        self.accuse(lane, now);
         if let Some(due) = self.sweep_due.take_if(|due| now >= *due) {
             if now - due > OWN_PAUSE {
                 self.liveness.handle_own_pause(now);
@@ -458,6 +465,21 @@ impl InFlight {
             self.sweep_by(now + retry::SWEEP);
         }
         abandoned
+    }
+
+    fn accuse(&mut self, lane: &mut Lane, now: Time) {
+        let accusations = self.watch.advance(now, &lane.feed, |_| false, &mut lane.out);
+        if !accusations.is_empty() {
+            lane.tell_monitor(FromGateway::Accusations(accusations));
+            lane.feed.check_leader(now, &mut lane.out);
+        }
+        if now >= self.next_late {
+            self.next_late = now + REPORT_LATE_EVERY;
+            let late = self.watch.take_late(now);
+            if !late.is_empty() {
+                lane.tell_monitor(FromGateway::Late(late));
+            }
+        }
     }
 
     fn complain(&mut self, lane: &mut Lane, now: Time) {

@@ -106,7 +106,7 @@ impl Consensus {
         (self.handover.usual, self.handover.fitness.usual) = (Some(usual), Some(usual));
         if self.is_slow() && resigned.is_none_or(|(at, _)| now - at >= RETRY) {
             let is_better = |other: Fitness| delay::is_slow(delays.worst(), other.as_leader);
-            if let Some(to) = self.resign(now, delays.processor, is_better) {
+            if let Some(to) = self.resign(now, self.meter.latest_for_processor(), is_better) {
                 tracing::warn!(?delays, ?usual, %to, "this monitor is slow, and hands over");
             }
         }

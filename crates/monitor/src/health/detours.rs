@@ -18,41 +18,46 @@ const MAX_DOUBLINGS: u32 = 8;
 
 type Path = (Peer, NodeId);
 
-/// When each path was last blamed, and how often it has been.
+/// The command for a detour, unless there is one already or there are too many.
+pub fn begin(state: &State, (from, to): Path) -> Option<Command> {
+    let back = if let Peer::Node(from) = from { Some((Peer::Node(to), from)) } else { None };
+    let is_known = |path: &Path| *path == (from, to) || Some(*path) == back;
+    let is_own = |(other, _): &&Path| match (*other, from) {
+        (Peer::Gateway(lane), Peer::Gateway(own)) => lane.number == own.number,
+        (other, own) => other == own,
+    };
+    let has_room = state.detours.iter().filter(is_own).count() < MAX_FOR_EACH_ACCUSER
+        && state.detours.len() < MAX_IN_ALL;
+    let reason = Some("answers on that path are overdue, and on others they are not".into());
+    (has_room && !state.detours.iter().any(is_known)).then_some(Command::Detour {
+        from,
+        to,
+        reason,
+    })
+}
+
+/// When each path's last detour began, how many it has had, and whether that one stands.
 #[derive(Default)]
-pub struct Detours(BTreeMap<Path, (Time, u32)>);
+pub struct Detours(BTreeMap<Path, (Time, u32, bool)>);
 
 impl Detours {
-    pub fn blame(&mut self, now: Time, state: &State, (from, to): Path) -> Option<Command> {
-        let back = if let Peer::Node(from) = from { Some((Peer::Node(to), from)) } else { None };
-        let is_known = |path: &Path| *path == (from, to) || Some(*path) == back;
-        let is_own = |(other, _): &&Path| match (*other, from) {
-            (Peer::Gateway(lane), Peer::Gateway(own)) => lane.number == own.number,
-            (other, own) => other == own,
-        };
-        let own = state.detours.iter().filter(is_own).count();
-        if state.detours.iter().any(is_known)
-            || own >= MAX_FOR_EACH_ACCUSER
-            || state.detours.len() >= MAX_IN_ALL
-        {
-            return None;
-        }
-        let (blamed, offences) = self.0.entry((from, to)).or_default();
-        (*blamed, *offences) = (now, *offences + 1);
-        let reason = Some("answers on that path are overdue, and on others they are not".into());
-        Some(Command::Detour { from, to, reason })
-    }
-
     /// Ends the detours whose probations are over. A path's past is forgotten after as long again.
     pub fn expire(&mut self, now: Time, state: &State) -> Vec<Command> {
-        let served = |(blamed, offences): (Time, u32)| {
-            let doublings = offences.saturating_sub(1).min(MAX_DOUBLINGS);
-            (now - blamed).div_duration_f64(FIRST_PROBATION * (1 << doublings))
-        };
-        let has_served = |path: &&Path| served(*self.0.entry(**path).or_insert((now, 1))) >= 1.0;
-        let over = state.detours.iter().filter(has_served);
-        let ends = over.map(|&(from, to)| Command::Detour { from, to, reason: None }).collect();
-        self.0.retain(|_, past| served(*past) < 2.0);
+        for path in &state.detours {
+            let past = self.0.entry(*path).or_default();
+            if let (_, count, false) = *past {
+                *past = (now, (count + 1).min(MAX_DOUBLINGS), true);
+            }
+        }
+        let mut ends = Vec::new();
+        self.0.retain(|&(from, to), (began, count, stands)| {
+            let probation = FIRST_PROBATION * (1 << (*count - 1));
+            *stands = state.detours.contains(&(from, to));
+            if *stands && now - *began >= probation {
+                ends.push(Command::Detour { from, to, reason: None });
+            }
+            now - *began < probation * 2
+        });
         ends
     }
 }

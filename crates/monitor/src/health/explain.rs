@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Time};
+use ballast_map::{NodeId, NodeState, Peer, Time};
 use ballast_wire::Histogram;
 use ballast_wire::vitals::{Timing, Vitals};
 
-use super::reflex::Cause;
-use super::{Health, Record, median};
+use super::judgement::{Fault, Usual};
+use super::{Health, Record};
 use crate::admin::{Accuser, DiskFigures, Explanation, NodeStatus};
 use crate::state::State;
 
@@ -52,24 +52,20 @@ fn micros(time: Duration) -> u64 {
 }
 
 impl Record {
-    /// Why it is sidelined, where the median node has lagged for `usual`. Its trials may have shown a `slowness`.
-    pub(super) fn describe(&self, slowness: Option<Duration>, usual: Duration) -> String {
-        if let Some(quickest) = slowness {
-            return format!(
-                "its disk takes {quickest:.1?} with nothing else to do, far longer than the others': the disk is slow, or its host is short of processors"
-            );
-        }
-        let ((took, past), disk) = (self.reflex.timing(), self.timings.figures());
-        let slowest = Duration::from_micros(disk.read_p99_us.max(disk.write_p99_us));
-        let cause = match self.reflex.cause {
-            Cause::Stuck => format!("it stalls on a probe that used to take {past:.1?}"),
-            Cause::Trailing => format!("a probe takes {took:.1?}, and used to take {past:.1?}"),
-            Cause::Delays => "it answers probes, but is late with real work or fails it".into(),
+    /// Why it is sidelined.
+    pub(super) fn describe(&self, now: Time, usual: &Usual) -> String {
+        let cause = match self.conduct.latest.0 {
+            Fault::Stalls => "its disk stalls or fails reads",
+            Fault::Slow => "its disk is slow even with nothing else to do",
+            Fault::LateAnswers => "its link or its processor delays its answers",
+            Fault::BornSlow => "its disk has been far slower than the others' since it started",
         };
+        let disk = self.timings.figures();
         format!(
-            "it has lagged for {:.1} s, against the median node's {:.1} s: {cause}; its disk's p99 is {slowest:.1?}",
-            self.conduct.total().as_secs_f64(),
-            usual.as_secs_f64(),
+            "it has been slow for {:.1} s, where {:.1} s is usual: {cause}; its disk's p99 is {:.1?}",
+            self.conduct.fault(now),
+            usual.fault,
+            Duration::from_micros(disk.read_p99_us.max(disk.write_p99_us)),
         )
     }
 }
@@ -89,9 +85,9 @@ impl Health {
             history: state.events.iter().filter(|it| it.subject == node.name).cloned().collect(),
             node,
             peers: self.typical_figures(state, id),
-            busy: record.reflex.is_busy(&self.norms),
-            suspect: record.reflex.is_in_doubt(),
-            accusers: accusers(state, id, record),
+            busy: self.usual.finds_busy(&record.evidence),
+            suspect: record.conduct.is_suspect(now),
+            accusers: accusers(state, id, self.ledger.accusers(now, id)),
             offences: known.offences,
             seconds_to_return: left.map(|left| left.as_secs() + 1),
         }
@@ -101,7 +97,11 @@ impl Health {
         let is_peer = |node: &NodeId| *node != except && state.map.state_of(*node) == NodeState::Up;
         let peers = self.records.iter().filter(|(node, _)| is_peer(node));
         let peers: Vec<_> = peers.map(|(_, record)| record.timings.figures()).collect();
-        let typical = |field: fn(&DiskFigures) -> u64| median(peers.iter().map(field));
+        let typical = |field: fn(&DiskFigures) -> u64| {
+            let mut figures = Vec::from_iter(peers.iter().map(field));
+            figures.sort_unstable();
+            figures.get(figures.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
         DiskFigures {
             read_p50_us: typical(|it| it.read_p50_us),
             read_p99_us: typical(|it| it.read_p99_us),
@@ -113,10 +113,14 @@ impl Health {
 }
 
 /// Every healthy node has hiccups, so accusers are shown only for one that is in trouble.
-fn accusers(state: &State, id: NodeId, record: &Record) -> Vec<Accuser> {
+fn accusers(
+    state: &State,
+    id: NodeId,
+    all: impl Iterator<Item = (Peer, Duration)>,
+) -> Vec<Accuser> {
     // The lanes of one gateway share its name.
     let mut by_name: BTreeMap<String, u64> = BTreeMap::new();
-    for (accuser, charged) in record.account.accusers() {
+    for (accuser, charged) in all {
         *by_name.entry(state.name_of(accuser)).or_default() += micros(charged) / 1000;
     }
     let is_in_trouble = state.map.is_lagging(id) || state.nodes[&id].sideline.is_some();

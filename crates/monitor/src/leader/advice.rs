@@ -23,15 +23,6 @@ impl Leader {
         let state = world.state;
         Ok(Some(match query {
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(world, nodes)?),
-            Query::Explain { name } => {
-                let id = state.find_node(name)?;
-                let Some(Ok(Reply::Status(all))) = self.errands.ask(key, &Query::Status) else {
-                    return Ok(None);
-                };
-                let status = all.nodes.into_iter().find(|node| node.id == id.0);
-                let Some(status) = status else { return Ok(None) };
-                Reply::Explain(Box::new(self.health.explain(world.now, state, id, status)))
-            }
             Query::Certificates => Reply::Certificates(state.certificates()),
             Query::Tokens => Reply::Tokens(state.tokens(world.unix_ms)),
             Query::IsRemoved { node, token } => {
@@ -61,7 +52,7 @@ impl Leader {
             // A member that lags is still there only because the group could not drop it.
             let is_prompt = |node| state.map.is_alive(node) && !state.map.is_lagging(node);
             let stays = |node: &&NodeId| !nodes.contains(node) && is_prompt(**node);
-            let is_steady = |node: &NodeId| !self.health.is_about_to_lag(world.now, state, *node);
+            let is_steady = |node: &NodeId| !self.accusations.is_stuck(world, *node);
             let rest = || group.acting.iter().filter(stays).copied().filter(is_steady);
             let reaches = |from: NodeId, to| !state.cuts.contains(&(from.into(), to));
             let can_talk = |one, other| reaches(one, other) && reaches(other, one);

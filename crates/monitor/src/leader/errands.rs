@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{GatewayId, NodeId, Time};
+use ballast_map::{GatewayId, NodeId, Peer, Time};
 use ballast_wire::Traffic;
 use ballast_wire::control::Heartbeat;
+use ballast_wire::vitals::Late;
 
 use super::{Leader, World};
 use crate::admin::{Answer, GroupCounts, Key, MonitorStatus, Query};
+use crate::health::Climate;
 use crate::planner::{Brief, Findings, Planner, Remarks, is_survey};
 use crate::state::Command;
 
@@ -34,6 +36,7 @@ pub struct Errands {
     is_proposing: bool,
     /// As of the planner's last look.
     pub counts: GroupCounts,
+    pub climate: Climate,
 }
 
 impl Errands {
@@ -48,6 +51,13 @@ impl Errands {
     pub fn hear_traffic(&mut self, now: Time, gateway: GatewayId, traffic: Traffic) {
         if self.brief.traffic.len() < MAX_MESSAGES {
             self.brief.traffic.push((now, gateway, traffic));
+        }
+    }
+
+    pub fn hear_late(&mut self, now: Time, gateway: Peer, late: &[Late]) {
+        if self.brief.late.len() < MAX_MESSAGES {
+            let late = late.iter().copied().take(Late::MAX_IN_REPORT).collect();
+            self.brief.late.push((now, gateway, late));
         }
     }
 
@@ -134,7 +144,9 @@ impl Leader {
             errands.asked.insert(key, (query, Some(answer)));
         }
         world.outbox.extend(found.outbox);
-        self.steps.handle_count(found.peering.0, found.peering.1);
+        (errands.climate, self.steps.peering) = (found.climate, found.peering.1);
+        let is_starting = self.steps.is_behind() && found.peering.1 > found.counts.total / 2;
+        self.accusations.is_starved = found.climate.is_starved || is_starting;
     }
 
     fn remarks(&self, world: &World) -> Remarks {
@@ -149,14 +161,13 @@ impl Leader {
         });
         let nodes = || state.nodes.keys().copied();
         let lanes = state.map.gateways.iter().map(|(lane, life)| (*lane, *life));
-        let waits = self.waits.warnings(world, &self.stalls, &self.health);
+        let waits = self.waits.warnings(world, &self.stalls, self.errands.climate);
         Remarks {
             monitors: monitors.collect(),
             map_history: world.history.count(),
             log_bytes: world.consensus.log_bytes() as u64,
             unheard: nodes().filter(|node| self.liveness.is_unheard(now, *node)).collect(),
             live_lanes: lanes.filter(|life| self.gateways.is_up(now, *life)).collect(),
-            disks: nodes().map(|node| (node, self.health.disk_figures(node))).collect(),
             narrow_paths: self.narrow_paths.list(world),
             stale_guests: self.gateways.stale.list(world),
             warnings: waits.chain(self.boots.twins.warnings(world)).collect(),

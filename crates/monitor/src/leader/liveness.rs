@@ -1,20 +1,16 @@
 //! Who is up and who is down.
 //!
-//! Heartbeats are too slow to decide this and too easily late. The quick evidence is a complaint
-//! from someone who is waiting on the node; but a complaint only starts an inquiry, and it is the
-//! node's failure to answer that which convicts it. So an accuser that is itself sick harms nobody.
-//! A wrong verdict costs time, never data. How long the node is given depends on the [`Strain`],
-//! and on the leader's own [lag](super::lag).
+//! A node that falls silent is on leave within milliseconds, so no tenant waits for this verdict, and
+//! it can take so long that no load explains the silence. Only a process whose links have closed, both
+//! to the leader and to a peer, is known to be dead at once. And where so many have stopped that a group
+//! could not leave the node out, it has a second. A wrong verdict costs time, never data.
 
-use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer, Time};
+use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
-use rustc_hash::FxHashSet;
 
-use super::strain::{Place, Strain};
 use super::{World, roll_call};
 use crate::state::{Command, Node, NodeCommand, Presence, State};
 
@@ -22,60 +18,32 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// How long an accused node has to answer, while the innocent answer promptly, and at most.
-const PATIENCE: (Duration, Duration) = (ms(170), ms(1500));
-/// The same in an [storm](super::cuts), for each node that is accused, and at most. It applies only
-/// if heartbeats are late too: while the living are heard on time, one that is not stands out.
-const STORM: (Duration, Duration) = (ms(200), ms(10_000));
-/// How long a node that is not on the map is remembered.
-const MEMORY: Duration = ms(10_000);
+/// How often every node is looked at.
+const SWEEP: Duration = ms(250);
 /// A longer gap between heartbeats is a break.
-const SILENCE: Duration = ms(400);
-/// A node is steady once it has had none for this long.
-const STEADY: Duration = ms(5000);
-/// The fleet is starved if one node in so many, and at least so many, have lately had a break that ended.
-const STARVED: (usize, usize) = (10, 6);
-/// After so long the breaks must have spread. If they keep to the same few nodes, those are sick.
-const SPREADS_WITHIN: Duration = ms(10_000);
-/// They have spread if more than one node in so many has had one within so long.
-const SPREAD: (usize, Duration) = (3, ms(60_000));
-/// A node is overdue once an inquiry has waited for the first of these, or it has sent no heartbeat for the second.
-const OVERDUE: (Duration, Duration) = (ms(60), ms(310));
-const INQUIRE_EVERY: Duration = ms(40);
-/// A process whose links have all closed is dead. This only lets nodes that die together be dropped
-/// together, so that no group is left with just the last of them.
+const BREAK: Duration = ms(400);
+const LATELY: Duration = ms(1000);
+/// An inquiry is repeated after this long, and then whenever its age has doubled.
+const INQUIRE_AGAIN: Duration = ms(40);
+/// Nodes that crash together are dropped together, so that no group is left with just the last of them.
 const CRASH_WAIT: Duration = ms(30);
-/// With nobody waiting on the node: after its link closed, after mere silence, and after a silence
-/// that it shares with much of the fleet, which is more likely the monitor's fault.
-const UNACCUSED: (Duration, Duration, Duration) = (ms(1000), ms(2000), ms(5000));
-/// A new leader judges those that it has not heard from only once they have stopped arriving.
-const GRACE: (Duration, Duration) = (ms(1500), ms(45_000));
+/// A new leader judges those that it has not heard from once they have stopped arriving, or after this long.
+const LONGEST_START: Duration = ms(45_000);
 /// When a cut ends, each link comes back at its own next retransmission. A node that was readmitted
 /// with the first would keep tenants waiting for the last, so it waits, unless a group needs it.
 const SETTLE: Duration = ms(1200);
-
-/// Nodes, and why each is thought dead.
-type Verdicts = BTreeMap<NodeId, &'static str>;
 
 #[derive(Default)]
 struct Watch {
     heard: Option<Time>,
     /// Unlike a boot, a heartbeat comes from an incarnation that the state knows of.
     heartbeat: Option<Time>,
+    /// Since when those have come without a break.
+    steady_since: Time,
     link_closed: Option<Time>,
-    /// When someone who had complained of it last heard from it after all.
-    vouched: Option<Time>,
     inquiry: Option<Inquiry>,
-    /// When it was last sent one, whether that is still open or not.
-    inquired: Option<Time>,
     /// It has answered an inquiry since it was found down.
     has_returned: bool,
-    /// Since when it has been heard from without a break.
-    steady_since: Time,
-    /// When a break last ended.
-    resumed: Option<Time>,
-    /// When it was last heard while it was overdue.
-    came_late: Option<Time>,
     is_faulty: bool,
     is_leaving: bool,
 }
@@ -83,26 +51,32 @@ struct Watch {
 struct Inquiry {
     number: u64,
     since: Time,
-    /// When someone first complained, and whether anyone found its link closed.
-    accused: Option<(Time, bool)>,
+    due: Time,
+    /// Somebody has found their own link to the node closed.
+    is_disconnected: bool,
 }
 
 #[derive(Default)]
 pub struct Liveness {
+    down_after: Duration,
     watches: BTreeMap<NodeId, Watch>,
+    /// Those that are to be looked at before the next sweep.
+    stirred: BTreeSet<NodeId>,
+    next_sweep: Time,
+    /// Those that wait for the roll call, since when, and why each is thought dead.
+    doomed: BTreeMap<NodeId, (Time, &'static str)>,
     last_inquiry: u64,
     last_arrival: Time,
-    strain: Strain,
-    is_starved: bool,
-    /// When the present spell of many breaks began, and when it was last seen.
-    breaks: Option<(Time, Time)>,
-    /// Since when a verdict has been waiting.
-    roll_call: Option<Time>,
+    last_heartbeat: Option<Time>,
+    /// The leader hears nobody and knows of no crash, so one node's silence says nothing.
+    is_deaf: bool,
+    /// When it last began to hear anybody again. The others' links come back one by one.
+    hearing_since: Time,
 }
 
 impl Liveness {
-    pub fn new(term: u64) -> Self {
-        Self { last_inquiry: term << 40, ..Self::default() }
+    pub fn new(term: u64, down_after: Duration) -> Self {
+        Self { last_inquiry: term << 40, down_after, ..Self::default() }
     }
 
     pub fn next_inquiry(&mut self) -> u64 {
@@ -110,19 +84,15 @@ impl Liveness {
         self.last_inquiry
     }
 
-    /// How long a node has to answer, unless its own place is strained.
-    pub fn patience(&self) -> Duration {
-        self.strain.everywhere().clamp(PATIENCE.0, PATIENCE.1)
-    }
-
-    pub fn strain(&self) -> &Strain {
-        &self.strain
+    /// See [`Founding::down_after`](crate::Founding::down_after).
+    pub fn down_after(&self) -> Duration {
+        self.down_after
     }
 
     /// Whether this leader has no grounds to call the node up, whatever the map says.
     pub fn is_unheard(&self, now: Time, node: NodeId) -> bool {
         let heard = self.watches.get(&node).and_then(|watch| watch.heard);
-        heard.is_none_or(|at| now - at > UNACCUSED.2)
+        heard.is_none_or(|at| now - at > crate::DOWN_AFTER)
     }
 
     /// How long ago this leader last heard from the node, or else was elected.
@@ -130,9 +100,41 @@ impl Liveness {
         now - self.watches.get(&node).and_then(|watch| watch.heard).unwrap_or_default()
     }
 
+    /// Whether the node has been heard `since` then, and without a break for so long.
+    pub fn has_been_steady(&self, now: Time, node: NodeId, since: Time, time: Duration) -> bool {
+        let (watch, lately) = (self.watches.get(&node), Some(since.max(now - BREAK)));
+        watch.is_some_and(|it| now - it.steady_since >= time && it.heartbeat > lately)
+    }
+
     /// Whether the node's incarnation has said that it is about to stop.
     pub fn is_leaving(&self, node: NodeId) -> bool {
         self.watches.get(&node).is_some_and(|watch| watch.is_leaving)
+    }
+
+    pub fn is_linked(&self, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|it| it.heartbeat.is_some() && it.link_closed.is_none())
+    }
+
+    pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let recent = self.watches.iter().filter(move |(_, watch)| watch.is_heard_lately(now));
+        recent.map(|(node, _)| *node)
+    }
+
+    pub fn is_heard_lately(&self, now: Time, node: NodeId) -> bool {
+        self.watches.get(&node).is_some_and(|watch| watch.is_heard_lately(now))
+    }
+
+    /// Whether a verdict has just begun to wait for an answer that may have come.
+    pub fn is_calling_roll(&self, now: Time) -> bool {
+        self.doomed.values().any(|(since, _)| now - *since < INQUIRE_AGAIN)
+    }
+
+    /// Whether more than a few nodes have yet to make themselves known, as in a cold start.
+    pub fn awaits_many(&self, world: &World) -> bool {
+        let map = &world.state.map;
+        let is_heard = |node| self.watches.get(node).is_some_and(|watch| watch.heard.is_some());
+        let unheard = map.nodes.keys().filter(|node| map.is_alive(**node) && !is_heard(*node));
+        unheard.count() > (map.nodes.len() / 50).max(2)
     }
 
     pub fn hear_boot(&mut self, now: Time, node: NodeId) {
@@ -149,46 +151,36 @@ impl Liveness {
     pub fn hear(&mut self, world: &mut World, node: NodeId, heartbeat: &Heartbeat) -> bool {
         let (now, is_alive) = (world.now, world.state.map.is_alive(node));
         let watch = self.watches.entry(node).or_default();
-        if watch.is_newly_overdue(now) {
-            watch.came_late = Some(now);
+        if self.last_heartbeat.replace(now).is_some_and(|last| now - last > LATELY) {
+            self.hearing_since = now;
         }
-        let last = watch.heartbeat.replace(now);
-        if last.is_none_or(|last| now - last > SILENCE) {
-            (watch.steady_since, watch.resumed) = (now, last.map(|_| now));
+        if watch.heartbeat.replace(now).is_none_or(|last| now - last > BREAK) {
+            watch.steady_since = now;
         }
         if watch.heard.replace(now).is_none() {
             self.last_arrival = now;
         }
         (watch.link_closed, watch.is_faulty) = (None, watch.is_faulty || heartbeat.faulty);
-        let Some(inquiry) = watch.inquiry.take_if(|open| open.number == heartbeat.inquiry) else {
-            if !is_alive && !watch.is_faulty {
-                self.open_inquiry(world, node);
-            }
-            return false;
-        };
-        watch.has_returned = !is_alive;
-        let took = now - inquiry.since;
-        if took * 3 > PATIENCE.0 && took < PATIENCE.1 {
-            self.strain.hear_slow_answer(now, world.state, node, took);
+        let is_answer = watch.inquiry.take_if(|open| open.number == heartbeat.inquiry).is_some();
+        self.stirred.extend((watch.is_faulty || !is_alive).then_some(node));
+        if is_answer {
+            watch.has_returned = !is_alive;
+        } else if watch.inquiry.is_some() || !is_alive && !watch.is_faulty {
+            // A node that has only just come back has had no time to answer.
+            let steady_since = watch.steady_since;
+            watch
+                .inquiry
+                .iter_mut()
+                .for_each(|it| (it.since, it.due) = (it.since.max(steady_since), now));
+            self.inquire(world, node);
         }
-        true
-    }
-
-    /// A silence in which either end was found down, or started again, was no false alarm.
-    pub fn hear_false_alarm(&mut self, world: &World, from: Peer, node: NodeId, lasted: Duration) {
-        let was_there = |node| {
-            let since = world.state.nodes.get(&node).map_or(u64::MAX, |it| it.since_ms);
-            ms(world.unix_ms.saturating_sub(since)) > lasted
-        };
-        if was_there(node) && !matches!(from, Peer::Node(accuser) if !was_there(accuser)) {
-            self.watches.entry(node).or_default().vouched = Some(world.now);
-            self.strain.hear_false_alarm(world.now, world.state, (from, node), lasted);
-        }
+        is_answer
     }
 
     pub fn hear_leaving(&mut self, world: &World, node: NodeId) {
         let watch = self.watches.entry(node).or_default();
         (watch.heard, watch.is_leaving) = (Some(world.now), true);
+        self.stirred.insert(node);
     }
 
     pub fn handle_disconnect(&mut self, world: &World, node: NodeId) {
@@ -197,240 +189,131 @@ impl Liveness {
         }
     }
 
-    pub fn suspect(&mut self, world: &mut World, node: NodeId, disconnected: bool) {
-        let accused = self.open_inquiry(world, node).accused.get_or_insert((world.now, false));
-        accused.1 |= disconnected;
-    }
-
-    fn open_inquiry(&mut self, world: &mut World, node: NodeId) -> &mut Inquiry {
-        let number = self.next_inquiry();
-        let watch = self.watches.entry(node).or_default();
-        if watch.inquiry.is_none() {
-            watch.inquiry = Some(Inquiry { number, since: world.now, accused: None });
-            watch.inquire(world, node);
+    /// A complaint only starts an inquiry, so an accuser that is itself sick harms nobody.
+    pub fn suspect(&mut self, world: &mut World, node: NodeId, is_disconnected: bool) {
+        let is_known_alive = self.is_linked(node) && self.silence(world.now, node) < INQUIRE_AGAIN;
+        if is_disconnected || !is_known_alive {
+            self.inquire(world, node).is_disconnected |= is_disconnected;
         }
-        watch.inquiry.as_mut().expect("it is open")
     }
 
-    /// Repeats the inquiries of nodes that may yet answer.
-    pub fn inquire(&mut self, world: &mut World) {
-        self.strain.review(world.now, world.state);
-        self.watches.iter_mut().for_each(|(node, watch)| watch.inquire(world, *node));
+    /// Opens an inquiry unless one is open, and sends it if that is due.
+    fn inquire(&mut self, world: &mut World, node: NodeId) -> &mut Inquiry {
+        let (number, now) = (self.next_inquiry(), world.now);
+        let fresh = Inquiry { number, since: now, due: now, is_disconnected: false };
+        let inquiry = self.watches.entry(node).or_default().inquiry.get_or_insert(fresh);
+        if now >= inquiry.due {
+            inquiry.due = now + INQUIRE_AGAIN.max(now - inquiry.since);
+            world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
+        }
+        self.stirred.insert(node);
+        inquiry
     }
 
-    /// Finds whether the fleet as a whole, or the leader, is short of processors. Heartbeats then
-    /// stop and resume all over. That takes a while to show, so it is presumed while the fleet
-    /// `is_behind` with its peering and heartbeats are not yet steady, as in a cold start.
-    pub fn watch_for_starvation(&mut self, world: &World, is_behind: bool) {
+    pub fn decide(&mut self, world: &mut World, is_starved: bool, commands: &mut Vec<Command>) {
         let (now, state) = (world.now, world.state);
-        let alive = || self.watches.iter().filter(|(node, _)| state.map.is_alive(**node));
-        let late = alive().filter(|(_, it)| {
-            it.has_resumed_within(now, STEADY) || is_behind && !it.is_steady(now)
-        });
-        if !self.are_many(state, late.map(|(node, _)| *node)) {
-            self.is_starved = false;
-            return;
+        self.is_deaf =
+            self.doomed.is_empty() && self.last_heartbeat.is_none_or(|at| now - at > LATELY);
+        if now >= self.next_sweep {
+            self.sweep(now, state);
         }
-        let spell = self.breaks.filter(|(_, last)| now - *last < SPREAD.1);
-        let began = spell.map_or(now, |(began, _)| began);
-        self.breaks = Some((began, now));
-        let affected = alive().filter(|(_, it)| it.has_resumed_within(now, SPREAD.1)).count();
-        self.is_starved =
-            is_behind || now - began < SPREADS_WITHIN || affected * SPREAD.0 > alive().count();
-    }
-
-    /// Whether these are enough for a starved fleet, and more than the loss of a domain or two explains.
-    fn are_many(&self, state: &State, nodes: impl Iterator<Item = NodeId> + Clone) -> bool {
-        nodes.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0)
-            && self.strain.are_many(nodes.map(|node| Place::of(state, node.into())))
-    }
-
-    /// Whatever the leader changes then only adds to the work, and a silence of seconds means nothing.
-    pub fn is_starved(&self) -> bool {
-        self.is_starved
-    }
-
-    pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let recent = self.watches.iter().filter(move |(_, watch)| watch.is_heard_lately(now));
-        recent.map(|(node, _)| *node)
-    }
-
-    pub fn is_heard_lately(&self, now: Time, node: NodeId) -> bool {
-        self.watches.get(&node).is_some_and(|watch| watch.is_heard_lately(now))
-    }
-
-    /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
-    /// looked at only at each tick, since that takes a pass over the groups.
-    pub fn is_calling_roll(&self, now: Time) -> bool {
-        self.roll_call.is_some_and(|since| now - since < INQUIRE_EVERY)
-    }
-
-    /// Whether more than a few nodes have yet to make themselves known, as in a cold start.
-    pub fn awaits_many(&self, world: &World) -> bool {
-        let map = &world.state.map;
-        let is_heard = |node| self.watches.get(node).is_some_and(|watch| watch.heard.is_some());
-        let unheard = map.nodes.keys().filter(|node| map.is_alive(**node) && !is_heard(*node));
-        unheard.count() > (map.nodes.len() / 50).max(2)
-    }
-
-    pub fn decide(
-        &mut self,
-        world: &mut World,
-        storm: Option<u32>,
-        lag: Duration,
-        commands: &mut Vec<Command>,
-    ) {
-        let (now, nodes) = (world.now, &world.state.nodes);
-        if self.watches.len() != nodes.len() {
-            nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
-            self.watches.retain(|node, watch| {
-                nodes.contains_key(node) || now - watch.heard.unwrap_or_default() < MEMORY
-            });
-        }
-        let climate = self.climate(world, storm, lag);
-        let mut doomed = BTreeMap::new();
-        let acting = LazyCell::new(|| acting_nodes(world.state));
-        for (&node, watch) in &mut self.watches {
-            let Some(record) = nodes.get(&node) else { continue };
-            let news = watch.news(now, record, || acting.contains(&node));
+        let earlier = std::mem::take(&mut self.doomed);
+        for node in std::mem::take(&mut self.stirred) {
+            let Some(record) = state.nodes.get(&node) else { continue };
+            let watch = self.watches.entry(node).or_default();
+            let news = watch.news(now, record, || acts(state, node));
             commands.extend(news.map(|command| world.about(node, command)));
-            if record.state().is_alive() {
-                // A sidelined node is known to be slow, and nobody waits for it.
-                let is_known_slow = record.sideline.is_some()
-                    || watch.may_be_queueing(now, world.state.map.is_lagging(node));
-                let strain = || match is_known_slow {
-                    true => PATIENCE.1,
-                    false => self.strain.at(Place::of(world.state, Peer::Node(node))),
-                };
-                let cause = watch.cause_of_death(now, &climate);
-                let cause = cause.filter(|_| !watch.may_be_swamped(now, strain()));
-                doomed.extend(cause.map(|cause| (node, cause)));
+            if !record.state().is_alive() {
+                continue;
+            }
+            if watch.inquiry.is_some() {
+                self.inquire(world, node);
+            }
+            let is_awaited = || !is_starved && acts(state, node);
+            if let Some(cause) = self.cause_of_death(now, &self.watches[&node], is_awaited) {
+                self.doomed.insert(node, (earlier.get(&node).map_or(now, |it| it.0), cause));
+                self.stirred.insert(node);
             }
         }
-        for (node, cause) in self.call_roll(world, doomed, climate.patience) {
+        for node in self.call_roll(world) {
+            let (_, cause) = self.doomed.remove(&node).expect("only the doomed pass");
             commands.push(world.about(node, NodeCommand::Down { reason: cause.into() }));
         }
     }
 
-    pub fn is_linked(&self, node: NodeId) -> bool {
-        self.watches.get(&node).is_some_and(|it| it.heartbeat.is_some() && it.link_closed.is_none())
+    fn sweep(&mut self, now: Time, state: &State) {
+        self.next_sweep = now + SWEEP;
+        if self.watches.len() != state.nodes.len() {
+            state.nodes.keys().for_each(|node| _ = self.watches.entry(*node).or_default());
+            self.watches
+                .retain(|node, it| state.nodes.contains_key(node) || it.is_heard_lately(now));
+        }
+        let dead =
+            self.watches.iter().filter(|(_, it)| self.cause_of_death(now, it, || false).is_some());
+        let dead = Vec::from_iter(dead.map(|(node, _)| *node).filter(|it| state.map.is_alive(*it)));
+        self.stirred.extend(dead);
     }
 
-    /// Those to declare down now. See [`roll_call`].
-    fn call_roll(
-        &mut self,
-        world: &mut World,
-        mut doomed: Verdicts,
-        patience: Duration,
-    ) -> Verdicts {
-        let since = self.roll_call.take().unwrap_or(world.now);
-        if doomed.is_empty() {
-            return doomed;
+    /// Those to declare down now. One that must wait does not count as going, so others may have to
+    /// wait for it in turn. See [`roll_call`].
+    fn call_roll(&mut self, world: &mut World) -> BTreeSet<NodeId> {
+        let mut going = BTreeSet::from_iter(self.doomed.keys().copied());
+        loop {
+            let before = going.clone();
+            for &node in &before {
+                let since = Some(self.doomed[&node].0);
+                let is_heard = |it| self.watches.get(&it).is_some_and(|it| it.heartbeat > since);
+                let is_going = |it| before.contains(&it);
+                for absentee in roll_call::absentees_of(world.state, node, is_going, is_heard) {
+                    going.remove(&node);
+                    self.inquire(world, absentee);
+                }
+            }
+            if going.len() == before.len() {
+                return going;
+            }
         }
-        let is_heard = |node| self.watches.get(&node).is_some_and(|it| it.heartbeat > Some(since));
-        let call =
-            |doomed: &Verdicts| roll_call::absentees(world.state, doomed.keys().copied(), is_heard);
-        let mut absentees = call(&doomed);
-        // Those who stay silent go too, and then the roll is called for their groups in turn.
-        let mut deadline = since + patience;
-        while !absentees.is_empty() && world.now >= deadline {
-            doomed.extend(absentees.into_iter().map(|node| (node, "it went silent with others")));
-            absentees = call(&doomed);
-            deadline = deadline + patience;
-        }
-        if absentees.is_empty() {
-            return doomed;
-        }
-        absentees.into_iter().for_each(|node| _ = self.open_inquiry(world, node));
-        self.roll_call = Some(since);
-        Verdicts::new()
     }
 
-    fn climate(&self, world: &World, storm: Option<u32>, lag: Duration) -> Climate {
-        let alive = || self.watches.iter().filter(|(node, _)| world.state.map.is_alive(**node));
-        let is_silent = |watch: &Watch| watch.heard.is_none_or(|at| world.now - at > UNACCUSED.0);
-        let (up, silent) = (alive().count(), alive().filter(|(_, it)| is_silent(it)).count());
-        let storm = storm.filter(|_| {
-            let unsteady = alive().filter(|(_, watch)| !watch.is_steady(world.now));
-            self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
-        });
-        let stormy = if self.is_starved { STORM.1 } else { STORM.0 * storm.unwrap_or(0) };
-        // A sudden shortage of processors has yet to show in breaks that have ended. The dead stop
-        // counting here after a second, so that is the longest for which they can put off a verdict.
-        let overdue =
-            alive().filter(|(_, it)| it.has_been_overdue(world.now)).map(|(node, _)| *node);
-        let least = if self.are_many(world.state, overdue) { PATIENCE.1 } else { self.patience() };
-        let patience = least.max(stormy.min(STORM.1)) + lag * 2;
-        Climate {
-            patience,
-            is_overloaded: storm.is_some(),
-            in_grace: world.now - self.last_arrival < GRACE.0.max(patience)
-                && world.now - Time(0) < GRACE.1,
-            awaits_many: self.awaits_many(world),
-            has_doubts: silent > 0 && silent * 5 >= up * 2,
-            hears_nobody: silent == up,
+    fn cause_of_death(
+        &self,
+        now: Time,
+        watch: &Watch,
+        is_awaited: impl Fn() -> bool,
+    ) -> Option<&'static str> {
+        let closed_for = watch.link_closed.map(|at| now - at);
+        let unanswered = watch.inquiry.as_ref().map(|it| (now - it.since, it.is_disconnected));
+        let patience = self.down_after.max(LATELY * 2);
+        let is_starting = now - self.last_arrival < patience && now - Time(0) < LONGEST_START;
+        match (watch.heard, unanswered) {
+            (_, Some((_, true))) if closed_for >= Some(CRASH_WAIT) => Some("its links have closed"),
+            _ if closed_for >= Some(LATELY) => Some("its link to the monitor has closed"),
+            _ if self.is_deaf || self.hearing_since > now - patience => None,
+            (None, _) if !is_starting => Some("a new leading monitor has not heard from it"),
+            (None, _) if now - self.last_arrival < self.down_after => None,
+            (_, Some((age, _))) if age >= self.down_after => Some("it does not answer"),
+            (Some(heard), Some((age, _)))
+                if age.min(now - heard) >= LATELY
+                    && heard - watch.steady_since >= patience / 2
+                    && is_awaited() =>
+            {
+                Some("it does not answer")
+            }
+            (Some(heard), _) if now - heard >= patience => Some("its heartbeats have stopped"),
+            _ => None,
         }
     }
 }
 
-fn acting_nodes(state: &State) -> FxHashSet<NodeId> {
-    state.map.groups.iter().flat_map(|group| group.acting.iter().copied()).collect()
-}
-
-/// How things stand with the fleet as a whole.
-struct Climate {
-    patience: Duration,
-    /// There is a storm, and heartbeats are late all over. Links then close though nobody has died.
-    is_overloaded: bool,
-    in_grace: bool,
-    awaits_many: bool,
-    has_doubts: bool,
-    hears_nobody: bool,
+/// Whether some group cannot do without `node`.
+fn acts(state: &State, node: NodeId) -> bool {
+    let mut groups = state.map.groups_of(node).iter().filter_map(|id| state.map.group(*id));
+    groups.any(|group| group.acting.contains(&node))
 }
 
 impl Watch {
-    /// Sends the open inquiry, but not too often, and not for ever to a node that says nothing.
-    fn inquire(&mut self, world: &mut World, node: NodeId) {
-        let (now, Some(inquiry)) = (world.now, &self.inquiry) else { return };
-        let may_answer = now - inquiry.since < PATIENCE.1 || self.heard > self.inquired;
-        if may_answer && self.inquired.is_none_or(|at| now - at >= INQUIRE_EVERY) {
-            self.inquired = Some(now);
-            world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
-        }
-    }
-
     fn is_heard_lately(&self, now: Time) -> bool {
-        self.heard.is_some_and(|at| now - at <= UNACCUSED.0)
-    }
-
-    /// It was heard a moment ago and its link is open, but it should have been heard again by now.
-    fn is_newly_overdue(&self, now: Time) -> bool {
-        let is_overdue = self.inquiry.as_ref().is_some_and(|it| now - it.since > OVERDUE.0)
-            || self.heartbeat.is_some_and(|last| now - last > OVERDUE.1);
-        is_overdue && self.is_heard_lately(now) && self.link_closed.is_none()
-    }
-
-    fn has_been_overdue(&self, now: Time) -> bool {
-        self.is_newly_overdue(now) || self.came_late.is_some_and(|at| now - at <= SILENCE)
-    }
-
-    fn is_beating(&self, now: Time) -> bool {
-        self.heartbeat.is_some_and(|last| now - last <= SILENCE)
-    }
-
-    /// Its heartbeats still come, so it is neither dead nor paused, and an inquiry may only be waiting
-    /// in its link. It may also be deaf, so it is given time only if nobody waits for it, because it
-    /// lags, or if others have lately been answered after all.
-    fn may_be_queueing(&self, now: Time, lags: bool) -> bool {
-        self.is_beating(now) && (lags || self.vouched.is_some_and(|at| now - at < PATIENCE.1))
-    }
-
-    fn has_resumed_within(&self, now: Time, time: Duration) -> bool {
-        self.resumed.is_some_and(|at| now - at < time)
-    }
-
-    fn is_steady(&self, now: Time) -> bool {
-        self.is_beating(now) && now - self.steady_since >= STEADY
+        self.heard.is_some_and(|at| now - at <= LATELY)
     }
 
     /// What the state should be told of the node, other than that it is down.
@@ -448,42 +331,6 @@ impl Watch {
             Presence::Here | Presence::Leaving => None,
             _ if !has_returned => None,
             _ => (now - self.steady_since >= SETTLE || is_needed()).then_some(NodeCommand::Up),
-        }
-    }
-
-    /// Where there is so much `strain` the monitor's one link proves little, and the node's many
-    /// others say more: it is alive for as long as complaints of it keep being withdrawn.
-    fn may_be_swamped(&self, now: Time, strain: Duration) -> bool {
-        let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
-        let (missed_since, longest) = match accused {
-            Some((_, true)) if self.link_closed.is_some() => (None, PATIENCE.0),
-            Some((since, _)) => (Some(since), PATIENCE.1),
-            // Nobody is waiting for it.
-            None => (self.heard, STORM.1),
-        };
-        missed_since.max(self.vouched).is_some_and(|at| now - at < strain.min(longest))
-    }
-
-    fn cause_of_death(&self, now: Time, climate: &Climate) -> Option<&'static str> {
-        let accused = self.inquiry.as_ref().and_then(|inquiry| inquiry.accused);
-        let Some(heard) = self.heard else {
-            let is_missed = accused.is_some_and(|(since, _)| now - since >= climate.patience);
-            let is_late = !climate.in_grace || is_missed && !climate.awaits_many;
-            let is_dead = is_late && !climate.hears_nobody;
-            return is_dead.then_some("a new leading monitor has not heard from it");
-        };
-        let closed_for = self.link_closed.filter(|_| !climate.is_overloaded).map(|at| now - at);
-        let longest_silence = if climate.has_doubts { UNACCUSED.2 } else { UNACCUSED.1 };
-        match accused {
-            Some((_, true)) if closed_for >= Some(CRASH_WAIT) => Some("its links have closed"),
-            // If the monitor hears nobody, the accused's silence toward it says nothing.
-            _ if climate.hears_nobody && closed_for.is_none() => None,
-            Some((since, _)) if now - since >= climate.patience => Some("it does not answer"),
-            _ if closed_for >= Some(UNACCUSED.0) => Some("its link to the monitor has closed"),
-            _ if now - heard >= longest_silence + climate.patience => {
-                Some("its heartbeats have stopped")
-            }
-            _ => None,
         }
     }
 }

@@ -5,6 +5,7 @@
 //! So each simply compares what it has heard with the state, and batching comes for free.
 
 mod accept;
+mod accusations;
 mod advice;
 mod barrier;
 mod boots;
@@ -15,7 +16,6 @@ mod doors;
 mod errands;
 mod gateways;
 mod groups;
-mod lag;
 mod latency;
 mod layers;
 mod leaves;
@@ -32,7 +32,6 @@ mod roll_call;
 mod stale;
 mod stalls;
 mod steps;
-mod strain;
 mod transfers;
 mod twins;
 mod unheard;
@@ -45,22 +44,21 @@ pub use roll_call::absentees;
 
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, Epoch, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{
     Complaint, FromGateway, FromNode, Rejection, ToGateway, ToNode, Trouble,
 };
 use ballast_wire::relay::Carrier;
+use ballast_wire::vitals::Accusation;
 use ballast_wire::{Complaints, MapMessage, Message, Outbox, Ring};
 
 use crate::admin::{Key, Request};
 use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
-use crate::health::Health;
 use crate::seekers::Reach;
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
-pub use strain::Place;
 
 /// The most that the leader's clock moves between two looks at it.
 const MAX_STEP: Duration = TICK.saturating_mul(2);
@@ -130,14 +128,12 @@ pub struct Leader {
     doors: doors::Doors,
     unheard: unheard::Unheard,
     groups: groups::Groups,
-    health: Health,
-    lag: lag::Lag,
     layers: layers::Layers,
     censuses: census::Censuses,
     acceptances: accept::Acceptances,
     inquiries: latency::Inquiries,
     narrow_paths: narrow::NarrowPaths,
-    lag_roll_call: roll_call::LagRollCall,
+    accusations: accusations::Accusations,
     leaves: leaves::Leaves,
     liveness: liveness::Liveness,
     long_lags: long_lags::LongLags,
@@ -152,7 +148,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, term: u64, state: &State) -> Self {
+    pub fn new(now: Time, term: u64, state: &State, down_after: Duration) -> Self {
         Self {
             term,
             clock: (now, Time(0)),
@@ -171,16 +167,14 @@ impl Leader {
             doors: Default::default(),
             unheard: Default::default(),
             groups: Default::default(),
-            health: Health::new(state),
-            lag: Default::default(),
             layers: Default::default(),
             censuses: census::Censuses::new(term),
             acceptances: accept::Acceptances::new(term),
             inquiries: latency::Inquiries::new(term),
             narrow_paths: Default::default(),
-            lag_roll_call: Default::default(),
+            accusations: Default::default(),
             leaves: Default::default(),
-            liveness: liveness::Liveness::new(term),
+            liveness: liveness::Liveness::new(term, down_after),
             long_lags: Default::default(),
             operator: Default::default(),
             overrule: Default::default(),
@@ -228,8 +222,7 @@ impl Leader {
             ) => self.narrow_paths.hear(world.now, from, to),
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Node(node), Message::Pong { token, .. }) => {
-                self.lag.hear_pong(world.now, token);
-                self.has_news |= self.lag_roll_call.handle_pong(world.now, node, token);
+                self.has_news |= self.accusations.roll_calls.handle_pong(world.now, node, token);
             }
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
                 self.hear_complaints(world, from, complaints);
@@ -241,8 +234,11 @@ impl Leader {
                 self.waits.hear(world, gateway, &waits);
             }
             (_, Message::FromGateway(FromGateway::Waits(_))) => {}
-            (Peer::Gateway(_), Message::FromGateway(FromGateway::Delays(delays))) => {
-                self.health.handle_delays(world.now, world.state, (from, delays), world.outbox);
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Accusations(accusations))) => {
+                self.hear_accusations(world, from, accusations);
+            }
+            (Peer::Gateway(_), Message::FromGateway(FromGateway::Late(late))) => {
+                self.errands.hear_late(world.now, from, &late);
             }
             (
                 Peer::Gateway(lane),
@@ -285,18 +281,8 @@ impl Leader {
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
-            FromNode::Heartbeat(mut heartbeat) if incarnation == Some(heartbeat.incarnation) => {
-                self.lag.hear_from(node, world.state.map.is_lagging(node));
-                let vitals = heartbeat.vitals.take();
-                // Until it has a map, it is the node that waits for the leader.
-                if heartbeat.epoch > Epoch(0) {
-                    self.health.handle_heartbeat(world.now, node, vitals);
-                }
+            FromNode::Heartbeat(heartbeat) if incarnation == Some(heartbeat.incarnation) => {
                 if self.liveness.hear(world, node, &heartbeat) {
-                    // A node whose disk hangs answers no entry, and its peers may hear nothing else either.
-                    if !self.health.is_stalled(world.now, node) {
-                        self.cuts.hear_answer(world.now, node);
-                    }
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
@@ -304,12 +290,13 @@ impl Leader {
                 self.marks.hear(node, &heartbeat);
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
-            FromNode::Delays(delays) if world.state.map.is_alive(node) => {
-                let report = (Peer::Node(node), delays);
-                self.health.handle_delays(world.now, world.state, report, world.outbox);
+            FromNode::Accusations(accusations) => {
+                self.hear_accusations(world, node.into(), accusations)
             }
-            FromNode::DiskProbed(answer) => {
-                self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
+            FromNode::Stuck => self.accusations.hear_stuck(world, node),
+            FromNode::Leave(leave) if self.accusations.admit(world, node, leave) => {
+                self.leaves.wish(world.real_now, node, leave);
+                self.has_news = true;
             }
             FromNode::Back(back) => {
                 self.leaves.hear_back(&world.state.map, node, back);
@@ -338,6 +325,13 @@ impl Leader {
         }
     }
 
+    fn hear_accusations(&mut self, world: &mut World, from: Peer, accusations: Vec<Accusation>) {
+        for accusation in accusations.into_iter().take(Accusation::MAX_IN_REPORT) {
+            self.accusations.hear(world, from, accusation);
+        }
+        self.has_news = true;
+    }
+
     fn hear_complaints(&mut self, world: &mut World, from: Peer, complaints: Vec<Complaint>) {
         let digest = complaints.into_iter().take(Complaints::MAX_IN_DIGEST);
         for Complaint { node, incarnation, trouble } in digest {
@@ -349,22 +343,10 @@ impl Leader {
                 }
                 Trouble::Full(_) => {}
                 Trouble::Disconnected | Trouble::Silent(_) => {
-                    if let (Peer::Node(_), Trouble::Silent(lasted)) = (from, trouble) {
-                        self.health.handle_silence(node, lasted);
-                    }
-                    if !self.cuts.hear_complaint(world, from, node) {
+                    let silence =
+                        if let Trouble::Silent(it) = trouble { it } else { Duration::ZERO };
+                    if !self.cuts.hear_complaint(world, &self.liveness, (from, node), silence) {
                         self.liveness.suspect(world, node, trouble == Trouble::Disconnected);
-                        let waited = match trouble {
-                            Trouble::Silent(waited) => waited,
-                            _ => Duration::ZERO,
-                        };
-                        let suspicion = (from, node, waited);
-                        self.health.suspect(world.now, world.state, suspicion, world.outbox);
-                    }
-                }
-                Trouble::Over(lasted) => {
-                    if self.cuts.hear_retraction(world, from, node) {
-                        self.liveness.hear_false_alarm(world, from, node, lasted);
                     }
                 }
             }
@@ -444,35 +426,10 @@ impl Leader {
         if let Some(sent) = self.publisher.tick(world.real_now) {
             self.barrier.defer_reserved(Deferred::Transfers(sent));
         }
-        self.lag.ping(world);
-        self.liveness.inquire(world);
-        self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);
+        self.accusations.tick(world);
         self.gateways.remind(world);
         self.errands.is_due = true;
         self.deposits.tick(world, &self.liveness, &self.gateways);
-        self.steps.is_crowded = self.lag.is_crowded();
-        self.liveness.watch_for_starvation(world, self.steps.is_behind());
-        self.steps.is_starved = self.liveness.is_starved();
-        // Probes that wait in the leader's own queue, or for a processor, say little of the nodes.
-        if self.steps.is_behind() || self.steps.is_starved || !self.lag.get(world.now).is_zero() {
-            self.health.excuse_all(world.now);
-        }
-    }
-
-    /// When, by the monitor's clock, a probe runs out of time.
-    pub fn poll_timeout(&self) -> Time {
-        let (last_look, now) = self.clock;
-        last_look + (self.health.poll_timeout() - now)
-    }
-
-    /// Ends a batch of inputs.
-    pub fn advance(&mut self, world: &mut World) {
-        let warned = self.health.advance(world.now, world.state);
-        // A crowded leader holds most lags back, and has no time for pings that may be needless.
-        for node in warned.into_iter().filter(|_| !self.lag.is_crowded()) {
-            self.lag_roll_call.call(world, node, world.now);
-        }
-        self.has_news |= self.health.has_news();
     }
 
     pub fn has_work(&self, is_idle: bool) -> bool {
@@ -505,7 +462,6 @@ impl Leader {
         }
         self.marks.decide(world, &mut commands);
         self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
-        self.health.decide_lagging(world.now, world.state, &mut commands, world.outbox);
         self.gateways.decide(world, &self.boots, &mut commands);
         if world.now >= self.next_sweep {
             self.next_sweep = world.now + SWEEP_EVERY;
@@ -523,9 +479,13 @@ impl Leader {
         self.overrule.decide(world.state, &mut commands);
         self.steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
-        self.lag_roll_call.hold_back(world, &mut commands, |it| self.health.warned_of(it));
         for command in commands.extract_if(.., |it| matches!(it, Command::Leave(..))) {
             if let Command::Leave(node, leave) = command {
+                self.accusations.roll_calls.call(world, node, leave, world.now + MAX_STEP);
+            }
+        }
+        for (node, leave) in self.accusations.decide(world, &mut commands) {
+            if self.overrule.holds(node) || self.accusations.admit(world, node, leave) {
                 self.leaves.wish(world.real_now, node, leave);
             }
         }
@@ -536,20 +496,22 @@ impl Leader {
 
     /// What is to become of nodes and groups.
     fn judge(&mut self, world: &mut World, has_ticked: bool, commands: &mut Vec<Command>) {
-        let lag = self.lag.get(world.now);
+        let climate = self.errands.climate;
         if has_ticked || self.liveness.is_calling_roll(world.now) {
-            self.liveness.decide(world, self.cuts.storm(world.now), lag, commands);
+            self.liveness.decide(world, climate.is_starved, commands);
             self.boots.decide(world, &self.liveness, &self.marks, commands);
             self.marks.accompany(world.state, commands);
         }
         if has_ticked {
-            self.cuts.decide(world, &self.liveness, !lag.is_zero(), commands);
-            commands.extend(world.state.steadied(world.unix_ms).next().map(|_| Command::Calm));
+            self.cuts.decide(world, climate.is_starved, commands);
+            let is_overloaded = climate.is_overloaded;
+            let mut steadied = world.state.steadied(world.unix_ms, is_overloaded);
+            commands.extend(steadied.next().map(|_| Command::Calm { is_overloaded }));
             commands.extend(self.long_lags.decide(world.now, world.state));
             self.groups.decide(commands);
-            self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);
+            let is_busy = self.steps.is_behind() || climate.is_starved;
+            self.stalls.decide(world, &self.liveness, is_busy, commands);
         }
-        self.health.decide_verdicts(commands);
         self.errands.decide(commands);
     }
 

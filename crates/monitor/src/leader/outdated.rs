@@ -110,7 +110,10 @@ impl Leader {
 
     /// Goes on after a stop as a new leader would, so that the silence is held against nobody.
     pub(super) fn start_afresh(&mut self, world: &World) {
-        let old = std::mem::replace(self, Self::new(world.real_now, self.term, world.state));
+        let old = std::mem::replace(
+            self,
+            Self::new(world.real_now, self.term, world.state, self.liveness.down_after()),
+        );
         (self.barrier, self.evidence) = (old.barrier, Evidence::default());
     }
 }

@@ -21,6 +21,11 @@ impl Overrule {
         self.0.extend(is_lagging.then_some((node, None)));
     }
 
+    /// No budget limits these.
+    pub fn holds(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     /// A node that is on leave already gets another, since it may have begun to come back.
     pub fn decide(&mut self, state: &State, commands: &mut Vec<Command>) {
         let map = &state.map;

@@ -6,13 +6,14 @@
 //! life, or the silent have been so for so long that they go in the same verdict, which drops nobody.
 //!
 //! A node that is alive must go quickly, so there it is enough that a witness's link is open. A node
-//! that lags may be the first of several to be found stopped, so the others are pinged. That is done
-//! once its probe is long overdue but has some time left, so it costs the drop nothing.
+//! that others find silent may be the first of several to be found stopped, so the rest are pinged
+//! before it goes on leave. One that asks for itself has called the roll itself.
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Group, GroupId, Members, NodeId, Peer, Time};
-use ballast_wire::Message;
+use ballast_map::{Group, GroupId, Members, NodeId, Time};
+use ballast_wire::leave::Leave;
+use ballast_wire::watch::ping;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::World;
@@ -20,58 +21,95 @@ use crate::admin::{NodeOrder, Order};
 use crate::consensus::TICK;
 use crate::state::{Command, Doubts, NodeCommand, State};
 
-/// The roll calls for nodes that are about to lag.
+/// The roll calls for nodes that others have found silent.
 #[derive(Default)]
-pub struct LagRollCall {
-    /// When each began.
-    began: BTreeMap<NodeId, Time>,
+pub struct RollCalls {
+    calls: BTreeMap<NodeId, Call>,
     /// When each node was last pinged, and when the last ping that it has answered was sent.
     pinged: FxHashMap<NodeId, Time>,
     answered: FxHashMap<NodeId, Time>,
 }
 
-impl LagRollCall {
+struct Call {
+    leave: Leave,
+    began: Time,
+    until: Time,
+    is_wanted: bool,
+    /// The groups in which a witness may have yet to answer.
+    groups: Vec<GroupId>,
+}
+
+impl RollCalls {
+    /// Begins one, unless that has been done. It is given up if it has not passed `until` then.
+    pub fn call(&mut self, world: &mut World, node: NodeId, leave: Leave, until: Time) {
+        match self.calls.get_mut(&node).filter(|it| it.leave.stands(&world.state.map, node)) {
+            Some(call) => (call.until, call.is_wanted) = (call.until.max(until), true),
+            None => {
+                let groups = world.state.map.groups_of(node).to_vec();
+                self.calls
+                    .insert(node, Call { leave, began: world.now, until, is_wanted: true, groups });
+                self.ping(world, node);
+            }
+        }
+    }
+
+    /// Begins one for a leave that is not certain yet, so that it costs no time if it becomes so.
+    pub fn prepare(&mut self, world: &mut World, node: NodeId, leave: Leave, until: Time) {
+        if !self.calls.contains_key(&node) {
+            self.call(world, node, leave, until);
+            self.calls.entry(node).and_modify(|call| call.is_wanted = false);
+        }
+    }
+
     /// Returns whether any roll call is waiting. The leader's pings all carry the time as their token.
     pub fn handle_pong(&mut self, now: Time, node: NodeId, token: u64) -> bool {
         if Time(token) <= now && self.pinged.contains_key(&node) {
             let answered = self.answered.entry(node).or_default();
             *answered = Time(token).max(*answered);
         }
-        !self.began.is_empty()
+        !self.calls.is_empty()
     }
 
-    /// Takes out each lag until a witness in every one of the node's groups has answered a ping that
-    /// was sent since the lag was first proposed, or since the roll was `called_early` for a node that
-    /// has been silent from then on. It is proposed again meanwhile.
-    pub fn hold_back(
-        &mut self,
-        world: &mut World,
-        commands: &mut Vec<Command>,
-        called_early: impl Fn(NodeId) -> Option<Time>,
-    ) {
-        let earlier = std::mem::take(&mut self.began);
-        commands.retain(|command| {
-            let Command::Leave(node, _) = *command else { return true };
-            let began = earlier.get(&node).copied().or(called_early(node)).unwrap_or(world.now);
-            let has_passed = self.call(world, node, began);
-            self.began.extend((!has_passed).then_some((node, began)));
-            has_passed
-        });
+    pub fn repeat(&mut self, world: &mut World) {
+        for node in Vec::from_iter(self.calls.keys().copied()) {
+            self.ping(world, node);
+        }
     }
 
-    /// Pings those who have yet to be heard since the roll call `began`. Returns whether there are none.
-    pub fn call(&mut self, world: &mut World, laggard: NodeId, began: Time) -> bool {
-        let is_heard = |node| self.answered.get(&node).is_some_and(|sent| *sent >= began);
-        let absentees = absentees(world.state, [laggard].into_iter(), is_heard);
-        for &node in &absentees {
-            let is_out = |sent: &Time| *sent >= began && world.now - *sent < TICK;
+    /// Those in which a witness in every group has answered a ping that was sent since they began.
+    pub fn take_passed(&mut self, world: &World) -> Vec<(NodeId, Leave)> {
+        self.calls.retain(|_, call| world.now <= call.until);
+        let has_passed = |node: &NodeId, call: &mut Call| {
+            let is_heard = |other| self.answered.get(&other) >= Some(&call.began);
+            while call.groups.pop_if(|id| can_spare(world.state, *id, *node, is_heard)).is_some() {}
+            call.groups.is_empty() && call.is_wanted
+        };
+        self.calls.extract_if(.., has_passed).map(|(node, call)| (node, call.leave)).collect()
+    }
+
+    fn ping(&mut self, world: &mut World, accused: NodeId) {
+        let began = self.calls[&accused].began;
+        let is_heard = |node| self.answered.get(&node) >= Some(&began);
+        for node in absentees(world.state, [accused].into_iter(), is_heard) {
+            let is_out =
+                |sent: &Time| *sent >= began && world.now - *sent < TICK.max(*sent - began);
             if !self.pinged.get(&node).is_some_and(is_out) {
                 self.pinged.insert(node, world.now);
-                world.outbox.push_back((Peer::Node(node), Message::Ping { token: world.now.0 }));
+                world.outbox.push_back(ping(world.now, node));
             }
         }
-        absentees.is_empty()
     }
+}
+
+/// The same as [`absentees`], for the groups of one `node` among all those that are `doomed`.
+pub fn absentees_of(
+    state: &State,
+    node: NodeId,
+    is_doomed: impl Fn(NodeId) -> bool,
+    is_heard: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let missing = |(group, doubts)| missing(state, group, doubts, &is_doomed, &is_heard);
+    groups_of(state, &FxHashSet::from_iter([node])).flat_map(missing).collect()
 }
 
 /// The other members of each group that would drop one of the `doomed` and that have not been

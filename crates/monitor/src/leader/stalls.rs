@@ -30,8 +30,6 @@ const IN_CIRCLES: (u32, u32) = (6, 3);
 /// A primary that answers pings and reports no stall is most likely just busy, and so is everyone in a
 /// cold start. Such waits must last this many times as long.
 const BUSY: u32 = 4;
-/// And so many times, where the whole fleet is short of processors and each change would add to that.
-const STARVED: u32 = 16;
 /// How long after the last wait for a node it is forgiven, at first and at most.
 const HOLD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(40));
 /// A primary that gave up the lead may stall the group whenever it has it back. So each time it goes
@@ -129,7 +127,7 @@ impl Stalls {
         self.claims.range(key(0)..=key(u32::MAX)).map(|((.., node), _)| *node)
     }
 
-    /// The fleet `is_busy` while thousands of groups are peering.
+    /// The fleet `is_busy` while thousands of groups are peering, or nodes keep waiting for processors.
     pub fn decide(
         &mut self,
         world: &World,
@@ -152,11 +150,7 @@ impl Stalls {
         });
         self.forgive(now, state, commands);
 
-        let slowness = match is_busy {
-            _ if liveness.is_starved() => STARVED,
-            true => BUSY,
-            false => 1,
-        };
+        let slowness = if is_busy { BUSY } else { 1 };
         // Those that have waited longest go first, so that each has its turn.
         let mut due = BTreeMap::new();
         for (&(id, waiter, node), claim) in &self.claims {

@@ -2,13 +2,11 @@
 //!
 //! A drop or a return begins an interval in each of the node's groups, which takes thousands of
 //! packets. Too many at once make other nodes late, which leads to more of them. So a host's nodes
-//! come back a few at a time, and while the fleet is behind with its peering, or the leader
-//! with its reading, few more are dropped.
+//! come back a few at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_cast::Cast;
 use ballast_map::{NodeId, Time};
 
 use crate::state::{Command, NodeCommand, State};
@@ -18,37 +16,17 @@ const BURST: u32 = 8;
 const STEP: Duration = Duration::from_millis(50);
 /// The fleet is behind if more groups than this are peering: those of about thirty nodes.
 const MAX_PEERING: u32 = 4096;
-/// One node may then begin to lag in this long, since it may be what those groups are waiting for.
-const LAG_STEP: Duration = Duration::from_millis(200);
-/// The same where every node is late in turn, so that a drop spares nobody and costs the fleet much.
-const STARVED_LAG_STEP: Duration = Duration::from_secs(5);
 
-/// The drops and returns that there have lately been.
+/// The returns that there have lately been.
 #[derive(Default)]
 pub struct Steps {
     /// How many groups have only live members, and are not yet known to be active.
-    peering: u32,
-    /// When that was counted, and how many groups the lags since then have added.
-    counted: (Time, usize),
-    /// The leader's own queue is long.
-    pub is_crowded: bool,
-    /// The fleet is short of processors.
-    pub is_starved: bool,
-    next_lag: Time,
-    /// The lags that were let through last time, for which the roll may still be being called.
-    lagging: BTreeSet<NodeId>,
+    pub peering: u32,
     /// When each host may again have a whole burst.
     rested_at: BTreeMap<String, Time>,
 }
 
 impl Steps {
-    /// Takes the number of groups that were peering `then`.
-    pub fn handle_count(&mut self, then: Time, peering: u32) {
-        if then != self.counted.0 {
-            (self.peering, self.counted) = (peering, (then, 0));
-        }
-    }
-
     /// Whether so many groups are peering that it makes nodes late, through no fault of theirs.
     pub fn is_behind(&self) -> bool {
         self.peering > MAX_PEERING
@@ -66,33 +44,13 @@ impl Steps {
         has_map: impl Fn(NodeId) -> bool,
     ) {
         self.rested_at.retain(|_, rested_at| now < *rested_at);
-        let earlier = std::mem::take(&mut self.lagging);
         commands.retain(|command| match command {
-            Command::Leave(node, _) => {
-                let may_lag = earlier.contains(node) || self.may_lag(now, state, *node);
-                self.lagging.extend(may_lag.then_some(*node));
-                may_lag
-            }
             Command::Node(node, _, NodeCommand::Readmit) => self.admit(now, state, *node),
             Command::Boot(node, _) | Command::Node(node, _, NodeCommand::Up) => {
                 is_awaited(state, *node) || has_map(*node) && self.admit(now, state, *node)
             }
             _ => true,
         });
-    }
-
-    fn may_lag(&mut self, now: Time, state: &State, node: NodeId) -> bool {
-        let is_due = now >= self.next_lag;
-        if is_due {
-            self.next_lag = now + if self.is_starved { STARVED_LAG_STEP } else { LAG_STEP };
-        }
-        let has_room = !self.is_crowded
-            && !self.is_starved
-            && self.peering.saturating_add(self.counted.1.clamped()) <= MAX_PEERING;
-        if is_due || has_room {
-            self.counted.1 += state.groups_of(node).count();
-        }
-        is_due || has_room
     }
 
     fn admit(&mut self, now: Time, state: &State, node: NodeId) -> bool {

@@ -8,7 +8,7 @@ use ballast_wire::control::Wait;
 
 use super::World;
 use super::stalls::{FRESH, Stalls};
-use crate::health::Health;
+use crate::health::Climate;
 
 const MAX_WARNINGS: usize = 8;
 
@@ -30,27 +30,27 @@ impl Waits {
         &self,
         world: &World,
         stalls: &Stalls,
-        health: &Health,
+        climate: Climate,
     ) -> impl Iterator<Item = String> {
         let mut fresh: Vec<_> =
             self.0.iter().filter(|(_, (at, _))| world.now - *at < FRESH).collect();
         fresh.sort_by_key(|(_, (_, wait))| Reverse(wait.lasted));
         let mut named = BTreeSet::new();
         fresh.retain(|(lane, _)| named.insert(lane.number));
-        fresh.into_iter().take(MAX_WARNINGS).map(|(lane, (_, wait))| {
+        fresh.into_iter().take(MAX_WARNINGS).map(move |(lane, (_, wait))| {
             let kind = if wait.is_write { "write" } else { "read" };
             format!(
                 "a {kind} on {} has waited {} s for group {}: {}",
                 world.state.name_of((*lane).into()),
                 wait.lasted.as_secs(),
                 wait.stall.group,
-                cause(world, stalls, health, wait)
+                cause(world, stalls, climate, wait)
             )
         })
     }
 }
 
-fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String {
+fn cause(world: &World, stalls: &Stalls, climate: Climate, wait: &Wait) -> String {
     let state = world.state;
     let (id, asked) = (wait.stall.group, wait.stall.node);
     let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
@@ -83,7 +83,7 @@ fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String
         _ if !wait.is_write && group.acting.iter().all(|it| seems_new(world, *it)) => {
             "its members have just started, and may be waiting for another gateway that has had the volume".into()
         }
-        _ if health.is_overloaded() || health.are_most_saturated(state) => {
+        _ if climate.is_overloaded => {
             "the cluster is overloaded".into()
         }
         _ => format!("{} is slow to answer", name(asked)),

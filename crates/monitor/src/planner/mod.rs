@@ -17,10 +17,12 @@ use std::collections::BTreeMap;
 
 use ballast_map::{GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
 use ballast_wire::control::{FlattenObstacle, Heartbeat, ToNode};
+use ballast_wire::vitals::Late;
 use ballast_wire::{Message, Outbox, Traffic};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use crate::admin::{Answer, DiskFigures, GroupCounts, Key, MonitorStatus, Query, StaleGuest};
+use crate::admin::{Answer, GroupCounts, Key, MonitorStatus, Query, StaleGuest};
+use crate::health::{Climate, Health};
 use crate::reports::Heard;
 use crate::state::{Command, NodeCommand, State};
 
@@ -52,6 +54,7 @@ pub struct Brief {
     /// Each with the time at which it came.
     pub heartbeats: Vec<(Time, NodeId, Heartbeat)>,
     pub traffic: Vec<(Time, GatewayId, Traffic)>,
+    pub late: Vec<(Time, Peer, Vec<Late>)>,
     pub reports: Vec<(GroupId, Heard)>,
     pub last_boot: Time,
     pub obstacles: BTreeMap<VolumeId, FlattenObstacle>,
@@ -72,7 +75,6 @@ pub struct Remarks {
     /// The nodes that the leader has no grounds to call up, whatever the map says.
     pub unheard: FxHashSet<NodeId>,
     pub live_lanes: FxHashSet<(GatewayId, Incarnation)>,
-    pub disks: FxHashMap<NodeId, DiskFigures>,
     pub narrow_paths: Vec<crate::admin::NarrowPath>,
     pub stale_guests: Vec<StaleGuest>,
     pub warnings: Vec<String>,
@@ -85,6 +87,7 @@ pub struct Findings {
     pub commands: Vec<Command>,
     pub answers: Vec<(Key, Query, Answer)>,
     pub counts: GroupCounts,
+    pub climate: Climate,
     /// How many groups were peering, and when.
     pub peering: (Time, u32),
 }
@@ -99,6 +102,7 @@ pub struct Planner {
     remarks: Remarks,
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
+    health: Health,
     progress: progress::Progress,
     quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
@@ -121,7 +125,7 @@ impl Planner {
             answers.extend(keys.into_iter().zip(copies).map(|(key, it)| (key, query.clone(), it)));
         }
         let (counts, peering) = (self.progress.counts(), self.progress.peering());
-        Findings { outbox, commands, answers, counts, peering }
+        Findings { outbox, commands, answers, counts, climate: self.health.climate(), peering }
     }
 
     fn hear(&mut self, world: &mut World, brief: &mut Brief) {
@@ -130,9 +134,13 @@ impl Planner {
         }
         self.obstacles = std::mem::take(&mut brief.obstacles);
         self.groups.reports.follow(std::mem::take(&mut brief.reports));
-        for (_, node, mut heartbeat) in brief.heartbeats.drain(..) {
+        for (came, node, mut heartbeat) in brief.heartbeats.drain(..) {
+            self.health.hear(came, world.state, node, &mut heartbeat);
             self.quotas.hear(world, node, &mut heartbeat);
             self.progress.hear(node, heartbeat);
+        }
+        for (came, gateway, late) in &brief.late {
+            self.health.hear_late(*came, world.state, *gateway, late);
         }
         for (came, gateway, traffic) in brief.traffic.drain(..) {
             self.tenants.hear(came, gateway, traffic);
@@ -145,7 +153,8 @@ impl Planner {
         self.tenants.sample(world);
     }
 
-    fn decide(&mut self, world: &World, last_boot: Time, commands: &mut Vec<Command>) {
+    fn decide(&mut self, world: &mut World, last_boot: Time, commands: &mut Vec<Command>) {
+        commands.extend(self.health.decide(world.now, world.state, world.outbox));
         self.rebuild.decide(world, commands);
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);

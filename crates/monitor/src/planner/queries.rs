@@ -28,6 +28,12 @@ impl Planner {
                     ..detail(state, name)?
                 }))
             }
+            Query::Explain { name } => {
+                let id = state.find_node(name)?;
+                let status = self.status(world).nodes.into_iter().find(|node| node.id == id.0);
+                let status = status.expect("every node has a status");
+                Reply::Explain(Box::new(self.health.explain(world.now, state, id, status)))
+            }
             Query::Snapshots { volume } => Reply::Snapshots(snapshots(state, volume)?),
             Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),

@@ -147,7 +147,7 @@ impl Planner {
             homes: holdings.homes,
             acting: holdings.acting,
             primaries: holdings.primaries,
-            disk: self.remarks.disks.get(&id).cloned().unwrap_or_default(),
+            disk: self.health.disk_figures(id),
             users: if state == NodeCondition::Down { Vec::new() } else { self.users(world, id) },
         }
     }

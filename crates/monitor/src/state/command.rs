@@ -33,7 +33,10 @@ pub enum Command {
     Leave(NodeId, Leave),
     Back(NodeId, Back),
     /// Some unsteady node has kept up for long enough to lead again.
-    Calm,
+    /// A fleet that `is_overloaded` cannot afford to leave its primaries on a few nodes, so all count.
+    Calm {
+        is_overloaded: bool,
+    },
     /// These nodes have lagged for seconds without a break, so no group should count on them.
     LongLag(Vec<NodeId>),
     /// From the group's primary. Counts only in that interval.

@@ -45,7 +45,7 @@ impl KeptFleet {
             Command::Node(.., NodeCommand::Progress(_)) => self.is_room_outdated = true,
             Command::Leave(..)
             | Command::Back(..)
-            | Command::Calm
+            | Command::Calm { is_overloaded: false }
             | Command::LongLag(_)
             | Command::Group(..)
             | Command::Deposit(_)

@@ -56,13 +56,13 @@ impl State {
     }
 
     /// The unsteady nodes that have kept up for long enough to lead again.
-    pub fn steadied(&self, unix_ms: u64) -> impl Iterator<Item = NodeId> {
+    pub fn steadied(&self, unix_ms: u64, is_overloaded: bool) -> impl Iterator<Item = NodeId> {
         let unsteady = self.map.leaves.unsteady().iter().copied();
-        unsteady.filter(move |node| !self.has_lagged_lately(*node, unix_ms))
+        unsteady.filter(move |node| is_overloaded || !self.has_lagged_lately(*node, unix_ms))
     }
 
-    pub(super) fn calm(&mut self) {
-        for id in Vec::from_iter(self.steadied(self.step.unix_ms)) {
+    pub(super) fn calm(&mut self, is_overloaded: bool) {
+        for id in Vec::from_iter(self.steadied(self.step.unix_ms, is_overloaded)) {
             self.change(Change::Unsteady(id, false));
             self.note_leave(id);
         }

@@ -249,7 +249,7 @@ impl State {
         match command {
             Command::Leave(node, leave) => _ = self.step.leaves.insert(node, leave),
             Command::Back(node, back) => _ = self.step.backs.insert(node, back),
-            Command::Calm => self.calm(),
+            Command::Calm { is_overloaded } => self.calm(is_overloaded),
             Command::LongLag(nodes) => self.note_long_lags(&nodes),
             Command::Boot(node, boot) => self.boot_node(node, *boot),
             Command::Node(node, incarnation, command) => {

@@ -121,6 +121,9 @@ impl Follower {
                 cx.lockstep.hear(cx.now, is_awaited);
                 cx.scheduler.hear_flood_queue(cx.now, flood_queue_us);
                 self.commit(cx, replica, commit);
+                if entry.position.sequence <= commit {
+                    cx.health.note_replay(cx.now);
+                }
                 self.append(cx, replica, entry, commit, lacking.into());
                 self.commit(cx, replica, commit);
             }
@@ -359,6 +362,7 @@ impl Follower {
                 pressure: cx.scheduler.pressure(cx.now),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
                 awaits_backups: !complete && replica.work.awaits_only_backups(replica.primary()),
+                spent: (cx.health.clock(cx.now) - replica.journalled_from).into(),
             };
             replica.tell_primary(cx, Follow::Ack(ack));
             (self.told, self.owes_ack) = (news, false);

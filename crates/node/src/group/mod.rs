@@ -21,7 +21,7 @@ use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
 use ballast_wire::layers::{Census, CensusTopic};
 use ballast_wire::replica::Body;
-use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
+use ballast_wire::{Blocks, CopyState, Position, Requests};
 
 use self::follower::Follower;
 use self::primary::Primary;
@@ -224,12 +224,6 @@ impl Group {
         primary.stalls(cx, &self.replica)
     }
 
-    /// The acknowledgements that this node is timing, if it is the primary.
-    pub fn debts(&self) -> impl Iterator<Item = Debt> {
-        let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
-        primary.into_iter().flat_map(|primary| primary.debts())
-    }
-
     /// How many segments it takes with the writes that are under way, if this node leads it.
     pub fn size_if_led(&self, cx: &Context) -> Option<u32> {
         let Role::Primary(primary) = &self.role else { return None };
@@ -271,9 +265,9 @@ impl Group {
     }
 
     /// The node on leave that commits wait for, if this node is the primary and has consented to that.
-    #[expect(dead_code, reason = "the leader still asks for every leave")]
-    pub fn consented_to(&self, cx: &Context) -> Option<NodeId> {
-        self.nominee().filter(|node| cx.layout(self.replica.id).out() == Some(*node))
+    pub fn consented_to(&self, map: &ballast_map::Map) -> Option<NodeId> {
+        let nominee = self.nominee()?;
+        map.group(self.replica.id)?.out().filter(|out| *out == nominee)
     }
 
     fn nominee(&self) -> Option<NodeId> {

@@ -36,7 +36,12 @@ pub(crate) struct Replica {
     pub(super) first_writes: FirstWrites,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
-    journalling: VecDeque<(Ticket, u64)>,
+    /// When we began to journal the first of the entries that last became so.
+    pub journalled_from: ballast_map::Time,
+    /// For a primary: when it sent the last write that any copy has acknowledged, and for how long
+    /// that was on its way there and back.
+    pub first_ack: std::cell::Cell<(ballast_map::Time, std::time::Duration)>,
+    journalling: VecDeque<(Ticket, u64, ballast_map::Time)>,
 }
 
 /// Whether the blocks stand for a write whose bytes have rotted on the copy that sends it.
@@ -69,6 +74,8 @@ impl Replica {
             work: Work::new(cx, id),
             first_writes: FirstWrites::default(),
             durable: 0,
+            first_ack: Default::default(),
+            journalled_from: Default::default(),
             journalling: VecDeque::new(),
         }
     }
@@ -320,14 +327,17 @@ impl Replica {
 
     /// Once `ticket` is durable, so is the log up to `sequence`.
     pub fn durable_at(&mut self, cx: &mut Context, ticket: Ticket, sequence: u64) {
-        self.journalling.push_back((ticket, sequence));
+        self.journalling.push_back((ticket, sequence, cx.health.clock(cx.now)));
         cx.wakeups.when_durable(ticket, self.id);
     }
 
     pub(super) fn note_durable(&mut self, cx: &Context) {
         let durable = cx.store.durable();
-        while let Some((_, sequence)) =
-            self.journalling.pop_front_if(|(ticket, _)| *ticket <= durable)
+        if let Some((.., began)) = self.journalling.front().filter(|it| it.0 <= durable) {
+            self.journalled_from = *began;
+        }
+        while let Some((_, sequence, _)) =
+            self.journalling.pop_front_if(|(ticket, ..)| *ticket <= durable)
         {
             self.durable = sequence;
         }

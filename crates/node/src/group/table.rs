@@ -49,14 +49,6 @@ impl Groups {
         self.all.values().map(|slot| &*slot.group)
     }
 
-    /// The other members of one of the groups, which take turns.
-    pub fn peers_in_turn(&self, map: &Map, own: NodeId, turn: usize) -> Vec<NodeId> {
-        let group = self.iter().nth(turn % self.iter().count().max(1));
-        let layout = group.and_then(|group| map.group(group.replica.id));
-        let members = layout.into_iter().flat_map(|layout| layout.acting.iter().copied());
-        members.filter(|node| *node != own && map.is_alive(*node)).collect()
-    }
-
     /// The blocks that have been given up, where this node is a member.
     pub fn lost_blocks(&self, cx: &Context) -> impl Iterator<Item = (ChunkKey, u16)> {
         let members = self.iter().map(|group| &group.replica).filter(|it| it.is_member(cx));

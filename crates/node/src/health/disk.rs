@@ -1,167 +1,151 @@
 //! Timing the disk from above, as the store sees it, so that any fault beneath looks alike.
+//!
+//! A queue is no stall. So an operation's *wait* begins only once all that were ahead of it have
+//! finished, and a large one is given time for its size. Load then cancels out.
 
 use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_cast::Cast;
+use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_wire::Histogram;
-use ballast_wire::vitals::{Bounds, ProbeTiming, Timing, Vitals};
-use rustc_hash::FxHashMap;
+use ballast_wire::vitals::{Timing, Vitals};
 
-/// More operations than this in flight for tenants are a queue.
-const QUEUE: usize = 8;
 /// So many bytes are as much work as one more operation.
 const BYTES_TO_AN_OPERATION: usize = 16 << 10;
 
-/// Only what tenants wait for is timed, but all work is counted.
+/// The two kinds of operation that tenants wait for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Read,
+    Append,
+}
+
+impl Kind {
+    pub const BOTH: [Self; 2] = [Self::Read, Self::Append];
+
+    pub fn of(io: &Io) -> Option<Self> {
+        match io.class {
+            IoClass::Read => Some(Self::Read),
+            IoClass::Journal => Some(Self::Append),
+            _ => None,
+        }
+    }
+}
+
+/// How many operations' work it is, beyond that of a small one.
+fn bulk(io: &Io) -> u32 {
+    (bytes(io).saturating_sub(1) / BYTES_TO_AN_OPERATION).clamped()
+}
+
+fn bytes(io: &Io) -> usize {
+    if matches!(io.op, IoOp::Discard { .. }) { 0 } else { io.op.bytes() }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Operation {
+    id: IoId,
+    pub kind: Option<Kind>,
+    bulk: u32,
+    pub started: Time,
+    /// No more than one other was ahead of it.
+    pub is_alone: bool,
+    /// Its own, and those of that other.
+    pub blocks: u32,
+    /// From when somebody waits for it.
+    awaited: Time,
+}
+
+/// Somebody has waited `since` then for the oldest operation, which has this `bulk`.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    pub since: Time,
+    pub bulk: u32,
+    pub kind: Kind,
+}
+
 #[derive(Default)]
-pub(super) struct DiskTimes {
-    reads: Stopwatch,
-    writes: Stopwatch,
-    operations: u64,
-    /// In small operations, since the node started.
-    pub work: u64,
-    in_flight: FxHashMap<IoId, Flight>,
-    /// The operations and the bytes that it has finished since the node started.
-    done: (u64, u64),
-    /// For each [`trial_kind`]: when one that had nothing ahead of it last ended, and what it took.
-    alone: [(Time, Duration); 2],
-    /// When the node had last been given all that the disk had finished.
-    pub last_look: Time,
-}
-
-struct Flight {
-    bytes: u64,
-    /// Its [`trial_kind`] and its start, if no more than one other small operation was ahead of it.
-    alone: Option<(usize, Time)>,
-}
-
-/// A moment, and how much the disk had finished by then.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Reading(Time, (u64, u64));
-
-/// Small reads and small appends show what the disk itself is like. This numbers the two.
-pub(super) fn trial_kind(io: &Io) -> Option<usize> {
-    let kind = [IoClass::Read, IoClass::Journal].iter().position(|class| *class == io.class);
-    kind.filter(|_| io.op.bytes() <= BYTES_TO_AN_OPERATION)
-}
-
-/// Times one kind of operation.
-#[derive(Default)]
-struct Stopwatch {
+pub(super) struct Disk {
     /// Oldest first.
     in_flight: VecDeque<Operation>,
-    waits: Histogram,
-    reported: Histogram,
-    alone: Option<Bounds>,
+    /// When the oldest became so.
+    moved: Time,
+    /// For each kind: since the last report, and before it.
+    times: [(Histogram, Histogram); 2],
+    operations: u64,
+    blocks: u64,
 }
 
-struct Operation {
-    id: IoId,
-    started: Time,
-    /// Nobody waits for it but the monitor.
-    is_probe: bool,
-}
-
-impl Stopwatch {
-    fn finish(&mut self, now: Time, id: IoId) -> Option<Time> {
-        let place = self.in_flight.iter().position(|operation| operation.id == id)?;
-        let Operation { started, is_probe, .. } = self.in_flight.remove(place)?;
-        self.waits.record(now - started);
-        (!is_probe).then_some(started)
-    }
-
-    fn note_alone(&mut self, bounds: Bounds) {
-        let all = self.alone.get_or_insert(bounds);
-        all.quickest = all.quickest.min(bounds.quickest);
-        all.slowest = all.slowest.max(bounds.slowest);
-    }
-
-    fn oldest_awaited(&self) -> Option<Time> {
-        self.in_flight.iter().find(|it| !it.is_probe).map(|it| it.started)
-    }
-
-    fn report(&mut self, now: Time) -> Timing {
-        self.reported.add(&self.waits);
-        let pending = self.in_flight.front().map_or(Duration::ZERO, |it| now - it.started);
-        Timing { waits: take(&mut self.waits), pending, alone: self.alone.take() }
-    }
-}
-
-impl DiskTimes {
-    /// Returns whether tenants wait for the operation.
-    pub fn started(&mut self, now: Time, io: &Io, is_probe: bool) -> bool {
-        let bytes = if matches!(io.op, IoOp::Discard { .. }) { 0 } else { io.op.bytes() };
-        let work = 1 + (io.op.bytes() / BYTES_TO_AN_OPERATION) as u64;
-        self.work += if is_probe { 0 } else { work };
-        let is_alone =
-            self.in_flight.len() <= 1 && self.in_flight.values().all(|it| it.alone.is_some());
-        let alone = trial_kind(io).filter(|_| is_alone).map(|kind| (kind, now));
-        self.in_flight.insert(io.id, Flight { bytes: bytes as u64, alone });
-        let stopwatch = match io.class {
-            IoClass::Journal => &mut self.writes,
-            IoClass::Read => &mut self.reads,
-            _ => return false,
-        };
-        stopwatch.in_flight.push_back(Operation { id: io.id, started: now, is_probe });
-        !is_probe
-    }
-
-    /// Returns when the operation started, if tenants waited for it.
-    pub fn finished(&mut self, now: Time, id: IoId) -> Option<Time> {
-        self.operations += 1;
-        if let Some(Flight { bytes, alone }) = self.in_flight.remove(&id) {
-            self.done = (self.done.0 + 1, self.done.1 + bytes);
-            if let Some((kind, started)) = alone {
-                self.alone[kind] = (now, now - started);
-                let bounds = Bounds { quickest: now - started, slowest: self.last_look - started };
-                [&mut self.reads, &mut self.writes][kind].note_alone(bounds);
-            }
+impl Disk {
+    pub fn start(&mut self, now: Time, io: &Io, awaited: Time) {
+        let is_small = |it: &Operation| it.bulk == 0 && it.kind.is_some();
+        let is_alone = self.in_flight.len() <= 1 && self.in_flight.iter().all(is_small);
+        let own: u32 = bytes(io).div_ceil(BLOCK_SIZE).clamped();
+        let blocks =
+            own + self.in_flight.front().filter(|_| is_alone).map_or(0, |it| it.blocks.min(4));
+        if io.class != IoClass::Apply && awaited == now {
+            self.blocks += u64::from(own);
         }
-        self.writes.finish(now, id).or_else(|| self.reads.finish(now, id))
+        let (id, kind, bulk) = (io.id, Kind::of(io), bulk(io));
+        self.in_flight.push_back(Operation {
+            id,
+            kind,
+            bulk,
+            started: now,
+            is_alone,
+            blocks,
+            awaited,
+        });
+    }
+
+    /// Also returns the wait that this ends, if it ends one.
+    pub fn finish(&mut self, now: Time, id: IoId) -> Option<(Operation, Option<Wait>)> {
+        let place = self.in_flight.iter().position(|operation| operation.id == id)?;
+        let mut wait = None;
+        if place == 0 {
+            (wait, self.moved) = (self.wait().filter(|wait| wait.since < now), now);
+        }
+        let operation = self.in_flight.remove(place)?;
+        self.operations += 1;
+        if let Some(kind) = operation.kind {
+            self.times[kind as usize].0.record(now - operation.started);
+        }
+        Some((operation, wait))
+    }
+
+    /// The present wait. It may have yet to begin.
+    pub fn wait(&self) -> Option<Wait> {
+        // A trial has two operations, which are awaited later than any others.
+        let first = self.in_flight.iter().filter_map(|it| Some((it.awaited, it.kind?))).take(3);
+        let (awaited, kind) = first.min_by_key(|(awaited, _)| *awaited)?;
+        Some(Wait { since: awaited.max(self.moved), bulk: self.in_flight[0].bulk, kind })
+    }
+
+    /// Of the oldest operation.
+    pub fn age(&self, now: Time) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |oldest| now - oldest.started)
     }
 
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }
 
-    /// When both kinds of operation had last been timed with nothing ahead of them.
-    pub fn last_alone(&self) -> Time {
-        self.alone[0].0.min(self.alone[1].0)
-    }
-
-    pub fn reading(&self, now: Time) -> Reading {
-        Reading(now, self.done)
-    }
-
-    /// What the disk has done since a [`Self::reading`].
-    pub fn since(&self, now: Time, Reading(then, done): Reading) -> ProbeTiming {
-        let (operations, bytes) = (self.done.0 - done.0, self.done.1 - done.1);
-        let alone = self.alone[0].1.max(self.alone[1].1);
-        ProbeTiming { took: now - then, operations, bytes, alone }
-    }
-
-    /// When the oldest operation that tenants are waiting for started.
-    pub fn oldest_awaited(&self) -> Option<Time> {
-        self.reads.oldest_awaited().into_iter().chain(self.writes.oldest_awaited()).min()
-    }
-
-    /// Small appends are never held back, so the scheduler does not see every queue.
-    pub fn has_queue(&self) -> bool {
-        self.reads.in_flight.len() + self.writes.in_flight.len() > QUEUE
-    }
-
-    /// Every wait for reads, and for writes, that has been reported.
+    /// The time of every read, and of every append, that has been reported.
     pub fn totals(&self) -> [Histogram; 2] {
-        [self.reads.reported.clone(), self.writes.reported.clone()]
+        self.times.each_ref().map(|(_, reported)| reported.clone())
     }
 
-    /// The timings since the last report, which was `window` ago.
-    pub fn report(&mut self, now: Time, window: Duration, probe: Option<Reading>) -> Vitals {
-        let (reads, writes) = (self.reads.report(now), self.writes.report(now));
-        let probe = probe.map(|began| self.since(now, began));
-        Vitals { window, reads, writes, operations: take(&mut self.operations), probe }
+    /// Its part of a report.
+    pub fn report(&mut self, now: Time) -> Vitals {
+        let [reads, writes] = Kind::BOTH.map(|kind| {
+            let (recent, reported) = &mut self.times[kind as usize];
+            reported.add(recent);
+            let oldest = self.in_flight.iter().find(|it| it.kind == Some(kind));
+            Timing { waits: take(recent), pending: now - oldest.map_or(now, |it| it.started) }
+        });
+        let (operations, blocks) = (take(&mut self.operations), take(&mut self.blocks));
+        Vitals { reads, writes, operations, blocks, ..Vitals::default() }
     }
 }

@@ -312,14 +312,6 @@ impl Scheduler {
         }
     }
 
-    /// Whether requests stand in a queue, or are mostly from tenants that send as fast as they are answered
-    /// and are not being held back for the sake of others.
-    pub fn is_pressed(&self, now: Time) -> bool {
-        let are_floods_free =
-            self.shares.is_mostly_floods(now) && self.own_flood_queue(now).is_none();
-        are_floods_free || self.congestion.has_queue(now)
-    }
-
     /// Whether tenants have lately asked for more than the node could start at once.
     pub fn is_saturated(&self, now: Time) -> bool {
         now < self.saturated_until || self.congestion.has_queue(now)

@@ -137,11 +137,6 @@ impl Shares {
         self.floods.is_present(now)
     }
 
-    /// Whether quiet volumes are the lesser part of the load.
-    pub fn is_mostly_floods(&self, now: Time) -> bool {
-        self.floods.is_present(now) && 2.0 * self.quiet_use < self.steady + self.excess
-    }
-
     /// Whether repair has had less than `part` of what floods have.
     pub fn repair_is_owed(&mut self, now: Time, part: f64) -> bool {
         self.review(now);

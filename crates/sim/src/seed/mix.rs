@@ -178,6 +178,8 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
         link: latency(dice, micros(20), millis(2)),
         cpu: Cpu { wake: latency(dice, micros(5), micros(320)), each_input: micros(2) },
         datagrams: None,
+        // Hasty verdicts are often wrong, and the protocol must be safe under those too.
+        down_after: if shape.seed.is_multiple_of(3) { millis(170) } else { shape.down_after },
         ..shape
     }
 }

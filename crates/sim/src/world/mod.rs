@@ -71,6 +71,8 @@ pub struct Cluster {
     pub history: History,
     /// Alters messages in flight, for fuzzing.
     pub forger: Option<Forger>,
+    /// The monitors hear of no slow node, so that only crashes, cuts and orders change the map.
+    pub hides_slowness: bool,
     pub(crate) ledger: Ledger,
     pub(crate) spec: Spec,
     now: Time,
@@ -142,6 +144,7 @@ impl Cluster {
             trace,
             history: History::default(),
             forger: None,
+            hides_slowness: false,
             ledger: Ledger::default(),
             now: Time(0),
             dice: Dice::new(spec.seed),

@@ -223,9 +223,6 @@ impl Cluster {
             monitor.handle_cpu_time(process.cpu_time);
         }
         process.cpu_time += process.cpu.each_input * inputs;
-        if let Role::Node { machine: Some(node), .. } = &mut process.role {
-            node.handle_cpu_time(process.cpu_time);
-        }
         self.open_inbox(peer, local);
         let process = self.process(peer);
         meter::count_turn(peer, inputs);

@@ -27,6 +27,8 @@ pub struct Spec {
     pub racks: u32,
     /// This sets the number of groups.
     pub max_copies_per_node: u32,
+    /// How long a node must be silent to be found down.
+    pub down_after: Duration,
     /// The size of each node's disk.
     pub disk_bytes: u64,
     /// The size of its sectors.
@@ -67,6 +69,7 @@ impl Default for Spec {
             gateways: 1,
             racks: 0,
             max_copies_per_node: 32,
+            down_after: Founding::default().down_after,
             disk_bytes,
             sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
@@ -153,6 +156,7 @@ impl Spec {
                 awaits_order: false,
                 expected_nodes: self.nodes,
                 failure_domain,
+                down_after: self.down_after,
                 max_copies_per_node: self.max_copies_per_node,
             },
         }

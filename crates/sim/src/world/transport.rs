@@ -2,6 +2,7 @@
 
 use ballast_map::{Format, Peer, Time};
 use ballast_transport::Endpoint;
+use ballast_wire::control::{FromGateway, FromNode};
 use ballast_wire::{Message, frame};
 
 use super::process::Input;
@@ -74,10 +75,13 @@ impl Cluster {
     pub(super) fn transmit(&mut self, from: Peer, local: Time) {
         loop {
             let machine = self.process(from).role.machine().expect("it is up");
-            let Some((to, message)) = meter::charge(from, || machine.poll_transmit()) else {
+            let Some((to, mut message)) = meter::charge(from, || machine.poll_transmit()) else {
                 break;
             };
             let (address, format) = (machine.address_of(to), machine.format());
+            if self.hides_slowness && !hide_slowness(&mut message) {
+                continue;
+            }
             let is_datagram = self.travels_in_datagrams(from, to, &message);
             if !is_datagram && address.is_none() && !self.network.is_linked(from, to) {
                 continue;
@@ -203,4 +207,18 @@ fn reframe(format: Format, message: Message, head: &mut Vec<u8>) -> (Message, us
     let (format, head) = (frame::format_of(head), &head[frame::PREFIX_LEN..]);
     let decode = || frame::decode(format, head, payload).expect("it was encoded");
     (shared.unwrap_or_else(decode), bytes)
+}
+
+/// Takes out whatever tells of a slow node, and returns whether anything is left.
+fn hide_slowness(message: &mut Message) -> bool {
+    match message {
+        Message::FromNode(FromNode::Leave(_) | FromNode::Accusations(_))
+        | Message::FromGateway(FromGateway::Accusations(_) | FromGateway::Late(_)) => return false,
+        Message::FromNode(FromNode::Heartbeat(heartbeat)) => {
+            heartbeat.symptoms = None;
+            heartbeat.vitals.iter_mut().for_each(|it| it.at_best = Default::default());
+        }
+        _ => {}
+    }
+    true
 }

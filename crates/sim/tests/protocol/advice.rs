@@ -51,8 +51,8 @@ fn nor_are_two_members_that_cannot_talk_two_copies() {
 fn nor_is_a_member_whose_lag_waits_for_its_roll_call() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
-    // This story needs the probes that the others do without.
-    s.mend_all();
+    // This story needs the detector that the others do without.
+    s.hides_slowness = false;
     s.run_for(seconds(3));
     assert!(is_ok_to_stop(&mut s, &[a]));
     for witness in [a, b] {

@@ -175,7 +175,10 @@ fn but_it_keeps_a_write_that_another_primary_has_committed() {
     s.inject(other, author, Message::Replica(Envelope { group: GroupId(0), interval, body }));
     s.run_for(millis(100));
     s.mend(entries);
-    s.until_active(&[author, other]);
+    // A substitute has been recruited meanwhile, and may be the first to catch up.
+    s.until("both are active", |it| {
+        [author, other].iter().all(|id| it.node(*id).is_some_and(|node| node.is_active(GroupId(0))))
+    });
     s.start(gateway(0));
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(1, 0));

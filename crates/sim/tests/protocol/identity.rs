@@ -14,7 +14,7 @@ use ballast_wire::control::{Boot, FromNode, Rejection, ToNode};
 const NODE: NodeId = NodeId(1);
 
 fn with_a_volume(nodes: u32) -> (Cluster, Connection) {
-    let mut cluster = Cluster::serving(Spec { nodes, ..Spec::default() });
+    let mut cluster = Cluster::serving(Spec { nodes, down_after: millis(170), ..Spec::default() });
     cluster.create_volume("disk", 32 * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "disk");
     write_all(&mut cluster, guest);

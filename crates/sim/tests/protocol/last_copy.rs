@@ -19,9 +19,7 @@ fn one_group() -> (Cluster, [NodeId; 3]) {
     for chunk in 0..4 {
         cluster.perform(guest, Intent::Write, chunk * CHUNK_SECTORS..(chunk + 1) * CHUNK_SECTORS);
     }
-    for kind in ["Delays", "ProbeDisk"] {
-        cluster.cut(Route::default().only(kind), Cut::Drops);
-    }
+    cluster.hides_slowness = true;
     cluster.run_for(seconds(3));
     let acting = cluster.map().groups[0].acting.clone();
     (cluster, acting.into_inner().expect("there are three"))

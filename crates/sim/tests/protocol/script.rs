@@ -85,6 +85,7 @@ impl Script {
             nodes: 5,
             gateways: 2,
             max_copies_per_node: 1,
+            down_after: millis(170),
             store: ballast_store::Config::tiny(),
             disk: DiskModel { read: fixed(100), write: fixed(100), ..DiskModel::default() },
             save: fixed(500),
@@ -93,8 +94,7 @@ impl Script {
             ..spec
         });
         // A story holds messages back to stage a race, and the reflex would cut it short.
-        cluster.cut(Route::default().only("ProbeDisk"), Cut::Drops);
-        cluster.cut(Route::default().only("Delays"), Cut::Drops);
+        cluster.hides_slowness = true;
         cluster.run_for(millis(10));
         cluster.create_volume(VOLUME, 8 * CHUNK_SIZE, shared);
         let guest = cluster.open(gateway(0), VOLUME);

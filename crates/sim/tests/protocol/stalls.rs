@@ -61,9 +61,7 @@ fn starve(cluster: &mut Cluster, node: NodeId) {
 
 /// As overload does, this leaves the leader with nothing to hold against any node.
 fn excuse_everyone(cluster: &mut Cluster) {
-    for kind in ["Delays", "ProbeDisk"] {
-        cluster.cut(Route::default().only(kind), Cut::Drops);
-    }
+    cluster.hides_slowness = true;
 }
 
 #[test]

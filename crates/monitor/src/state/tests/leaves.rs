@@ -63,10 +63,12 @@ fn a_node_that_has_had_two_leaves_in_a_row_leads_only_after_a_calm() {
     let [a, ..] = script.home;
     for layout in ["abc", "bac"] {
         script.lag(&[a], &[]);
-        script.apply([script.consented(a), Command::Calm]);
+        script.apply([script.consented(a), Command::Calm { is_overloaded: false }]);
         assert_eq!(script.layout(), layout);
     }
-    let calm = script.state.apply(Proposal { unix_ms: 5000, commands: vec![Command::Calm] });
+    let calm = script
+        .state
+        .apply(Proposal { unix_ms: 5000, commands: vec![Command::Calm { is_overloaded: false }] });
     assert_eq!(calm.unwrap().changes, [Change::Unsteady(a, false)]);
     assert_eq!(script.layout(), "abc");
 }

@@ -188,7 +188,8 @@ impl Feed {
             true => self.replay.gap.min(last.saturating_sub(self.stream.sent)),
             false => 0,
         };
-        let reach = self.replay.reach(cx.now, last);
+        // Whatever a silent node was sent would fill our link as it woke.
+        let reach = if cx.may_answer(self.node()) { self.replay.reach(cx.now, last) } else { 0 };
         while !self.has_ended() && self.bytes_in_flight < self.window && self.stream.sent < reach {
             let sequence = self.stream.sent + 1;
             let Some(entry) = replica.entry(cx, sequence).cloned().map(Entry::for_others) else {
@@ -235,7 +236,7 @@ impl Feed {
             State::Offered if is_later => State::CatchingUp,
             state => state,
         };
-        self.stream.acknowledge(cx, replica, ack.durable);
+        self.stream.acknowledge(cx, replica, &ack);
         let durable = self.stream.durable;
         while let Some(sent) = self.in_flight.pop_front_if(|sent| sent.sequence <= durable) {
             self.bytes_in_flight -= sent.bytes;

@@ -60,7 +60,10 @@ enum Stage {
 
 impl Peering {
     pub fn new(cx: &mut Context, replica: &Replica) -> Self {
-        replica.other_members(cx).into_iter().for_each(|node| cx.peers.expect(cx.now, node));
+        for node in replica.other_members(cx) {
+            cx.peers.expect(cx.now, node);
+            cx.health.watch.expect(cx.now, node);
+        }
         let (reports, testimony) = Default::default();
         Self { stage: Stage::Gathering, reports, testimony, began: cx.now, asked: cx.now }
     }

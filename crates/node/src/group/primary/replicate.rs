@@ -12,7 +12,7 @@ use ballast_store::NoSpace;
 use ballast_wire::client::Outcome;
 use ballast_wire::delay::Crowd;
 use ballast_wire::replica::{Ack, Lead};
-use ballast_wire::{Debt, Entry, Op, Position, RequestId, Stake};
+use ballast_wire::{Entry, Op, Position, RequestId};
 use smallvec::SmallVec;
 
 use super::Primary;
@@ -55,8 +55,12 @@ pub(super) struct Stream {
     /// When it last made progress or was probed, while it owes an acknowledgement.
     owed_since: Option<Time>,
     doublings: u8,
-    /// The entry whose acknowledgement is being timed.
-    timed: Option<(u64, Debt)>,
+    /// The entry whose acknowledgement is being timed, and when it was sent.
+    timed: Option<(u64, Time)>,
+    /// That entry was sent as it was made, and so not behind a backlog of our own.
+    is_live: bool,
+    /// Others are so small that they say nothing of what is usual.
+    is_tenants: bool,
 }
 
 pub(super) struct Backup {
@@ -104,6 +108,8 @@ impl Stream {
             owed_since: None,
             doublings: 0,
             timed: None,
+            is_live: false,
+            is_tenants: false,
         }
     }
 
@@ -111,7 +117,10 @@ impl Stream {
         (self.told_commit, self.untold_bytes) = (replica.log(cx).commit.sequence, 0);
         self.sent = entry.position.sequence;
         self.owed_since.get_or_insert(cx.now);
-        self.time(cx, replica, entry.position.sequence);
+        self.time(cx, replica, &entry);
+        if replica.acting.contains(&self.node) {
+            cx.health.watch.expect(cx.now, self.node);
+        }
         self.expect(cx);
         let is_awaited = matches!(cx.tempo.tempo(cx.now), ballast_wire::Tempo::Poll { .. });
         let flood_queue_us = cx.scheduler.flood_queue_us(cx.now);
@@ -124,21 +133,17 @@ impl Stream {
     }
 
     /// One entry is timed at a time, as in TCP.
-    fn time(&mut self, cx: &mut Context, replica: &Replica, sequence: u64) {
-        if self.timed.is_none() && sequence > self.durable {
-            let stake =
-                if replica.acting.contains(&self.node) { Stake::Tenant } else { Stake::None };
-            self.timed = Some((sequence, Debt { node: self.node, since: cx.now, stake }));
-            cx.health.await_ack(cx.now, replica.id);
+    fn time(&mut self, cx: &Context, replica: &Replica, entry: &Entry) {
+        let sequence = entry.position.sequence;
+        if self.timed.is_none_or(|(timed, _)| sequence <= timed) && sequence > self.durable {
+            self.timed = Some((sequence, cx.now));
+            self.is_live = sequence == replica.last(cx).sequence;
+            self.is_tenants = entry.request.is_some();
         }
     }
 
     pub fn describe(&self) -> String {
         format!("node {} has {} of the {} sent", self.node, self.durable, self.sent)
-    }
-
-    pub fn debt(&self) -> Option<Debt> {
-        self.timed.map(|(_, debt)| debt)
     }
 
     fn expect(&self, cx: &mut Context) {
@@ -154,17 +159,29 @@ impl Stream {
     }
 
     /// It may have more than it was sent, from before this stream began.
-    pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, durable: u64) {
+    pub fn acknowledge(&mut self, cx: &mut Context, replica: &Replica, ack: &Ack) {
+        let durable = ack.durable;
         if durable > self.durable {
             (self.sent, self.durable, self.doublings) = (self.sent.max(durable), durable, 0);
         } else if self.durable < self.sent {
             return;
         }
         self.owed_since = (self.durable < self.sent).then_some(cx.now);
-        if let Some((_, debt)) = self.timed.take_if(|(timed, _)| *timed <= durable) {
-            self.round_trip = cx.now - debt.since;
-            cx.health.handle_ack(cx.now, debt);
-            self.time(cx, replica, self.sent);
+        if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed <= durable) {
+            self.round_trip = cx.now - sent;
+            if !self.is_live {
+                return;
+            }
+            // A copy is compared with the first to acknowledge the same write, or a later one.
+            let (first, control) = replica.first_ack.get();
+            let control = (first >= sent).then_some(control);
+            let times = (sent, ack.spent.get());
+            if self.is_tenants || control.is_some() {
+                cx.health.watch.handle_answer(cx.now, self.node, times, control);
+            }
+            if sent > first {
+                replica.first_ack.set((sent, self.round_trip.saturating_sub(times.1)));
+            }
         }
     }
 
@@ -274,6 +291,7 @@ impl Primary {
         self.reclaimer.follow(&entry);
         self.backups.iter_mut().for_each(|backup| backup.stream.send(cx, replica, entry.clone()));
         self.learners.feeds.iter_mut().for_each(|feed| feed.handle_proposed(cx, replica));
+        self.nominee().into_iter().for_each(|node| cx.health.watch.expect(cx.now, node));
         Ok(())
     }
 
@@ -295,7 +313,7 @@ impl Primary {
         (backup.keep, backup.needs_mending) = (None, ack.needs_mending);
         backup.has_damage = ack.has_damage.then_some(cx.now);
         if ack.durable <= replica.last(cx).sequence {
-            backup.stream.acknowledge(cx, replica, ack.durable);
+            backup.stream.acknowledge(cx, replica, &ack);
         }
         if let Some(sequence) = ack.resend_after {
             backup.stream.send_after(cx, replica, sequence);
@@ -381,15 +399,6 @@ impl Primary {
     pub(super) fn tick_backups(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         let owing = self.backups.iter_mut().fold(false, |any, it| any | it.tick(cx, replica));
         owing || !self.in_flight.is_empty()
-    }
-
-    /// The acknowledgements that are being timed.
-    pub fn debts(&self) -> impl Iterator<Item = Debt> {
-        let joiner = self.learners.awaited().and_then(Stream::debt);
-        let joiner = joiner.map(|debt| Debt { stake: Stake::Tenant, ..debt });
-        let feeds = self.learners.feeds.iter().filter(|feed| !feed.has_ended());
-        let streams = self.backups.iter().map(|it| &it.stream).chain(feeds.map(|it| &it.stream));
-        streams.filter_map(Stream::debt).chain(joiner)
     }
 
     fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
