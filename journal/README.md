@@ -27,6 +27,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [twins](twins.md) | telling a twin from a move | |
 | | [overload](overload.md) | busy is not dead | |
 | | [collapse](collapse.md) | why they collapsed, and what bounds them | in part, [cold-start](cold-start.md) |
+| | [monitor-threads](monitor-threads.md) | what each of a monitor's threads does, and 10,000 nodes | |
+| | [elections](elections.md) | how soon a silent leader is replaced | |
 | | [cold-start](cold-start.md) | how 2,500 processes get the map | |
 | **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |
 | | [starved-host](starved-host.md) | one starved host | in part, [reflex](reflex.md) and [transport](transport.md) |

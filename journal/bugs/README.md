@@ -189,6 +189,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [promises-10](promises-10-a-sick-disk-came-back.md): a disk that stayed sick was taken back, refilled and sidelined again
 - [promises-11b](promises-11b-one-copy-under-overload.md): under overload, a group on one copy waited for half a minute
 - [last copy](last-copy-a-repair-that-stopped.md): its repair stopped for minutes, and its progress was thrown away
+- [a full substitute](a-full-substitute-was-kept.md): a quiet group stayed on one copy though other disks had room
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
 - [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md): starved hosts passed for slow disks
 - [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lied about its queues or its use held back others' volumes

@@ -117,6 +117,16 @@ impl Peer {
             other => other,
         }
     }
+
+    /// Which of a monitor's `fronts` has its link. Those who share a credential share a front.
+    pub fn front(self, fronts: usize) -> Option<usize> {
+        match self {
+            Self::Monitor(_) => None,
+            Self::Node(NodeId(number)) | Self::Gateway(GatewayId { number, .. }) => {
+                (number as usize).checked_rem(fronts)
+            }
+        }
+    }
 }
 
 impl fmt::Display for Peer {

@@ -29,25 +29,31 @@ pub fn fresh_start(signer: &Signer, state: &State) -> Steps {
 }
 
 impl Announcement {
-    /// `delta` has just led to `state`.
-    pub fn of(signer: &Signer, delta: &Delta, state: &State) -> Self {
+    /// `delta` has just led to `state`. A node that `is_herald` is left to spread the news of its leave.
+    pub fn of(
+        signer: &Signer,
+        delta: &Delta,
+        state: &State,
+        is_herald: impl FnMut(NodeId) -> bool,
+    ) -> Self {
         let mut steps = fresh_start(signer, state);
         // The first groups travel in a whole map, so that nobody keeps them twice.
         if !delta.changes.iter().any(|change| matches!(change, Change::Found(_))) {
             (steps.after, steps.bytes) = (Epoch(delta.epoch.0 - 1), state.stamps.last_step());
         }
-        Self { steps, audience: Audience::of(delta, state) }
+        Self { steps, audience: Audience::of(delta, state, is_herald) }
     }
 }
 
 impl Audience {
-    fn of(delta: &Delta, state: &State) -> Self {
+    fn of(delta: &Delta, state: &State, mut is_herald: impl FnMut(NodeId) -> bool) -> Self {
         let (mut changed, mut is_general) = (Vec::new(), false);
         // A node that is known to be running tells its neighbours of itself.
         let mut heralds = Vec::new();
         for change in &delta.changes {
             match change {
                 Change::Group(id, _) => changed.push(*id),
+                Change::Leave(node) if is_herald(*node) => heralds.push(*node),
                 Change::Leave(node) => changed.extend(state.map.groups_of(*node)),
                 Change::Back(node) | Change::Unsteady(node, _) => heralds.push(*node),
                 _ => is_general = true,

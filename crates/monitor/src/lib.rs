@@ -2,7 +2,11 @@
 //!
 //! Three layers, from the bottom: `consensus` keeps a log that the monitors agree on; `state` is
 //! what that log adds up to, the map among it; and `leader`, on one monitor at a time, listens to
-//! nodes and gateways, proposes what goes in the log, and publishes the map. `monitor` joins them.
+//! nodes and gateways, proposes what goes in the log, and publishes the map.
+//!
+//! Three kinds of thread share the work. The [`Sequencer`] joins those layers, and only orders small
+//! facts. Each [`Front`] has the links of some of the nodes and gateways. And the `planner` does whatever
+//! is slow, as a [`Job`] on a second copy of the state. [`Monitor`] runs them all on one thread.
 
 #![deny(clippy::disallowed_methods)]
 
@@ -13,6 +17,8 @@ mod backup;
 mod consensus;
 mod durable;
 mod forward;
+mod front;
+mod fronts;
 mod health;
 mod leader;
 mod monitor;
@@ -22,8 +28,8 @@ mod planner;
 mod reports;
 mod seekers;
 mod shadow;
-mod share;
 mod state;
+mod whole;
 
 use std::collections::BTreeMap;
 
@@ -32,9 +38,11 @@ use ballast_wire::Marker;
 
 pub use backup::{BetterBackup, check_replacement};
 pub use durable::{Save, Stored, StoredError};
-pub use monitor::{Monitor, Restored};
+pub use front::{Counts, Dispatch, Front, Intake};
+pub use monitor::{Restored, Sequencer};
 pub use shadow::{Finished, Job};
 pub use state::{Inventory, RestoreError, RestoreOptions, TopLayers};
+pub use whole::{Monitor, Thread};
 
 /// What a monitor needs to know at its start.
 #[derive(Clone, Debug)]

@@ -1,4 +1,4 @@
-//! One monitor: feeds the log to the state, and while it leads, the world to the log.
+//! A monitor's ordering thread: feeds the log to the state, and while it leads, the world to the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
-use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
+use ballast_wire::{Budget, Machine, MapMessage, Marker, Message, Outbox, Price, Ring, Signer};
 
 use crate::admin::{Answer, Error, Key, MonitorInfo, MonitorState, Order, Reply, Request};
 use crate::announcement::{Announcement, fresh_start};
@@ -14,19 +14,22 @@ use crate::applier::{Applied, Applier, decode_backup, encode_state};
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
+use crate::front::{Dispatch, Input, Intake, Notice, Standing};
+use crate::fronts::Fronts;
 use crate::leader::{Leader, World};
 use crate::seekers::Seekers;
 use crate::shadow::{Finished, Job, Shadow};
-use crate::share::Shares;
 use crate::state::{Proposal, State};
 use crate::{Config, Save, Stored, StoredError};
 
+/// An entry costs much more than a fact in it, so when facts come quickly they are gathered.
+const ENTRY: Price = Price::one_in(Duration::from_millis(1), 16);
 /// How often a monitor asks for its name or its address, for as long as the state has another.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
 
-/// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
+/// A monitor's ordering thread: its part in the consensus, the state that is agreed, and while it leads, the
 /// decisions.
-pub struct Monitor {
+pub struct Sequencer {
     id: MonitorId,
     /// The name in its certificate and the address that it listens at, if the configuration gives them.
     own: Option<MonitorInfo>,
@@ -43,7 +46,8 @@ pub struct Monitor {
     leader: Option<Leader>,
     forwarder: Forwarder,
     seekers: Seekers,
-    shares: Shares,
+    fronts: Fronts,
+    entries: Budget,
     next_tick: Time,
     next_claim: Time,
     /// A node or gateway has had a map, so an order to found the cluster is a mistake.
@@ -52,6 +56,7 @@ pub struct Monitor {
     has_news: bool,
     /// The last turn only sent Raft's messages.
     has_yielded: bool,
+    has_general_news: bool,
     outbox: Outbox,
 }
 
@@ -77,9 +82,14 @@ impl Stored {
     }
 }
 
-impl Monitor {
+impl Sequencer {
     /// A monitor whose disk is [damaged](StoredError::Damaged) can start again with an empty one.
-    pub fn new(config: Config, stored: Stored, now: Time) -> Result<Self, StoredError> {
+    pub fn new(
+        config: Config,
+        stored: Stored,
+        fronts: usize,
+        now: Time,
+    ) -> Result<Self, StoredError> {
         let mut monitor = Self {
             id: config.id,
             own: config.monitors.get(&config.id).cloned(),
@@ -100,12 +110,14 @@ impl Monitor {
             leader: None,
             forwarder: Forwarder::default(),
             seekers: Seekers::default(),
-            shares: Shares::default(),
+            fronts: Fronts::new(fronts),
+            entries: Budget::default(),
             next_tick: now,
             next_claim: now,
             has_heard_of_cluster: false,
             has_news: false,
             has_yielded: false,
+            has_general_news: false,
             outbox: Outbox::new(),
         };
         monitor.apply_committed(now);
@@ -113,7 +125,33 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// The next write. No other is offered until [`Monitor::handle_saved`].
+    /// Takes what a front has heard.
+    pub fn handle_intake(&mut self, now: Time, front: usize, intake: Intake) {
+        self.fronts.hear(front, intake.read_at);
+        for (peer, input) in intake.inputs {
+            match input {
+                Input::Message(message) => self.handle_message(now, peer, message),
+                Input::Disconnect => self.handle_disconnect(now, peer),
+                Input::Polled(have, seen) => {
+                    self.lead(now, |leader, world| leader.handle_polled(world, peer, have, seen));
+                }
+                Input::Wants(sent) => self.lead(now, |leader, _| leader.handle_want(peer, sent)),
+            }
+        }
+    }
+
+    /// Takes the next news for a front, with that front's number.
+    pub fn poll_dispatch(&mut self) -> Option<(usize, Dispatch)> {
+        let standing = Standing {
+            format: self.format(),
+            term: self.leader.as_ref().map(Leader::term),
+            is_stopped: self.leader.as_ref().is_some_and(Leader::is_stopped),
+            volumes: self.state.catalogue.count(),
+        };
+        self.fronts.poll_dispatch(standing, &mut self.outbox)
+    }
+
+    /// The next write. No other is offered until [`Sequencer::handle_saved`].
     pub fn poll_save(&mut self, now: Time) -> Option<Save> {
         self.consensus.poll_save(now)
     }
@@ -125,7 +163,7 @@ impl Monitor {
     }
 
     /// The next long job, to be run in another thread. No other is offered until
-    /// [`Monitor::handle_finished`].
+    /// [`Sequencer::handle_finished`].
     pub fn poll_job(&mut self, now: Time) -> Option<Job> {
         self.shadow.retain_backups(|key| self.forwarder.awaits(key));
         if !self.may_fold() || !self.shadow.is_free() {
@@ -158,7 +196,7 @@ impl Monitor {
         self.unix_ms_at_zero = unix_ms_at_zero;
     }
 
-    /// To be kept at the start, and after [`Monitor::handle_saved`] before anything more is sent.
+    /// To be kept at the start, and after [`Sequencer::handle_saved`] before anything more is sent.
     pub fn marker(&self) -> Marker {
         self.consensus.marker()
     }
@@ -168,7 +206,7 @@ impl Monitor {
         self.consensus.set_configured(monitors);
     }
 
-    /// Always leads to an answer from [`Monitor::poll_admin`].
+    /// Always leads to an answer from [`Sequencer::poll_admin`].
     pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
         let lost = match &request {
             Request::DeclareMonitorLost(name) if self.consensus.leader().is_none() => {
@@ -217,6 +255,11 @@ impl Monitor {
     /// As far as this monitor has applied the log, which may be out of date.
     pub fn map(&self) -> &Map {
         &self.state.map
+    }
+
+    /// Whether the map has changed in more than the roles in its groups, since this was last asked.
+    pub fn take_general_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_general_news)
     }
 
     /// Whether some monitor is known to have been elected.
@@ -289,6 +332,7 @@ impl Monitor {
         }
         if let Some(term) = term {
             tracing::info!(term, epoch = %self.state.map.epoch, "leading");
+            self.fronts.begin_term(now);
             self.leader = Some(Leader::new(now, term, &self.state));
             let redirect = self.redirect();
             self.outbox.extend(self.standbys.iter().map(|peer| (*peer, redirect.clone())));
@@ -301,12 +345,13 @@ impl Monitor {
         let Some(leader) = &mut self.leader else { return };
         let mut world = World {
             real_now: now,
-            now: leader.clock(now),
+            now: leader.clock(now, self.fronts.are_prompt(now)),
             unix_ms,
             state: &self.state,
             history: &self.history,
             awaits_node: self.awaits_node,
             consensus: &self.consensus,
+            fronts: &mut self.fronts,
             outbox: &mut self.outbox,
             admin_messages: Vec::new(),
         };
@@ -317,7 +362,7 @@ impl Monitor {
     }
 
     fn propose(&mut self, now: Time) {
-        let is_idle = self.consensus.is_idle();
+        let is_idle = self.consensus.is_idle() && now >= self.entries.ready_at(ENTRY);
         let (mut proposal, mut round) = (Proposal::default(), None);
         self.lead(now, |leader, world| {
             if is_idle {
@@ -330,6 +375,7 @@ impl Monitor {
             proposal.unix_ms = self.unix_ms(now);
             self.consensus.propose(encode_record(self.format(), &proposal));
         } else if !proposal.commands.is_empty() {
+            self.entries.spend(now, ENTRY);
             self.consensus.propose(encode_record(self.format(), &proposal));
         }
         if let Some(round) = round {
@@ -340,13 +386,21 @@ impl Monitor {
     /// The state has been replaced.
     fn restart_history(&mut self) {
         (self.signer, self.history) = (Signer::new(self.state.map_key), Ring::default());
-        self.history.push(&fresh_start(&self.signer, &self.state), 0);
+        let start = fresh_start(&self.signer, &self.state);
+        self.history.push(&start, 0);
+        self.has_general_news = true;
+        self.fronts.tell_all(|| Notice::Restart(start.clone()));
     }
 
     fn handle_delta(&mut self, delta: &Delta) {
-        let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);
-        self.history.push(&steps, Ring::capacity_for(&self.state.map));
-        self.leader.iter_mut().for_each(|it| it.handle_delta(delta, &audience));
+        // Only a leader has anyone to tell.
+        let is_herald = |node| self.leader.as_mut().is_none_or(|it| it.is_herald(node));
+        let announcement = Announcement::of(&self.signer, delta, &self.state, is_herald);
+        let capacity = Ring::capacity_for(&self.state.map);
+        self.history.push(&announcement.steps, capacity);
+        self.has_general_news |= announcement.audience.is_general;
+        self.fronts.tell_all(|| Notice::Step(announcement.clone(), capacity));
+        self.leader.iter_mut().for_each(|it| it.handle_delta(delta));
     }
 
     fn redirect(&self) -> Message {
@@ -365,6 +419,7 @@ impl Monitor {
     fn tick(&mut self, now: Time) {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
+        self.watch_fronts(now);
         self.lead(now, Leader::tick);
         self.claim_name_and_address(now);
         if self.leader.is_some() && self.consensus.is_idle() {
@@ -373,6 +428,15 @@ impl Monitor {
         self.consensus.tell_seekers(self.seekers.reach(now, self.consensus.leader(), &self.state));
         if let Some(leader) = self.leader.as_ref().filter(|it| !it.is_stopped()) {
             self.consensus.yield_to_wider_reach(now, || leader.reach(&self.state));
+        }
+    }
+
+    fn watch_fronts(&mut self, now: Time) {
+        if self.leader.is_some() {
+            self.fronts.tick(now);
+            if self.fronts.is_one_hung() {
+                self.consensus.yield_for_hung_front(now);
+            }
         }
     }
 
@@ -426,11 +490,9 @@ impl Monitor {
     }
 }
 
-impl Machine for Monitor {
+/// Its links are to the other monitors. Everyone else is heard and told through the fronts.
+impl Machine for Sequencer {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        if !self.shares.admit(now, from, &message, self.state.catalogue.count()) {
-            return;
-        }
         self.has_news = true;
         if let Message::Map(MapMessage::Subscribe { have, seen, .. }) = &message {
             self.has_heard_of_cluster |= seen.reach().epoch.max(*have) > Epoch(0);
@@ -499,16 +561,22 @@ impl Machine for Monitor {
     }
 
     fn poll_timeout(&self) -> Time {
-        let is_idle = self.consensus.is_idle();
-        let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
-        let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
-        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe) }
+        // The leader's clock may be standing still.
+        let running = self.leader.as_ref().filter(|_| self.fronts.were_prompt);
+        let timer = self.next_tick.min(running.map_or(Time::NEVER, Leader::poll_timeout));
+        let has_work = |is_idle| self.leader.as_ref().is_some_and(|it| it.has_work(is_idle));
+        if self.has_news || has_work(false) {
+            Time(0)
+        } else if has_work(self.consensus.is_idle()) {
+            timer.min(self.entries.ready_at(ENTRY))
+        } else {
+            timer
+        }
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        let consensus = self.consensus.poll_transmit();
-        let consensus = consensus.map(|(to, bytes)| (Peer::Monitor(to), Message::Consensus(bytes)));
-        consensus.or_else(|| self.outbox.pop_front())
+        let (to, bytes) = self.consensus.poll_transmit()?;
+        Some((Peer::Monitor(to), Message::Consensus(bytes)))
     }
 
     fn format(&self) -> Format {
@@ -538,7 +606,7 @@ mod tests {
             founding: Default::default(),
         };
         let mut disk = Stored::default();
-        let mut monitor = Monitor::new(config.clone(), disk.clone(), Time(0)).unwrap();
+        let mut monitor = Sequencer::new(config.clone(), disk.clone(), 1, Time(0)).unwrap();
         for turn in 0..1000 {
             let now = Time(0) + TICK * turn;
             if monitor.leader.is_some() {
@@ -556,7 +624,7 @@ mod tests {
         assert_eq!(monitor.format(), format);
         assert!(disk.log.len() < 500 || !format.is_known(), "the log was long enough to fold");
         disk.log.clear();
-        Monitor::new(config, disk, Time(0)).unwrap().format()
+        Sequencer::new(config, disk, 1, Time(0)).unwrap().format()
     }
 
     #[test]

@@ -32,6 +32,7 @@ pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use net::socket::use_short_packets;
+pub use net::{Link, dial_and_wait};
 pub use poller::Ready;
 pub use proofs::ProofFile;
 pub use reactor::{Reactor, ReactorConfig, ReactorError, raise_descriptor_limit};

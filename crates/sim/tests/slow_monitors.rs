@@ -137,19 +137,24 @@ fn the_leader_stays_when_it_is_only_busy() {
 }
 
 #[test]
-fn the_leader_stays_through_single_stalls() {
+fn the_leader_stays_through_single_stalls_and_through_longer_ones_once_it_has_had_one() {
     let (mut cluster, leader) = cluster(0, 3);
-    for _ in 0..20 {
+    for stall in [100].into_iter().chain([300; 20]) {
         cluster.pause(leader);
-        cluster.run_for(millis(300));
+        cluster.run_for(millis(stall));
         cluster.resume(leader);
         assert_eq!(changes_of_leader(&mut cluster, millis(1730)), 0);
+        assert_eq!(cluster.leader(), Some(leader));
     }
 }
 
 #[test]
 fn where_whoever_leads_is_starved_each_tries_once_a_minute() {
-    let (mut cluster, mut leader) = cluster(0, 3);
+    (0..30).for_each(|seed| assert_eq!(changes_among_the_starved(seed), 2, "seed {seed}"));
+}
+
+fn changes_among_the_starved(seed: u64) -> usize {
+    let (mut cluster, mut leader) = cluster(seed, 3);
     let (end, mut changes) = (cluster.now() + seconds(55), 0);
     while cluster.now() < end {
         cluster.cpu(leader).wake = Latency::around(millis(50));
@@ -158,5 +163,34 @@ fn where_whoever_leads_is_starved_each_tries_once_a_minute() {
             (leader, changes) = (cluster.leader().expect("there is one"), changes + 1);
         }
     }
-    assert_eq!(changes, 2);
+    changes
+}
+
+#[test]
+fn a_paused_leader_on_a_calm_machine_is_replaced_within_170_ms() {
+    for seed in 0..10 {
+        let (mut cluster, leader) = cluster(seed, 3);
+        cluster.run_for(millis(3 * seed));
+        cluster.pause(leader);
+        cluster.run_for(millis(170));
+        assert!(cluster.leader().is_some_and(|new| new != leader), "seed {seed}");
+    }
+}
+
+#[test]
+fn monitors_that_are_often_late_wait_out_a_leader_that_stops_for_300_ms() {
+    for seed in 0..5 {
+        let (mut cluster, leader) = cluster(seed, 3);
+        let mut stop = |monitor, time| {
+            cluster.pause(monitor);
+            cluster.run_for(time);
+            cluster.resume(monitor);
+            cluster.run_for(seconds(3));
+            assert_eq!(cluster.leader(), Some(leader), "seed {seed}");
+        };
+        for _ in 0..4 {
+            (1..=3).for_each(|id| stop(MonitorId(id), millis(90)));
+            stop(leader, millis(300));
+        }
+    }
 }

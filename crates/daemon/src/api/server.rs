@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use super::{FORMAT_HEADER, Line, routes};
 use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
-use crate::monitor::Founded;
+use crate::monitor::{Founded, Loads};
 use crate::{dashboard, files, metrics};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -57,7 +57,12 @@ async fn name_format(mut response: Response) -> Response {
 }
 
 /// Returns once the ports are open, and serves them for as long as the process lives.
-pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
+pub fn serve(
+    config: &MonitorConfig,
+    keyring: Keyring,
+    ask: Ask,
+    loads: Loads,
+) -> anyhow::Result<()> {
     let server = Server::start(&keyring, &config.credential, config.authority.clone())?;
     let joins = Arc::new(Semaphore::new(MAX_JOINS));
     let (readers, scrapes) = Default::default();
@@ -88,13 +93,13 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
     }
     let counts = Arc::new(metrics::usage::Counts::default());
     metrics::serve_pages(&server, config.metrics, &[metrics::usage::PATH], move |uri| {
-        let (api, counts) = (api.clone(), counts.clone());
+        let (api, counts, loads) = (api.clone(), counts.clone(), loads.clone());
         async move {
             let id = api.keyring.identity().number;
             if uri.path() == metrics::usage::PATH {
                 metrics::monitor::scrape_usage(&api.readers, &api.ask, id, &counts).await
             } else {
-                metrics::monitor::scrape(&api.scrapes, &api.ask, id).await
+                metrics::monitor::scrape(&api.scrapes, &api.ask, id, &loads).await
             }
         }
     })

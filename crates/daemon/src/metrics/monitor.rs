@@ -1,6 +1,7 @@
 //! Every monitor says whether it can reach a quorum. Only the leader describes the cluster, so that
 //! each figure appears once.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_monitor::admin::{LossOutcome, MonitorState, NodeCondition, Query, Reply, Status};
@@ -10,6 +11,7 @@ use super::Page;
 use super::usage::Counts;
 use crate::api::{Ask, Health, Line, Report};
 use crate::diagnosis::{self, outages::Outages};
+use crate::monitor::Loads;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -32,7 +34,7 @@ pub async fn scrape_usage(line: &Line, ask: &Ask, id: u64, counts: &Counts) -> P
     }
 }
 
-pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
+pub async fn scrape(line: &Line, ask: &Ask, id: u64, loads: &Loads) -> Page {
     let status = status(line, ask).await;
     let mut page = Page::default();
     page.single(
@@ -49,7 +51,24 @@ pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
         describe_outages(&mut page, &status);
         describe_health(&mut page, &Report::of(*status));
     }
+    describe_fronts(&mut page, loads);
     page
+}
+
+fn describe_fronts(page: &mut Page, loads: &Loads) {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for load in loads.iter() {
+        let counts = load.lock().expect("a panic ends the process");
+        let fates =
+            [("received", &counts.received), ("dropped", &counts.dropped), ("sent", &counts.sent)];
+        for (fate, tally) in fates {
+            tally.iter().for_each(|(kind, count)| *sums.entry((fate, *kind)).or_default() += count);
+        }
+    }
+    page.family("monitor_messages_total", "Between this monitor and the nodes and gateways.");
+    for ((fate, kind), count) in sums {
+        page.sample(&[("fate", fate), ("kind", kind)], count);
+    }
 }
 
 fn describe_data(page: &mut Page, status: &Status) {

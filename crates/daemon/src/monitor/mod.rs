@@ -3,6 +3,7 @@
 mod credential;
 mod disk;
 mod founded;
+mod fronts;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -15,7 +16,7 @@ use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{
-    Config, Finished, Founding, Inventory, Job, Monitor, Restored, Save, Stored, StoredError,
+    Config, Finished, Founding, Inventory, Job, Restored, Save, Sequencer, Stored, StoredError,
 };
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
@@ -32,12 +33,10 @@ use crate::config::{MonitorConfig, Monitors, founder_name};
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 
-/// How fast one node or gateway is read. It is more than its share of the monitor's work can use.
-const MEMBER_BYTES_PER_SECOND: u64 = 4 << 20;
-
 const PRIORITY: i32 = -20;
 
 pub use founded::Founded;
+pub use fronts::Loads;
 
 type Question = (Key, Request, oneshot::Sender<Answer>);
 
@@ -51,17 +50,17 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
         credential::make_up_for_loss(&config.credential, &renewed, authority)?;
     }
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
-    let mut reactor = Reactor::new(ReactorConfig {
+    let links = ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
-    })?;
-    reactor.ration(MEMBER_BYTES_PER_SECOND);
+    };
+    let (reactor, front_reactors) = Reactor::with_fronts(links, fronts::count())?;
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
     // Opening does not move a monitor's state on, so the marker stays in case this start is cut short.
     let machine = Config { marker: marker_file.read(), ..machine_config(config, &keyring)? };
-    let (monitor, file) = recover(config, machine)
+    let (mut monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
     keyring.follow(monitor.map())?;
@@ -73,11 +72,14 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let (done, finished) = reactor.mailbox();
     let jobs = spawn_worker(done)?;
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
-    api::serve(config, keyring.clone(), Box::new(ask))?;
+    let mut fronts = fronts::Fronts::spawn(&reactor, front_reactors)?;
+    fronts.dispatch(&mut monitor);
+    api::serve(config, keyring.clone(), Box::new(ask), fronts.loads.clone())?;
     let askers = HashMap::new();
     MonitorDaemon {
         unrecorded: Some(Founded::of(&keyring.identity(), &config.credential)),
         monitor,
+        fronts,
         reactor,
         keyring,
         marker_file,
@@ -155,10 +157,11 @@ fn unix_ms_at(time: Time) -> u64 {
 }
 
 /// Damaged state is no worse than none: the monitor catches up before it votes in either case.
-fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, StateFile)> {
+fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Sequencer, StateFile)> {
     StateFile::peek(&config.state).map_or(Ok(()), |stored| stored.check_format())?;
     match StateFile::open(&config.state) {
-        Ok((file, stored)) => match Monitor::new(machine.clone(), stored, now()) {
+        Ok((file, stored)) => match Sequencer::new(machine.clone(), stored, fronts::count(), now())
+        {
             Err(StoredError::Damaged) => {}
             outcome => return Ok((outcome?, file)),
         },
@@ -170,7 +173,7 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
     tracing::error!("the state is damaged; starting empty, to catch up from the other monitors");
     StateFile::set_aside(&config.state)?;
     let (file, stored) = StateFile::open(&config.state)?;
-    Ok((Monitor::new(machine, stored, now())?, file))
+    Ok((Sequencer::new(machine, stored, fronts::count(), now())?, file))
 }
 
 /// Runs whatever is sent to the returned end, and gives each outcome to `done`.
@@ -189,7 +192,8 @@ async fn ask(asker: Sender<Question>, key: Key, request: Request) -> Answer {
 }
 
 struct MonitorDaemon {
-    monitor: Monitor,
+    monitor: Sequencer,
+    fronts: fronts::Fronts,
     reactor: Reactor,
     keyring: Keyring,
     marker_file: MarkerFile,
@@ -220,7 +224,6 @@ impl MonitorDaemon {
     }
 
     fn turn(&mut self) -> anyhow::Result<()> {
-        let epoch = self.monitor.map().epoch;
         let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
         self.monitor.handle_cpu_time(self.reactor.working_time());
         self.monitor.handle_wall_clock(unix_ms_at(Time(0)));
@@ -229,6 +232,7 @@ impl MonitorDaemon {
             self.monitor.handle_saved(now);
             self.marker_file.keep(self.monitor.marker());
         }
+        self.fronts.take_in(now, &mut self.monitor);
         while let Some(finished) = self.finished.take() {
             self.monitor.handle_finished(now, finished);
         }
@@ -240,6 +244,7 @@ impl MonitorDaemon {
             self.monitor.handle_configuration(monitors);
         }
         self.monitor.advance(now);
+        self.fronts.dispatch(&mut self.monitor);
         if let Some(save) = self.monitor.poll_save(ballast_runtime::now()) {
             self.saves.send(save).context("the thread that writes the state has ended")?;
         }
@@ -256,7 +261,7 @@ impl MonitorDaemon {
                 _ = reply.send(answer);
             }
         }
-        if self.monitor.map().epoch != epoch {
+        if self.monitor.take_general_news() {
             self.keyring.follow(self.monitor.map())?;
         }
         Ok(())

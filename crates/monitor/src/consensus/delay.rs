@@ -150,6 +150,11 @@ impl Meter {
         self.disk.latest().max(self.processor.latest())
     }
 
+    /// A starved monitor may be found slow by its writes, before its ticks have been late in every period.
+    pub fn latest_for_processor(&self) -> Duration {
+        self.processor.latest().max(self.processor.recurring())
+    }
+
     fn record_write(&mut self, now: Time) {
         let Some((began, work)) = self.write else { return };
         self.disk.record(began, now, self.unexplained(now - began, work));

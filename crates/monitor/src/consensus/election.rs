@@ -37,7 +37,7 @@ impl Consensus {
         let raft = &mut self.raft.raft;
         if raft.state == StateRole::Follower
             && raft.leader_id != INVALID_ID
-            && raft.election_elapsed + 1 >= ELECTION_TICKS
+            && raft.election_elapsed + 1 >= self.patience.ticks(now)
         {
             raft.become_follower(raft.term, INVALID_ID);
             if is_ahead && may_stand {
@@ -54,6 +54,10 @@ impl Consensus {
     pub fn tick(&mut self, due: Time, now: Time) {
         self.ticks += 1;
         self.meter.tick(due, now);
+        // A process is busy for a while as it starts.
+        if self.ticks > 1 {
+            self.patience.note_hiccup(now, now - due);
+        }
         if self.meter.wants_write(now) {
             self.raft.mut_store().touch();
         }
@@ -87,6 +91,11 @@ impl Consensus {
             && raft.election_elapsed + 1 >= ELECTION_TICKS
         {
             return raft.become_follower(raft.term, INVALID_ID);
+        }
+        let patience = self.patience.ticks(now) + jitter % ELECTION_TICKS;
+        if leader.is_some_and(|id| id != self.id) && raft.election_elapsed + 1 >= patience {
+            raft.become_follower(raft.term, INVALID_ID);
+            self.campaign_at = now;
         }
         self.raft.tick();
         self.resend_snapshots(now);

@@ -45,6 +45,7 @@ pub struct Handover {
     /// When it last gave up the lead, and with what delay.
     resigned: Option<(Time, Duration)>,
     last_led: Time,
+    was_leader: bool,
 }
 
 impl Handover {
@@ -83,6 +84,15 @@ impl Consensus {
         }
     }
 
+    /// Hands over because some of the nodes and gateways can no longer be heard here.
+    pub fn yield_for_hung_front(&mut self, now: Time) {
+        if self.handover.resigned.is_none_or(|(at, _)| now - at >= RETRY)
+            && let Some(to) = self.resign(now, Duration::MAX, |_| true)
+        {
+            tracing::warn!(%to, "a thread of this monitor hangs, so it hands over");
+        }
+    }
+
     /// To be called at each tick.
     pub(super) fn review_fitness(&mut self, now: Time) {
         let (delays, is_leader) = (self.meter.delays(), self.leader() == Some(self.id));
@@ -91,6 +101,10 @@ impl Consensus {
         }
         let resigned = self.handover.resigned.filter(|(at, _)| now - *at < MEMORY);
         let latest = self.meter.latest();
+        // One that was too late to hand over is judged in the same way.
+        if std::mem::replace(&mut self.handover.was_leader, is_leader) && !is_leader {
+            self.handover.resigned = resigned.or(Some((now, latest)));
+        }
         let as_leader = resigned.map_or(Duration::ZERO, |(_, delay)| delay).max(latest);
         self.handover.fitness =
             Fitness { delays, latest, as_leader, usual: None, ..self.handover.fitness };
@@ -106,7 +120,7 @@ impl Consensus {
         (self.handover.usual, self.handover.fitness.usual) = (Some(usual), Some(usual));
         if self.is_slow() && resigned.is_none_or(|(at, _)| now - at >= RETRY) {
             let is_better = |other: Fitness| delay::is_slow(delays.worst(), other.as_leader);
-            if let Some(to) = self.resign(now, delays.processor, is_better) {
+            if let Some(to) = self.resign(now, self.meter.latest_for_processor(), is_better) {
                 tracing::warn!(?delays, ?usual, %to, "this monitor is slow, and hands over");
             }
         }

@@ -13,6 +13,7 @@ mod handover;
 mod log;
 mod membership;
 mod origin;
+mod patience;
 mod pieces;
 mod rejoin;
 mod rejoining;
@@ -39,8 +40,7 @@ pub use log::{Fold, Folded};
 use origin::Origin;
 
 pub const TICK: Duration = Duration::from_millis(25);
-const HEARTBEAT_TICKS: usize = 3;
-/// A follower stands for election after between one and two times this much silence.
+/// The most [patience] that a follower has with its leader, and a leader with its quorum.
 const ELECTION_TICKS: usize = 16;
 const IN_FLIGHT: usize = 64;
 
@@ -127,6 +127,7 @@ pub struct Consensus {
     /// No log behind this one gets a vote.
     floor: (u64, u64),
     campaign_at: Time,
+    patience: patience::Patience,
     seed: u64,
     ticks: u64,
     /// The entry that last changed them.
@@ -143,7 +144,7 @@ pub struct Consensus {
 fn start_raft(id: MonitorId, log: Log) -> RawNode<Log> {
     let config = raft::Config {
         election_tick: ELECTION_TICKS,
-        heartbeat_tick: HEARTBEAT_TICKS,
+        heartbeat_tick: 1,
         applied: log.base(),
         max_size_per_msg: pieces::MAX_WHOLE as u64 / 2,
         max_inflight_msgs: IN_FLIGHT,
@@ -211,6 +212,7 @@ impl Consensus {
             has_life: false,
             floor: (0, 0),
             campaign_at: Time::NEVER,
+            patience: Default::default(),
             seed: seed ^ mix(config.id.0),
             ticks: 0,
             members_changed_at: 0,
@@ -336,6 +338,7 @@ impl Consensus {
                     self.handle_candidate(now, (message.log_term, message.index));
                 }
                 self.step(from, message);
+                self.patience.hear(now, from, self.leader() == Some(from));
             }
             Body::Ask { nonce } => {
                 self.contacts.insert(from, contact(true));

@@ -55,7 +55,7 @@ impl Boots {
             return liveness.hear_boot_again(world.now, node);
         }
         let has_booted = world.state.nodes.get(&node).is_some_and(|it| it.nonce == nonce);
-        if has_booted && self.is_welcome_large(world) {
+        if has_booted && self.is_welcome_large(world, node) {
             let is_on_its_way =
                 self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
             if !is_on_its_way && !self.proposed.contains(&(node, nonce)) {
@@ -121,7 +121,7 @@ impl Boots {
         transfers: &mut Transfers,
     ) {
         for (node, nonce) in std::mem::take(&mut self.proposed) {
-            let is_large = self.is_welcome_large(world);
+            let is_large = self.is_welcome_large(world, node);
             if is_large && !transfers.has_room() {
                 self.proposed.push((node, nonce));
             } else if self.welcome_one(world, node, nonce) {
@@ -134,16 +134,20 @@ impl Boots {
         }
     }
 
-    fn is_welcome_large(&mut self, world: &World) -> bool {
-        self.find_writers(world.state);
-        self.writers_bytes >= LARGE_WELCOME
+    fn is_welcome_large(&mut self, world: &World, node: NodeId) -> bool {
+        !self.writers_for(world.state, node).is_empty() && self.writers_bytes >= LARGE_WELCOME
     }
 
-    fn find_writers(&mut self, state: &State) {
+    /// A node that is in no group can join one only by catching up, so it has forgotten nothing.
+    fn writers_for(&mut self, state: &State, node: NodeId) -> Arc<[(GatewayId, VolumeSet)]> {
+        if state.map.groups_of(node).is_empty() {
+            return Arc::default();
+        }
         if self.writers.0 != state.map.epoch {
             self.writers = (state.map.epoch, state.writers());
             self.writers_bytes = serialized_size(&self.writers.1).expect("messages serialize");
         }
+        self.writers.1.clone()
     }
 
     /// Says whether this boot is the one that began the node's present incarnation.
@@ -155,7 +159,7 @@ impl Boots {
         let incarnation = state.map.nodes[&node].incarnation;
         let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
         let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
-        self.find_writers(state);
+        let writers = self.writers_for(state, node);
         world.tell_node(
             node,
             ToNode::Welcome {
@@ -167,7 +171,7 @@ impl Boots {
                 scrubbed: record.progress.scrubbed,
                 key,
                 checksum_key,
-                writers: self.writers.1.clone(),
+                writers,
                 proofs: state.deposits_for(node),
             },
         );

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{GatewayId, NodeId, Time};
-use ballast_wire::Traffic;
+use ballast_map::{Epoch, GatewayId, NodeId, Time};
 use ballast_wire::control::Heartbeat;
+use ballast_wire::{LARGE_NEWS, Traffic};
 
 use super::{Leader, World};
 use crate::admin::{Answer, GroupCounts, Key, MonitorStatus, Query};
@@ -97,7 +97,8 @@ impl Errands {
 impl Leader {
     /// The planner with its brief, if its turn has come.
     pub fn poll_errand(&mut self, world: &World) -> Option<(Box<Planner>, Brief)> {
-        if self.is_stopped() || !self.errands.is_due && self.errands.unsent.is_empty() {
+        let is_needed = !self.errands.unsent.is_empty() || self.transfers.wants_pack();
+        if self.is_stopped() || !self.errands.is_due && !is_needed {
             return None;
         }
         let questions = self.errands.take_questions();
@@ -114,6 +115,8 @@ impl Leader {
             obstacles: self.layers.obstacles(),
             may_propose: self.errands.commands.is_empty() && !self.errands.is_proposing,
             questions,
+            to_pack: (self.transfers.wants_pack())
+                .then(|| world.history.latest(Epoch(0), LARGE_NEWS)),
             remarks: needs_remarks.then(|| self.remarks(world)),
             ..std::mem::take(&mut self.errands.brief)
         };
@@ -134,6 +137,7 @@ impl Leader {
             errands.asked.insert(key, (query, Some(answer)));
         }
         world.outbox.extend(found.outbox);
+        found.pack.into_iter().for_each(|pack| self.transfers.handle_pack(world.real_now, pack));
         self.steps.handle_count(found.peering.0, found.peering.1);
     }
 

@@ -20,6 +20,7 @@ use super::boots::Boots;
 use super::reminders::{REMIND_EVERY, Reminders};
 use super::stale::StaleGuests;
 use crate::admin::MAX_NAME;
+use crate::front::LIST_PAGE;
 use crate::state::{Command, GatewayCommand, State, Volume};
 
 const LEASE: Duration = Duration::from_secs(3);
@@ -32,8 +33,6 @@ const RETIRE_AFTER: Duration = Duration::from_secs(15);
 const MAX_RETIRED: usize = 256;
 /// How long a newcomer to a shared volume waits for a live holder's writes: less than its gateway does.
 const MAX_DRAIN: Duration = Duration::from_secs(20);
-/// How many volumes one answer lists.
-pub const LIST_PAGE: usize = 1000;
 /// How many attaches and detaches may wait for one gateway, over all its lanes. It repeats the rest.
 const MAX_WAITING: usize = 1024;
 

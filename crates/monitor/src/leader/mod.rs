@@ -26,13 +26,13 @@ mod narrow;
 mod operator;
 mod outdated;
 mod overrule;
-mod publish;
 mod reminders;
 mod roll_call;
 mod stale;
 mod stalls;
 mod steps;
 mod strain;
+mod subscribers;
 mod transfers;
 mod twins;
 mod unheard;
@@ -53,13 +53,12 @@ use ballast_wire::relay::Carrier;
 use ballast_wire::{Complaints, MapMessage, Message, Outbox, Ring};
 
 use crate::admin::{Key, Request};
-use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
+use crate::fronts::Fronts;
 use crate::health::Health;
 use crate::seekers::Reach;
 use crate::state::{Command, NodeCommand, State};
-pub use gateways::LIST_PAGE;
 pub use strain::Place;
 
 /// The most that the leader's clock moves between two looks at it.
@@ -72,8 +71,8 @@ const REST_FOR_EACH_UNSETTLED: Duration = Duration::from_micros(10);
 
 /// What the leader's parts may look at and send to.
 pub struct World<'a> {
-    /// How long this monitor has led *while running*. Time in which it was paused or starved does
-    /// not count, so nobody is blamed for a silence that was the leader's own deafness.
+    /// How long this monitor has led *while listening*. Time in which this thread or any front was
+    /// held up does not count, so nobody is blamed for a silence that was the leader's own deafness.
     pub now: Time,
     pub real_now: Time,
     pub unix_ms: u64,
@@ -82,6 +81,7 @@ pub struct World<'a> {
     /// See [`unjoined`].
     pub awaits_node: bool,
     pub consensus: &'a Consensus,
+    pub fronts: &'a mut Fronts,
     pub outbox: &'a mut Outbox,
     pub admin_messages: Vec<(MonitorId, AdminMessage)>,
 }
@@ -144,7 +144,8 @@ pub struct Leader {
     operator: operator::Operator,
     overrule: overrule::Overrule,
     marks: marks::Marks,
-    publisher: publish::Publisher,
+    subscribers: subscribers::Subscribers,
+    transfers: transfers::Transfers,
     errands: errands::Errands,
     stalls: stalls::Stalls,
     steps: steps::Steps,
@@ -185,7 +186,8 @@ impl Leader {
             operator: Default::default(),
             overrule: Default::default(),
             marks: Default::default(),
-            publisher: Default::default(),
+            subscribers: Default::default(),
+            transfers: Default::default(),
             errands: Default::default(),
             stalls: Default::default(),
             steps: Default::default(),
@@ -198,14 +200,16 @@ impl Leader {
     }
 
     /// See [`World::now`].
-    pub fn clock(&mut self, real_now: Time) -> Time {
+    pub fn clock(&mut self, real_now: Time, is_listening: bool) -> Time {
         let (last_look, now) = self.clock;
-        self.clock = (real_now, now + (real_now - last_look).min(MAX_STEP));
+        // It never quite stops, since its readings also tell an answer from one to an earlier question.
+        let most = if is_listening { MAX_STEP } else { Duration::from_nanos(1) };
+        self.clock = (real_now, now + (real_now - last_look).min(most));
         self.clock.1
     }
 
     pub fn subscribers(&self) -> impl Iterator<Item = Peer> {
-        self.publisher.subscribers()
+        self.subscribers.all()
     }
 
     pub fn handle_message(&mut self, world: &mut World, from: Peer, message: Message) {
@@ -217,9 +221,7 @@ impl Leader {
         match (from, message) {
             _ if self.evidence.outdated_by().is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost, .. })) => {
-                let epoch = self.publisher.subscribe(world.real_now, from, have, lost);
-                let leading = MapMessage::Leading { term: self.term, epoch };
-                world.outbox.push_back((from, Message::Map(leading)));
+                self.subscribers.admit(world, from, have, lost);
             }
             (
                 _,
@@ -372,7 +374,7 @@ impl Leader {
     }
 
     pub fn handle_disconnect(&mut self, world: &mut World, peer: Peer) {
-        self.publisher.unsubscribe(peer);
+        self.subscribers.remove(peer);
         if let Peer::Node(node) = peer {
             self.liveness.handle_disconnect(world, node);
         }
@@ -416,7 +418,7 @@ impl Leader {
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.gateways.serve(world, gateway, request);
                 }
-                Deferred::Transfers(sent) => self.publisher.transfers.confirm(sent),
+                Deferred::Transfers(sent) => self.transfers.confirm(sent),
                 Deferred::Admin(from, key, request) => {
                     self.operator.accept(world, from, key, request);
                     self.has_news = true;
@@ -425,8 +427,7 @@ impl Leader {
         }
     }
 
-    pub fn handle_delta(&mut self, delta: &Delta, audience: &Audience) {
-        self.publisher.announce(delta.epoch, audience);
+    pub fn handle_delta(&mut self, delta: &Delta) {
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.errands.counts;
             let rest = REST_FOR_EACH_UNSETTLED * (counts.total - counts.clean);
@@ -441,7 +442,10 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.barrier.tick();
-        if let Some(sent) = self.publisher.tick(world.real_now) {
+        // A round would overtake the bytes that are still waiting in a front.
+        if world.fronts.were_prompt
+            && let Some(sent) = self.transfers.tick(world.real_now)
+        {
             self.barrier.defer_reserved(Deferred::Transfers(sent));
         }
         self.lag.ping(world);
@@ -476,7 +480,7 @@ impl Leader {
     }
 
     pub fn has_work(&self, is_idle: bool) -> bool {
-        self.publisher.has_work() || self.barrier.can_begin() || is_idle && self.has_news
+        self.transfers.has_work() || self.barrier.can_begin() || is_idle && self.has_news
     }
 
     /// Whether it has found its state outdated, and so answers no node.
@@ -499,12 +503,12 @@ impl Leader {
             return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);
-        self.boots.welcome(world, &mut self.liveness, &mut self.publisher.transfers);
+        self.boots.welcome(world, &mut self.liveness, &mut self.transfers);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
         }
         self.marks.decide(world, &mut commands);
-        self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
+        self.groups.promote(world.now, self.subscribers.all().len(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands, world.outbox);
         self.gateways.decide(world, &self.boots, &mut commands);
         if world.now >= self.next_sweep {
@@ -522,7 +526,7 @@ impl Leader {
         self.acceptances.advance(world);
         self.overrule.decide(world.state, &mut commands);
         self.steps
-            .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
+            .hold_back(world.now, world.state, &mut commands, |it| self.subscribers.has_map(it));
         self.lag_roll_call.hold_back(world, &mut commands, |it| self.health.warned_of(it));
         for command in commands.extract_if(.., |it| matches!(it, Command::Leave(..))) {
             if let Command::Leave(node, leave) = command {
@@ -554,9 +558,7 @@ impl Leader {
     }
 
     pub fn publish(&mut self, world: &mut World) {
-        let stock =
-            publish::Stock { now: world.real_now, ring: world.history, map: &world.state.map };
-        self.publisher.publish(stock, world.outbox);
+        self.transfers.serve(world);
     }
 
     fn log_events(&mut self, state: &State) {

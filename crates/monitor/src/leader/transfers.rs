@@ -7,23 +7,27 @@
 //! once it is back they are out of Raft's way. No receiver is waited for, since a slow one says nothing
 //! about the link.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{Epoch, Peer, Time};
-use ballast_wire::{LARGE_NEWS, Packed};
 
-use super::publish::Stock;
+use super::World;
 use crate::consensus::TICK;
+use crate::front::Notice;
+use crate::front::publish::{BUDGET, Pack};
 
 /// A fifth of a link of 10 Gbit/s.
 const BYTES_IN_MILLISECOND: u64 = 250_000;
 /// One batch makes up for no more time than this. A link of 1 Gbit/s takes 200 ms over it, which is half
-/// of the silence that leads to an election.
+/// of the longest silence that followers put up with.
 const MAX_GAP: Duration = Duration::from_millis(100);
 /// So many may be ahead of a heartbeat. A round takes two turns, however quick the link is.
 const UNCONFIRMED_BATCHES: u64 = 2;
+/// After a rest only so many bytes may, and that doubles with each round. On a slow link the followers
+/// then see heartbeats come ever later, and grow patient in time.
+const FIRST_WINDOW: u64 = 1 << 20;
 /// For how long the same bytes are sent to all who need them.
 const PACKED_FOR: Duration = Duration::from_secs(1);
 
@@ -31,22 +35,22 @@ const PACKED_FOR: Duration = Duration::from_secs(1);
 pub struct Transfers {
     nodes: VecDeque<Peer>,
     gateways: VecDeque<Peer>,
-    queued: BTreeSet<Peer>,
-    /// These three count bytes from the start of the term.
+    /// How far each has been sent the map.
+    queued: BTreeMap<Peer, Epoch>,
+    /// These five count bytes from the start of the term.
     sent: u64,
     limit: u64,
     confirmed: u64,
+    confirmed_at_tick: u64,
+    /// When a whole tick last passed with nothing under way.
+    rested: u64,
     /// What the last tick allowed, and when that was.
     batch: u64,
     last_tick: Option<Time>,
-    pack: Option<Pack>,
-}
-
-/// A whole map that has been encoded.
-pub struct Pack {
-    pub epoch: Epoch,
-    pub bytes: Packed,
-    made: Time,
+    /// With the time at which it came.
+    pack: Option<(Time, Pack)>,
+    /// Those who have had their turn, and wait for the planner to encode a whole map.
+    unpacked: Vec<Peer>,
 }
 
 fn batch_for(gap: Duration) -> u64 {
@@ -55,7 +59,7 @@ fn batch_for(gap: Duration) -> u64 {
 
 impl Default for Transfers {
     fn default() -> Self {
-        let (nodes, gateways, queued, pack) = Default::default();
+        let (nodes, gateways, queued, pack, unpacked) = Default::default();
         let (batch, last_tick) = (batch_for(TICK), None);
         Self {
             nodes,
@@ -64,9 +68,12 @@ impl Default for Transfers {
             sent: 0,
             limit: batch,
             confirmed: 0,
+            confirmed_at_tick: 0,
+            rested: 0,
             batch,
             last_tick,
             pack,
+            unpacked,
         }
     }
 }
@@ -74,7 +81,10 @@ impl Default for Transfers {
 impl Transfers {
     /// Returns how much has been sent, if some of it has yet to be [confirmed](Self::confirm).
     pub fn tick(&mut self, now: Time) -> Option<u64> {
-        self.pack.take_if(|pack| now - pack.made >= PACKED_FOR);
+        self.pack.take_if(|(came, _)| now - *came >= PACKED_FOR);
+        if std::mem::replace(&mut self.confirmed_at_tick, self.confirmed) == self.sent {
+            self.rested = self.sent;
+        }
         self.batch = batch_for(now - self.last_tick.replace(now).unwrap_or(now));
         self.limit = self.limit.min(self.sent) + self.batch;
         (self.confirmed < self.sent).then_some(self.sent)
@@ -86,38 +96,62 @@ impl Transfers {
     }
 
     pub fn has_room(&self) -> bool {
-        self.sent < self.limit.min(self.confirmed + UNCONFIRMED_BATCHES * self.batch)
+        let window = FIRST_WINDOW + (self.confirmed - self.rested);
+        self.sent < self.limit.min(self.confirmed + window.min(UNCONFIRMED_BATCHES * self.batch))
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
         self.sent += bytes as u64;
     }
 
-    pub fn enqueue(&mut self, peer: Peer) {
-        if self.queued.insert(peer) {
-            let is_node = matches!(peer, Peer::Node(_));
-            if is_node { &mut self.nodes } else { &mut self.gateways }.push_back(peer);
+    pub fn enqueue(&mut self, peer: Peer, sent: Epoch) {
+        if self.queued.insert(peer, sent).is_none() {
+            self.line_of(peer).push_back(peer);
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_room() && self.is_wanted()
+    }
+
+    fn is_wanted(&self) -> bool {
+        !self.nodes.is_empty() || !self.gateways.is_empty()
+    }
+
+    pub fn wants_pack(&self) -> bool {
+        !self.unpacked.is_empty()
+    }
+
+    pub fn handle_pack(&mut self, now: Time, pack: Pack) {
+        self.pack = Some((now, pack));
+        while let Some(peer) = self.unpacked.pop() {
+            self.line_of(peer).push_front(peer);
         }
     }
 
     /// A gateway that waits holds up its own tenants, and a node those of every gateway.
-    pub fn first(&self) -> Option<Peer> {
-        self.nodes.front().or(self.gateways.front()).copied()
-    }
-
-    pub fn end_turn(&mut self) {
-        if let Some(peer) = self.nodes.pop_front().or_else(|| self.gateways.pop_front()) {
+    pub fn serve(&mut self, world: &mut World) {
+        // An earlier map will do for as long as the steps since are kept.
+        self.pack.take_if(|(_, pack)| world.history.size_after(pack.epoch).is_none());
+        while self.has_room()
+            && let Some(peer) = self.nodes.pop_front().or_else(|| self.gateways.pop_front())
+        {
+            let (size, whole) = match (world.history.size_after(self.queued[&peer]), &self.pack) {
+                (Some(size), _) => (size.min(BUDGET), None),
+                (None, Some((_, pack))) => (pack.bytes.size(), Some(pack.clone())),
+                (None, None) => {
+                    self.unpacked.push(peer);
+                    continue;
+                }
+            };
             self.queued.remove(&peer);
+            self.note_sent(size);
+            world.fronts.tell(peer, Notice::Room(peer, whole));
         }
     }
 
-    /// An earlier map will do for as long as the steps since are kept.
-    pub fn pack_whole(&mut self, Stock { now, ring, map }: Stock) -> &Pack {
-        self.pack.take_if(|pack| ring.size_after(pack.epoch).is_none());
-        self.pack.get_or_insert_with(|| {
-            let bytes = Packed::of(map, &ring.latest(Epoch(0), LARGE_NEWS));
-            Pack { epoch: map.epoch, bytes, made: now }
-        })
+    fn line_of(&mut self, peer: Peer) -> &mut VecDeque<Peer> {
+        if let Peer::Node(_) = peer { &mut self.nodes } else { &mut self.gateways }
     }
 }
 
@@ -127,11 +161,11 @@ mod tests {
 
     const MAP: usize = 1_000_000;
 
-    /// How many maps go in a second of such turns. A round that begins in one is answered in the next.
-    fn maps_in_a_second(turn_ms: u64, is_answered: bool) -> usize {
+    /// How many maps go in so many `seconds` of such turns. A round that begins in one is answered in the next.
+    fn maps_in(seconds: u64, turn_ms: u64, is_answered: bool) -> usize {
         let (mut transfers, mut round, mut maps) = (Transfers::default(), None, 0);
         transfers.tick(Time(0));
-        for turn in 1..=1000 / turn_ms {
+        for turn in 1..=1000 * seconds / turn_ms {
             transfers.confirm(round.filter(|_| is_answered).unwrap_or(0));
             round = transfers.tick(Time(0) + Duration::from_millis(turn * turn_ms));
             while transfers.has_room() {
@@ -144,11 +178,12 @@ mod tests {
 
     #[test]
     fn a_leader_with_long_turns_sends_as_many_maps_in_a_second_as_an_idle_one() {
-        assert_eq!([maps_in_a_second(25, true), maps_in_a_second(100, true)], [250, 250]);
+        let in_the_next = |turn_ms| maps_in(2, turn_ms, true) - maps_in(1, turn_ms, true);
+        assert_eq!([25, 100].map(in_the_next), [250, 250]);
     }
 
     #[test]
     fn maps_stop_while_the_quorum_does_not_answer() {
-        assert_eq!(maps_in_a_second(25, false), 13);
+        assert_eq!(maps_in(1, 25, false), 2);
     }
 }

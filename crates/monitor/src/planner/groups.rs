@@ -130,6 +130,11 @@ impl Groups {
             counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
         }
+        // Whoever waits for the data to have moved must not stop before it has begun.
+        if state.placement_owed().is_some() {
+            (counts.clean, counts.moving) =
+                (counts.clean.min(counts.total - 1), counts.moving.max(1));
+        }
         counts
     }
 }

@@ -7,6 +7,7 @@
 mod activity;
 mod groups;
 mod growth;
+mod homes;
 mod progress;
 mod queries;
 mod quotas;
@@ -17,10 +18,11 @@ use std::collections::BTreeMap;
 
 use ballast_map::{GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
 use ballast_wire::control::{FlattenObstacle, Heartbeat, ToNode};
-use ballast_wire::{Message, Outbox, Traffic};
+use ballast_wire::{Message, Outbox, Packed, Steps, Traffic};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::admin::{Answer, DiskFigures, GroupCounts, Key, MonitorStatus, Query, StaleGuest};
+use crate::front::publish::Pack;
 use crate::reports::Heard;
 use crate::state::{Command, NodeCommand, State};
 
@@ -59,6 +61,8 @@ pub struct Brief {
     pub may_propose: bool,
     /// Each with the keys that it was asked under.
     pub questions: Vec<(Query, Vec<Key>)>,
+    /// The latest steps, if the whole map is to be encoded with them.
+    pub to_pack: Option<Steps>,
     /// With every [survey](is_survey), and otherwise once a second.
     pub remarks: Option<Remarks>,
 }
@@ -84,6 +88,7 @@ pub struct Findings {
     pub outbox: Outbox,
     pub commands: Vec<Command>,
     pub answers: Vec<(Key, Query, Answer)>,
+    pub pack: Option<Pack>,
     pub counts: GroupCounts,
     /// How many groups were peering, and when.
     pub peering: (Time, u32),
@@ -99,6 +104,7 @@ pub struct Planner {
     remarks: Remarks,
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
+    homes: homes::Homes,
     progress: progress::Progress,
     quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
@@ -121,7 +127,11 @@ impl Planner {
             answers.extend(keys.into_iter().zip(copies).map(|(key, it)| (key, query.clone(), it)));
         }
         let (counts, peering) = (self.progress.counts(), self.progress.peering());
-        Findings { outbox, commands, answers, counts, peering }
+        // The copy is now and then an entry ahead, and the sequencer then asks again.
+        let (map, epoch) = (&state.map, state.map.epoch);
+        let steps = brief.to_pack.filter(|steps| steps.epoch() == epoch);
+        let pack = steps.map(|steps| Pack { epoch, bytes: Packed::of(map, &steps) });
+        Findings { outbox, commands, answers, pack, counts, peering }
     }
 
     fn hear(&mut self, world: &mut World, brief: &mut Brief) {
@@ -146,7 +156,11 @@ impl Planner {
     }
 
     fn decide(&mut self, world: &World, last_boot: Time, commands: &mut Vec<Command>) {
-        self.rebuild.decide(world, commands);
+        match self.homes.decide(world.state) {
+            Some(placement) => commands.push(placement),
+            // It counts the rebuilds under way by their new homes.
+            None => self.rebuild.decide(world, commands),
+        }
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
     }

@@ -78,6 +78,7 @@ pub enum Command {
     },
     /// It is only recorded.
     StaleGuest(StaleGuest),
+    Place(super::Placement),
 }
 
 /// About snapshots and clones.

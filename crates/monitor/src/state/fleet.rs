@@ -49,6 +49,7 @@ impl KeptFleet {
             | Command::LongLag(_)
             | Command::Group(..)
             | Command::Deposit(_)
+            | Command::Place(_)
             | Command::BootGateway { .. }
             | Command::Gateway(..)
             | Command::Doors(..)

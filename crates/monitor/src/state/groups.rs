@@ -25,7 +25,7 @@ impl State {
         if self.step.homes_outdated || !self.step.booted.is_empty() {
             self.unite_machines();
         }
-        let homes = self.step.homes_outdated.then(|| self.place_homes());
+        let homes = self.take_homes();
         let mut commands = Commands::new();
         for (id, interval, command) in std::mem::take(&mut self.step.groups) {
             if self.map.group(id).is_some_and(|group| group.interval == interval) {
@@ -33,27 +33,26 @@ impl State {
             }
         }
         let mut ids = Vec::from_iter(commands.keys().copied());
-        if !self.step.nodes.is_empty() || homes.is_some() {
+        if !self.step.nodes.is_empty() || self.step.homes_outdated {
             ids.extend(self.restless_groups());
         }
         let nodes = self.step.nodes.iter().chain(&self.step.long_lags);
         ids.extend(nodes.flat_map(|node| self.groups_of(*node)));
-        let placed = self.map.all_groups().zip(homes.iter().flatten());
-        ids.extend(placed.filter(|((_, group), home)| group.home != **home).map(|((id, _), _)| id));
-        self.plan_each(ids, homes.as_deref(), commands);
+        ids.extend(homes.keys());
+        self.plan_each(ids, homes, commands);
     }
 
     /// Plans the groups that are not plain, of each node whose leave has been opened or closed.
     pub(super) fn plan_for_leaves(&mut self) {
         let ids = self.step.lag_changed.iter().flat_map(|node| self.groups_of(*node));
         let ids = ids.filter(|id| !self.map.groups[id.0 as usize].is_plain()).collect();
-        self.plan_each(ids, None, Commands::new());
+        self.plan_each(ids, BTreeMap::new(), Commands::new());
     }
 
     fn plan_each(
         &mut self,
         mut ids: Vec<GroupId>,
-        homes: Option<&[Members]>,
+        mut homes: BTreeMap<GroupId, Members>,
         mut commands: Commands,
     ) {
         if ids.is_empty() {
@@ -63,7 +62,7 @@ impl State {
         ids.dedup();
         let mut fleet = self.take_fleet();
         for id in ids {
-            let home = homes.map(|homes| homes[id.0 as usize].clone());
+            let home = homes.remove(&id);
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], 1);
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], -1);

@@ -149,16 +149,17 @@ impl State {
         (self.step.homes_outdated, self.step.has_shrunk) = (true, true);
     }
 
-    /// Every group's home. They stay as they are while there are too few failure domains.
-    pub(super) fn place_homes(&mut self) -> Vec<Members> {
+    /// The groups that should have new homes. None has while there are too few failure domains.
+    pub fn moves(&self) -> Vec<(GroupId, Members)> {
         let mut claims = Vec::new();
-        for (&id, node) in self.nodes.iter_mut().filter(|(_, node)| node.takes_data()) {
-            claims.extend(node.vacated.drain(..).map(|group| (group, id)));
+        for (&id, node) in self.nodes.iter().filter(|(_, node)| node.takes_data()) {
+            claims.extend(node.vacated.iter().map(|group| (*group, id)));
         }
         let mut homes: Vec<_> = self.map.groups.iter().map(|group| group.home.clone()).collect();
         if !homes.is_empty() {
             placement::place(&mut homes, &self.sites(), &claims).ok();
         }
-        homes
+        let all = self.map.all_groups().zip(homes);
+        all.filter(|((_, old), home)| old.home != *home).map(|((id, _), home)| (id, home)).collect()
     }
 }

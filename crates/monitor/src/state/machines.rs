@@ -68,13 +68,15 @@ impl State {
         if !has_moved && gained.is_empty() {
             return;
         }
-        let is_holder = |id: &NodeId| {
-            let mut addresses = self.addresses_of(*id).peekable();
-            addresses.peek().is_some_and(|its_own| gained.contains(&its_own))
-                || has_moved && addresses.any(|it| it == listens)
-        };
-        let others = self.map.nodes.keys().copied().filter(|id| *id != newcomer);
-        let holders: Vec<_> = others.filter(is_holder).collect();
+        // Both list the same nodes in the same order, but for the newcomer.
+        let records = self.nodes.iter().filter(|(id, _)| **id != newcomer);
+        let others = records.zip(self.map.nodes.iter().filter(|(id, _)| **id != newcomer));
+        let holders = others.filter(|((_, Node { whereabouts, .. }), (_, info))| {
+            let its_own = info.address.ip();
+            let has_address = || its_own == listens || whereabouts.addresses.contains(&listens);
+            !whereabouts.has_yielded && (gained.contains(&&its_own) || has_moved && has_address())
+        });
+        let holders: Vec<_> = holders.map(|((id, _), _)| *id).collect();
         if !holders.iter().any(|id| self.map.is_alive(*id)) {
             holders.into_iter().for_each(|id| self.node_mut(id).whereabouts.has_yielded = true);
         }

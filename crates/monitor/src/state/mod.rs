@@ -31,6 +31,7 @@ mod numbered;
 mod nvme_hosts;
 mod orders;
 mod passes;
+mod placing;
 mod plain;
 mod plan;
 mod recall;
@@ -79,6 +80,7 @@ pub use convert::by_name;
 pub use convert::convert;
 pub use doors::DoorCommand;
 pub use nodes::{Node, Presence};
+pub use placing::Placement;
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
 
@@ -117,6 +119,8 @@ pub struct State {
     pub stamps: stamps::Stamps,
     /// The percentage of each disk that the homes need for second copies.
     reserve_needed: u8,
+    #[serde(default)]
+    placing: placing::Placing,
     /// How many entries have been applied.
     entries: u64,
     pub answers: answers::Answers,
@@ -183,6 +187,8 @@ struct Step {
     booted: BTreeMap<NodeId, Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
+    /// Those that the planner has proposed.
+    homes: BTreeMap<GroupId, ballast_map::Members>,
     /// A node has begun to be drained or rebuilt.
     has_shrunk: bool,
     cuts_changed: bool,
@@ -264,6 +270,7 @@ impl State {
                 self.outdated_by = by;
                 self.stops.extend(by.map(|_| self.step.unix_ms));
             }
+            Command::Place(placement) => self.take_placement(placement),
             Command::Found => self.found(),
             Command::Split { groups } => self.split(groups),
             Command::BootGateway { gateway, nonce, name, version, machine_boot } => {

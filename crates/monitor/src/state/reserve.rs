@@ -66,11 +66,16 @@ impl State {
         self.reserve_needed().min(MAX_RESERVE)
     }
 
+    /// What the present homes need. It takes a look at every group.
+    pub fn reserve_for_homes(&self) -> u8 {
+        needed(&self.map.groups, &self.loads())
+    }
+
     /// A new shape must not fill the cluster at a stroke, least of all when a node is added to a full one.
     pub(super) fn review_reserve(&mut self) {
         let is_founded = self.step.changes.iter().any(|it| matches!(it, Change::Found(_)));
-        if is_founded || self.step.homes_outdated {
-            self.reserve_needed = needed(&self.map.groups, &self.loads());
+        if is_founded || self.is_placed_at_once() {
+            self.reserve_needed = self.reserve_for_homes();
         }
         let (wanted, kept) = (self.reserve_wanted(), self.map.settings.reserve_percent);
         let percent = if self.step.has_shrunk {

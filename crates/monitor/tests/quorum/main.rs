@@ -10,6 +10,7 @@ mod leases;
 mod old_disks;
 mod orders;
 mod restores;
+mod threads;
 
 use std::time::Duration;
 

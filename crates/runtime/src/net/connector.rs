@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -53,6 +54,30 @@ enum Order {
     Stop,
 }
 
+/// Which of a process's reactors has each peer's links. Every connector of the process has a copy.
+#[derive(Clone)]
+pub struct Switch {
+    reactors: Vec<Sender<Outcome>>,
+    /// Each attempt holds a copy, and so they are counted.
+    attempts: Arc<()>,
+}
+
+impl Switch {
+    /// The first reactor has the monitors. Any others are fronts, which share out everyone else.
+    pub fn new(reactors: Vec<Sender<Outcome>>) -> Self {
+        Self { reactors, attempts: Arc::default() }
+    }
+
+    fn send(&self, peer: Peer, outcome: Outcome) {
+        let front = peer.front(self.reactors.len() - 1);
+        _ = self.reactors[front.map_or(0, |front| front + 1)].send(outcome);
+    }
+
+    fn is_full(&self) -> bool {
+        Arc::strong_count(&self.attempts) > MAX_ATTEMPTS
+    }
+}
+
 /// The reactor's end.
 pub struct Connector {
     orders: Sender<Order>,
@@ -64,7 +89,8 @@ impl Connector {
     pub fn spawn(
         config: ReactorConfig,
         mut listener: Option<TcpListener>,
-        reactor: &Waker,
+        switch: Switch,
+        outcomes: Mailbox<Outcome>,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         if let Some(listener) = &mut listener {
@@ -72,7 +98,6 @@ impl Connector {
         }
         let waker = Waker::new(poll.registry(), WAKER)?;
         let (orders, inbox) = waker.mailbox();
-        let (outbox, outcomes) = reactor.mailbox();
         let attempts = Slab::new();
         let worker = Worker {
             config,
@@ -80,7 +105,7 @@ impl Connector {
             listener,
             waker,
             inbox,
-            outbox,
+            switch,
             attempts,
             accept_at: None,
             warned: None,
@@ -119,6 +144,7 @@ struct Attempt {
     stage: Stage,
     began: Instant,
     give_up_at: Instant,
+    _count: Arc<()>,
 }
 
 enum Stage {
@@ -142,7 +168,7 @@ struct Worker {
     listener: Option<TcpListener>,
     waker: Waker,
     inbox: Mailbox<Order>,
-    outbox: Sender<Outcome>,
+    switch: Switch,
     attempts: Slab<Attempt>,
     accept_at: Option<Instant>,
     warned: Option<Instant>,
@@ -192,6 +218,7 @@ impl Worker {
             stage,
             began: now,
             give_up_at,
+            _count: self.switch.attempts.clone(),
         });
     }
 
@@ -206,7 +233,7 @@ impl Worker {
     fn accept_all(&mut self, now: Instant) {
         while let Some(listener) = &self.listener {
             let accepted = match listener.accept() {
-                Ok(_) if self.attempts.len() >= MAX_ATTEMPTS => continue,
+                Ok(_) if self.switch.is_full() => continue,
                 Ok((stream, address)) => self.admit(now, stream, address),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -236,6 +263,7 @@ impl Worker {
             stage,
             began: now,
             give_up_at: now + GIVE_UP,
+            _count: self.switch.attempts.clone(),
         });
         Ok(())
     }
@@ -261,7 +289,7 @@ impl Worker {
             Outcome::Rejected
         };
         if let Some(peer) = wanted {
-            _ = self.outbox.send(outcome(peer));
+            self.switch.send(peer, outcome(peer));
         }
     }
 
@@ -294,7 +322,7 @@ impl Worker {
         {
             self.poll.registry().deregister(&mut handshake.stream)?;
             let link = handshake.into_link(greeting);
-            _ = self.outbox.send(Outcome::Linked(Box::new(link)));
+            self.switch.send(link.peer, Outcome::Linked(Box::new(link)));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 //! too, and goes on trying, since it may be reinstated.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 
 use ballast_map::{Format, Peer, UnknownFormat};
 use mio::net::TcpStream;
@@ -191,6 +192,16 @@ impl Handshake {
         }
         Ok(())
     }
+}
+
+/// Makes a link on this thread, for a tool that plays more members than it could have reactors.
+pub fn dial_and_wait(keyring: &Keyring, peer: Peer, address: SocketAddr) -> io::Result<Link> {
+    let stream = TcpStream::from_std(std::net::TcpStream::connect(address)?);
+    super::socket::tune(&stream)?;
+    let mut handshake = Handshake::dial(stream, keyring, 0, peer).map_err(io::Error::other)?;
+    let greeting = handshake.advance(keyring).map_err(io::Error::other)?;
+    socket2::SockRef::from(&handshake.stream).set_nonblocking(true)?;
+    Ok(handshake.into_link(greeting.ok_or(ErrorKind::TimedOut)?))
 }
 
 fn member(identity: &Identity, lane: u8) -> Result<Peer, HandshakeError> {

@@ -35,10 +35,12 @@ pub enum Direction {
     Accepted,
 }
 
+/// TLS over TCP, which carries frames.
 pub struct Link {
-    pub peer: Peer,
-    pub identity: Identity,
-    pub direction: Direction,
+    pub(super) peer: Peer,
+    pub(super) identity: Identity,
+    pub(super) direction: Direction,
+    /// It never blocks.
     pub stream: TcpStream,
     tls: Box<Connection>,
     assembler: Assembler,
@@ -47,7 +49,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(
+    pub(super) fn new(
         peer: Peer,
         identity: Identity,
         direction: Direction,

@@ -10,6 +10,8 @@ mod links;
 pub mod socket;
 mod udp;
 
-pub use connector::Connector;
+pub use connector::{Connector, Switch};
+pub use handshake::dial_and_wait;
+pub use link::Link;
 pub use links::{LinkInput, Links};
 pub use udp::{Input, Udp};

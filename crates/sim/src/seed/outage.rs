@@ -2,6 +2,7 @@
 
 use ballast_cast::Cast;
 use ballast_map::{MonitorId, NodeId, Peer};
+use ballast_monitor::{Monitor, Thread};
 
 use super::nemesis::{DELICATE, busy_members};
 use crate::world::{Cluster, Conditions, Cpu, Cut, Dice, DiskFault, Latency, Port, Route};
@@ -47,6 +48,8 @@ pub(super) enum Outage {
     /// The leader's, half the time.
     SlowMonitorDisk,
     WriteErrors,
+    /// One of the leader's threads falls behind the others.
+    BusyThread,
 }
 
 pub(super) enum Remedy {
@@ -68,7 +71,7 @@ pub(super) enum Remedy {
 }
 
 impl Outage {
-    pub const ALL: [(Self, u64); 24] = [
+    pub const ALL: [(Self, u64); 25] = [
         (Self::Kill, 8),
         (Self::PowerOff, 6),
         (Self::Pause, 6),
@@ -93,6 +96,7 @@ impl Outage {
         (Self::SlowDisk, 4),
         (Self::SlowMonitorDisk, 3),
         (Self::WriteErrors, 1),
+        (Self::BusyThread, 6),
     ];
 
     pub fn inflict(
@@ -194,6 +198,13 @@ impl Outage {
                 let monitor = leader.or_else(|| dice.pick_from(cluster.monitors()))?;
                 cluster.afflict_monitor(monitor, Some(slowness(dice)));
                 Some(Remedy::CureMonitor(monitor))
+            }
+            Self::BusyThread => {
+                let front = Thread::Front(dice.below(Monitor::FRONTS));
+                let thread = dice.pick(&[Thread::Sequencer, Thread::Planner, front, front]);
+                let time = dice.any_scale(millis(1), seconds(4));
+                cluster.hold_thread(cluster.leader()?, thread, time);
+                None
             }
             Self::WriteErrors => {
                 let writes = dice.pick(&[0.02, 0.3, 1.0]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ballast_map::{Map, MonitorId, NodeId, Time};
 use ballast_monitor::admin::{Answer, Key, MonitorState, Request};
-use ballast_monitor::{Config, Save, Stored};
+use ballast_monitor::{Config, Save, Stored, Thread};
 use ballast_wire::{Machine, Marker};
 
 use super::Program;
@@ -50,10 +50,15 @@ impl Monitor {
     /// Runs the next long job, if there is one.
     pub fn run_job(&mut self, now: Time) {
         match self {
-            Self::This(it) => {
-                it.poll_job(now).into_iter().for_each(|job| it.handle_finished(now, job.run()))
-            }
+            Self::This(it) => it.run_job(now),
             Self::Previous(it) => it.run_job(now),
+        }
+    }
+
+    /// The previous release's threads are never held.
+    pub fn hold(&mut self, thread: Thread, until: Time) {
+        if let Self::This(it) = self {
+            it.hold(thread, until);
         }
     }
 

@@ -4,7 +4,7 @@ use ballast_cast::Cast;
 use ballast_gateway::Gateway;
 use ballast_map::{MonitorId, NodeId, Peer, Time};
 use ballast_monitor::admin::{Key, Request};
-use ballast_monitor::{Save, Stored};
+use ballast_monitor::{Save, Stored, Thread};
 use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
@@ -77,6 +77,7 @@ pub(super) enum Input {
     Saved,
     Admin(Key, Request),
     Lag(NodeId, bool),
+    Hold(Thread, std::time::Duration),
     Leave,
     StopCleanly,
 }
@@ -173,6 +174,9 @@ impl Role {
             }
             (Self::Monitor { machine, .. }, Input::Lag(node, is_lagging)) => {
                 machine.as_mut()?.order_lag(node, is_lagging);
+            }
+            (Self::Monitor { machine, .. }, Input::Hold(thread, time)) => {
+                machine.as_mut()?.hold(thread, now + time);
             }
             _ => unreachable!("each input goes to a role that takes it"),
         }
@@ -296,6 +300,12 @@ impl Cluster {
         if let Some(life) = health.hung.take() {
             self.agenda.add(now, Due::Saved { monitor, life });
         }
+    }
+
+    /// Has one of a monitor's threads do nothing for so long, while the others go on.
+    pub fn hold_thread(&mut self, monitor: MonitorId, thread: Thread, time: std::time::Duration) {
+        self.note(format_args!("hold {thread:?} of monitor {monitor} for {time:?}"));
+        self.give(monitor, Input::Hold(thread, time));
     }
 
     fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {

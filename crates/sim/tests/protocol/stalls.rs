@@ -179,6 +179,12 @@ fn a_copy_that_takes_long_is_not_given_up() {
 /// Nodes 0 and 1 die once only one other has used under `segments` of its 1,024. Returns the first chunk
 /// that is unwritten, too.
 fn filled_and_two_dead(nodes: u32, segments: u32, reserve: Setting) -> (Cluster, Connection, u64) {
+    let (mut cluster, guest, written) = filled(nodes, segments, reserve);
+    [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    (cluster, guest, written)
+}
+
+fn filled(nodes: u32, segments: u32, reserve: Setting) -> (Cluster, Connection, u64) {
     let store = ballast_store::Config::tiny();
     let disk_bytes = store.disk_bytes_for(1024);
     let spec = Spec { nodes, max_copies_per_node: 128, disk_bytes, store, ..Spec::default() };
@@ -193,7 +199,6 @@ fn filled_and_two_dead(nodes: u32, segments: u32, reserve: Setting) -> (Cluster,
         written += 1;
     }
     cluster.run_for(seconds(3));
-    [0, 1].into_iter().for_each(|node| cluster.kill(NodeId(node)));
     (cluster, guest, written)
 }
 
@@ -208,7 +213,14 @@ fn a_substitute_that_has_no_room_makes_way_for_another() {
 
 /// How many groups take no writes in the end, if the others are sent `new_chunks` so long `after` two nodes die.
 fn stalled_beside(new_chunks: u64, after: Duration, reserve: Setting) -> u32 {
-    let (mut cluster, guest, written) = filled_and_two_dead(7, 820, reserve);
+    after_writes(filled_and_two_dead(7, 820, reserve), new_chunks, after).groups.stalled
+}
+
+fn after_writes(
+    (mut cluster, guest, written): (Cluster, Connection, u64),
+    new_chunks: u64,
+    after: Duration,
+) -> ballast_monitor::admin::Status {
     // Copying takes seconds, as it does with groups of a real size.
     for node in cluster.nodes().skip(2).collect::<Vec<_>>() {
         cluster.afflict(node, Some(DiskFault::SlowReads(millis(100))));
@@ -221,7 +233,22 @@ fn stalled_beside(new_chunks: u64, after: Duration, reserve: Setting) -> u32 {
         }
     }
     cluster.run_for(seconds(60));
-    cluster.status().expect("there is a quorum").groups.stalled
+    cluster.status().expect("there is a quorum")
+}
+
+/// Which substitutes fill up depends on how many writes come before the verdict.
+#[test]
+fn a_group_that_nobody_writes_to_leaves_a_full_substitute_for_one_with_room() {
+    for later in [0, 26, 78, 117, 130] {
+        let mut scene = filled(7, 820, Setting::KeepRoom(true));
+        scene.0.run_for(millis(later));
+        [0, 1].into_iter().for_each(|node| scene.0.kill(NodeId(node)));
+        let status = after_writes(scene, 1800, Duration::ZERO);
+        let roomy =
+            status.nodes[2..].iter().filter(|it| it.used_bytes < it.capacity_bytes / 100 * 96);
+        // One of them may be the group's survivor.
+        assert!(status.groups.stalled == 0 || roomy.count() < 2, "if they die {later} ms later");
+    }
 }
 
 #[test]

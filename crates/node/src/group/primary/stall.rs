@@ -66,7 +66,10 @@ impl Primary {
     pub(super) fn report_stall(&mut self, cx: &Context, replica: &Replica) {
         let log = replica.log(cx);
         let commit = log.commit.sequence;
-        let is_waiting = !self.is_active(cx, replica) || !log.tail.is_empty();
+        // A group on one copy needs its second whether or not a write is waiting.
+        let may_lack_room = cx.layout(replica.id).emergency
+            && self.learners.feeds.iter().any(|feed| cx.space.allowance_on(feed.node()) == 0);
+        let is_waiting = !self.is_active(cx, replica) || !log.tail.is_empty() || may_lack_room;
         self.stall.take_if(|stall| !is_waiting || stall.commit != commit);
         if !is_waiting {
             return;

@@ -14,8 +14,8 @@ use ballast_wire::{MapMessage, Message};
 use postcard::experimental::serialized_size;
 use rustc_hash::FxHashMap;
 
-use crate::leader::LIST_PAGE;
-
+/// How many volumes one answer lists.
+pub const LIST_PAGE: usize = 1000;
 /// How much a credential can save up. No message can cost more, so this also bounds their size.
 const MAX_SAVINGS: Duration = Duration::from_secs(2);
 const PER_BYTE: Duration = Duration::from_micros(1);
@@ -83,13 +83,15 @@ impl Kind {
 /// What each node and gateway has spent.
 #[derive(Default)]
 pub struct Shares {
+    /// How many the cluster has.
+    pub volumes: usize,
     /// When each account will have earned back all that it has spent.
     repaid_at: FxHashMap<(Credential, Kind), Time>,
 }
 
 impl Shares {
-    /// Charges for `message`, unless its sender cannot pay. The cluster has so many `volumes`.
-    pub fn admit(&mut self, now: Time, from: Peer, message: &Message, volumes: usize) -> bool {
+    /// Charges for `message`, unless its sender cannot pay.
+    pub fn admit(&mut self, now: Time, from: Peer, message: &Message) -> bool {
         let credential = match from {
             Peer::Monitor(_) => return true,
             Peer::Node(id) => Credential::Node(id),
@@ -97,7 +99,7 @@ impl Shares {
         };
         let kind = Kind::of(message);
         let repaid_at = self.repaid_at.entry((credential, kind)).or_default();
-        let due = now.max(*repaid_at) + kind.price() + surcharge(message, volumes);
+        let due = now.max(*repaid_at) + kind.price() + surcharge(message, self.volumes);
         let can_pay = due - now <= MAX_SAVINGS;
         if can_pay {
             *repaid_at = due;
@@ -142,7 +144,7 @@ mod tests {
             let back = Back { incarnation: Incarnation(1), seen: Epoch(1), except };
             let (mut shares, message) =
                 (Shares::default(), Message::FromNode(FromNode::Back(back)));
-            (0..1000).filter(|_| shares.admit(Time(0), NodeId(0).into(), &message, 0)).count()
+            (0..1000).filter(|_| shares.admit(Time(0), NodeId(0).into(), &message)).count()
         };
         assert!(admitted(0) == 1000 && admitted(130) < 20);
     }
