@@ -15,6 +15,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [markers](markers.md) | proving that a disk has not gone back | |
 | | [damage](damage.md) | what rot may cost | |
 | | [snapshots](snapshots.md) | snapshots as layers | |
+| | [snapshots-together](snapshots-together.md) | several volumes at one moment, with a pause that ends by itself | |
+| | [cheap-backups](cheap-backups.md) | identities in place of digests, and exports that follow the data | |
 | | [endless-waits](endless-waits.md) | waits that never ended | |
 | | [long-stalls](long-stalls.md) | stalls of a minute | |
 | **monitors** | [raft-library](raft-library.md) | Raft inside a state machine | |

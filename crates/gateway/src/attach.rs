@@ -200,6 +200,7 @@ impl Gateway {
         for slot in slots {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
+                self.layering.watch_pause(&mut self.lane, &mut self.in_flight, now, slot);
                 self.report_clients(now, incarnation, slot);
                 self.serve_clients(incarnation, slot);
                 if !self.lane.volumes[slot].is_deserted {
@@ -308,6 +309,8 @@ impl Gateway {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
             }
+            // If it detached, the monitors would take it to have kept the pause.
+            State::Attached(_) if volume.layers.pause.has_resumed() => return,
             State::Attached(grant) if volume.is_unused() && volume.doors.hides_a_source() => {
                 let request = DoorRequest::SourceLost(grant.volume);
                 self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);

@@ -6,18 +6,15 @@ use anyhow::Context;
 use aws_lc_rs::digest::{self, SHA256};
 use ballast_daemon::api::Client;
 use ballast_map::BLOCK_SIZE;
-use ballast_monitor::admin::{Extent, NO_SNAPSHOT, VolumeDetail};
+use ballast_monitor::admin::{Extent, NO_SNAPSHOT};
 use ballast_verify::nbd::{Command, Connection};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use super::{MAX_DATA, WINDOW, is_zeroes, pump};
 use crate::cli::SnapshotName;
 
-/// Where the snapshot may hold anything. A clone's parent may hold something anywhere.
-pub fn written(client: &Client, snapshot: &SnapshotName, size: u64) -> anyhow::Result<Vec<Extent>> {
-    if client.get::<VolumeDetail>(&["volumes", &snapshot.volume])?.parent.is_some() {
-        return Ok(vec![Extent { offset: 0, length: size }]);
-    }
+/// Where the snapshot, or any that it was cloned from, may hold anything.
+pub fn written(client: &Client, snapshot: &SnapshotName) -> anyhow::Result<Vec<Extent>> {
     snapshot.diff(client, &SnapshotName { name: NO_SNAPSHOT.into(), ..snapshot.clone() })
 }
 
@@ -56,7 +53,7 @@ pub fn digest(
     snapshot: &SnapshotName,
     mut connection: Connection<u64>,
 ) -> anyhow::Result<String> {
-    let extents = written(client, snapshot, connection.size())?;
+    let extents = written(client, snapshot)?;
     let mut digest = digest::Context::new(&SHA256);
     let outcome = read(&mut connection, extents, |start, data| {
         let blocks = (start..).step_by(BLOCK_SIZE).zip(data.chunks(BLOCK_SIZE));

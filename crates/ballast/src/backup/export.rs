@@ -3,11 +3,10 @@
 use std::io::Write;
 
 use anyhow::{Context, ensure};
-use ballast_daemon::api::Client;
-use ballast_monitor::admin::{Extent, SnapshotSummary};
 use indicatif::ProgressBar;
 
 use super::stream::Writer;
+use super::temporary::is_temporary;
 use super::{Change, Match, Section, contents, sift};
 use crate::cli::SnapshotName;
 use crate::route::Route;
@@ -26,18 +25,37 @@ pub fn export(
     // While it is open it cannot be deleted, so the extents are of the same snapshot.
     let mut connection = route.open(&snapshot.to_string())?;
     let (client, size) = (route.client, connection.size());
-    let (extents, base) = match from {
-        None => (contents::written(client, snapshot, size)?, None),
-        Some(from) if matching == Match::Name => (changed(client, snapshot, from, size)?, None),
+    // What an import makes of it must not be taken for something that was left behind.
+    let name = if is_temporary(&snapshot.name) {
+        format!("export-{:08x}", rand::random::<u32>())
+    } else {
+        snapshot.name.clone()
+    };
+    let (to, to_identity) = (Some(name), snapshot.summary(client)?.identity);
+    let mut section = Section { to, to_identity, size, ..Section::default() };
+    let extents = match from {
+        None => contents::written(client, snapshot)?,
         Some(from) => {
             // Opened first, for the same reason.
             let base = route.open(&from.to_string())?;
-            (changed(client, snapshot, from, size)?, Some(contents::digest(client, from, base)?))
+            let summary = from.summary(client)?;
+            let extents = snapshot.diff(client, from)?;
+            // A rollback can have left the base the larger of the two.
+            ensure!(
+                summary.size <= size,
+                "{snapshot} is smaller than {from}, and no import can shrink a volume. Export it whole, or \
+                 --from the snapshot that it was rolled back to, and roll the copy back to that one too"
+            );
+            if matching == Match::Contents
+                || matching == Match::Identity && summary.identity.is_none()
+            {
+                section.base = Some(contents::digest(client, from, base)?);
+            }
+            (section.from, section.from_identity) = (Some(from.name.clone()), summary.identity);
+            extents
         }
     };
     bar.set_length(extents.iter().map(|extent| extent.length).sum());
-    let to = Some(snapshot.name.clone());
-    let section = Section { from: from.map(|it| it.name.clone()), base, to, size };
     let mut writer = Writer::begin(output, &section).context(UNWRITABLE)?;
 
     let mut bytes = 0;
@@ -54,21 +72,4 @@ pub fn export(
         Ok(())
     })?;
     writer.finish().context(UNWRITABLE).map(|()| bytes)
-}
-
-/// Where the snapshot may differ from `from`, which a rollback can have left the larger of the two.
-fn changed(
-    client: &Client,
-    snapshot: &SnapshotName,
-    from: &SnapshotName,
-    size: u64,
-) -> anyhow::Result<Vec<Extent>> {
-    let extents = snapshot.diff(client, from)?;
-    let all: Vec<SnapshotSummary> = client.get(&["snapshots", &from.volume])?;
-    ensure!(
-        all.iter().all(|it| it.name != from.name || it.size <= size),
-        "{snapshot} is smaller than {from}, and no import can shrink a volume. Export it whole, or \
-         --from the snapshot that it was rolled back to, and roll the copy back to that one too"
-    );
-    Ok(extents)
 }

@@ -5,6 +5,8 @@
 use std::io::Read;
 
 use anyhow::{bail, ensure};
+use ballast_monitor::admin::{MAX_NAME, check_name};
+use crc_fast::{CrcAlgorithm, checksum};
 
 use super::container::Container;
 use super::{Change, MAX_DATA, Section, Source, expect_end, sift, take, take_array};
@@ -108,9 +110,24 @@ impl<R: Read> Rbd<R> {
     fn name(&mut self) -> anyhow::Result<Option<String>> {
         let length = u32::from_le_bytes(take_array(&mut self.input)?);
         ensure!(length <= MAX_DATA, DAMAGED);
-        let name = String::from_utf8(take(&mut self.input, length.try_into()?)?)?;
-        Ok(Some(name).filter(|name| !name.is_empty()))
+        let name = take(&mut self.input, length.try_into()?)?;
+        Ok((!name.is_empty()).then(|| our_name_for(&name)))
     }
+}
+
+/// Ceph allows names that we do not. Such a one always becomes the same name of ours, so a diff finds
+/// its base. A checksum keeps apart those that differ only in what was replaced.
+fn our_name_for(name: &[u8]) -> String {
+    let text = String::from_utf8_lossy(name);
+    if check_name(&text).is_ok() {
+        return text.into_owned();
+    }
+    let suffix = format!("-{:08x}", checksum(CrcAlgorithm::Crc32Iscsi, name));
+    let plain = text.chars().enumerate().map(|(at, letter)| {
+        let is_allowed = letter.is_ascii_alphanumeric() || at > 0 && matches!(letter, '.' | '-');
+        if is_allowed { letter } else { '_' }
+    });
+    plain.take(MAX_NAME - suffix.len()).chain(suffix.chars()).collect()
 }
 
 fn number(input: &mut impl Read) -> anyhow::Result<u64> {
@@ -159,5 +176,21 @@ impl<R: Read> Source for Rbd<R> {
         let (offset, length) = (self.write.0, self.write.1.min(MAX_DATA.into()));
         self.write = (offset.saturating_add(length), self.write.1 - length);
         Ok(Some(Change::Write { offset, data: take(&mut self.input, length.try_into()?)? }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn each_of_cephs_names_becomes_a_valid_one_of_its_own() {
+        let theirs: [&[u8]; 9] =
+            [b"a_b", b"a:b", b"a b", b"-", b".a", b"\xff", b"\xfe", &[b'a'; 200], &[b'a'; 201]];
+        let ours = theirs.map(our_name_for);
+        ours.iter().for_each(|name| check_name(name).unwrap());
+        assert_eq!((ours[0].as_str(), BTreeSet::from_iter(&ours).len()), ("a_b", theirs.len()));
     }
 }

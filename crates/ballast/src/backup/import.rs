@@ -13,14 +13,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::ClientError;
-use ballast_monitor::admin::{
-    Error, ImportStep, SnapshotOrder, SnapshotSummary, VolumeDetail, check_name,
-};
+use ballast_monitor::admin::{Error, ImportStep, SnapshotSummary, VolumeDetail, check_name};
 use ballast_verify::nbd::{Command, Connection};
 
 use super::container::{self, Container};
 use super::foreign::{DIFF_V1, DIFF_V2, IMAGE_V2, Raw, Rbd};
-use super::{Change, Match, Section, Source, WINDOW, contents, pump, stream};
+use super::{
+    Change, Match, Section, Source, WINDOW, contents, pump, stream, with_temporary_snapshot,
+};
 use crate::cli::{SnapshotName, patiently};
 use crate::route::Route;
 
@@ -62,8 +62,8 @@ pub fn import(
     matching: Match,
 ) -> anyhow::Result<Vec<String>> {
     let mut source = recognise(input, format)?;
-    let first = source.next_section()?.context("the stream holds nothing")?;
-    name.map_or(Ok(()), check_name)?;
+    let mut first = source.next_section()?.context("the stream holds nothing")?;
+    name.or(first.to.as_deref()).map_or(Ok(()), check_name)?;
     let mut import =
         Import { route, volume, token: rand::random(), connection: None, taken: Vec::new() };
     let beginning = match first.from.as_deref().map(|name| import.snapshot(name)) {
@@ -74,10 +74,14 @@ pub fn import(
         Some(from) => {
             let detail = import.wait_until_closed()?;
             let base = import.check_builds_on(&detail, &from, name.or(first.to.as_deref()))?;
-            if matching == Match::Contents {
-                import.check_digest(&from, first.base.as_deref())?;
+            let is_the_base = base.identity.is_some() && base.identity == first.from_identity;
+            match matching {
+                _ if is_the_base => {}
+                // The result may be a mixture, which must not pass for a copy.
+                Match::Name => first.to_identity = None,
+                Match::Identity | Match::Contents => import.check_digest(&from, &first)?,
             }
-            ImportStep::Begin { base, uses: detail.uses }
+            ImportStep::Begin { base: base.id, uses: detail.uses }
         }
     };
     import.order(&beginning)?;
@@ -144,13 +148,13 @@ impl Import<'_> {
         }
     }
 
-    /// The volume must read as `from` does, whose number is returned.
+    /// The volume must read as `from` does, which is returned.
     fn check_builds_on(
         &self,
         detail: &VolumeDetail,
         from: &SnapshotName,
         to: Option<&str>,
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<SnapshotSummary> {
         let (client, volume) = (self.route.client, self.volume);
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", volume])?;
         let find = |name: &str| all.iter().find(|snapshot| snapshot.name == name);
@@ -164,20 +168,23 @@ impl Import<'_> {
             !detail.shared,
             "{volume} is shared, and takes no increment. First run `ballast volume unshare {volume}`"
         );
-        let probe = self.snapshot(&format!("import-{:08x}", rand::random::<u32>()));
-        probe.order(client, &SnapshotOrder::Create)?;
-        let changes = probe.diff(client, from);
-        probe.order(client, &SnapshotOrder::Delete)?;
+        let changes = with_temporary_snapshot(client, volume, |now| now.diff(client, from));
         ensure!(
             changes?.is_empty() && detail.size == base.size,
             "{volume} has changed since {from}, on which the stream builds. To discard those \
              changes: `ballast snapshot rollback {from}`"
         );
-        Ok(base.id)
+        Ok(base.clone())
     }
 
-    fn check_digest(&self, from: &SnapshotName, base: Option<&str>) -> anyhow::Result<()> {
-        let base = base.with_context(|| {
+    fn check_digest(&self, from: &SnapshotName, section: &Section) -> anyhow::Result<()> {
+        ensure!(
+            section.base.is_some() || section.from_identity.is_none(),
+            "{from} is not known to be a copy of the snapshot of that name on which the stream builds. \
+             Nothing was changed. Import into the right volume. If both hold the same bytes, export \
+             the increment with --by-contents to have that checked, or pass --by-name"
+        );
+        let base = section.base.as_deref().with_context(|| {
             format!(
                 "the stream gives only the name of the snapshot on which it builds, so nothing shows \
                  that this is {from}. On another disk's snapshot it would make a mixture of the two. \
@@ -214,6 +221,9 @@ impl Import<'_> {
         let mut next = Some(first);
         while let Some(section) = next {
             self.apply(source, &section)?;
+            if let Some(identity) = section.to_identity {
+                self.order(&ImportStep::Identify(identity))?;
+            }
             next = source.next_section()?;
             ensure!(
                 next.as_ref().is_none_or(|next| next.from == section.to),

@@ -5,10 +5,13 @@
 
 mod container;
 mod contents;
+mod draft;
 mod export;
 mod foreign;
 mod import;
+mod interrupt;
 mod stream;
+mod temporary;
 
 use std::io::{self, Read};
 use std::time::Duration;
@@ -16,9 +19,12 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use ballast_verify::nbd::{Connection, Reply};
 pub use container::{Container, TAIL, check_tail};
+pub use draft::write_whole;
 pub use export::export;
 pub use import::{Format, import};
+pub use interrupt::{Interruptible, catch_signals};
 use serde::{Deserialize, Serialize};
+pub use temporary::with_temporary_snapshot;
 
 /// The most data in one change, and in one request.
 const MAX_DATA: u32 = 1 << 20;
@@ -28,7 +34,9 @@ const WINDOW: usize = 16;
 /// How an increment's base is told from other snapshots.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Match {
-    /// By its name and all that it holds, which has to be read.
+    /// By its identity, which costs nothing. Failing that, by its contents.
+    Identity,
+    /// By all that it holds too, which has to be read.
     Contents,
     /// By its name alone.
     Name,
@@ -42,8 +50,14 @@ struct Section {
     /// The [`contents::digest`] of that snapshot. Ceph's streams have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     base: Option<String>,
+    /// The identity of that snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    from_identity: Option<String>,
     /// The snapshot that it makes.
     to: Option<String>,
+    /// The identity of that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    to_identity: Option<String>,
     /// Of the volume, afterwards.
     size: u64,
 }
@@ -87,6 +101,7 @@ fn expect_end(input: &mut impl Read) -> anyhow::Result<()> {
 /// Sends what is queued, and hands over the answers that come within a moment.
 fn pump<T>(connection: &mut Connection<T>, mut handle: impl FnMut(T, &[u8])) -> anyhow::Result<()> {
     let mut failure = None;
+    interrupt::check()?;
     connection.send()?;
     connection.wait(Duration::from_secs(1))?;
     connection.receive(|tag, reply: Reply| match reply {

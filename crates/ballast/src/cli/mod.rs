@@ -17,6 +17,7 @@ mod monitor;
 mod node;
 mod nvme;
 mod output;
+mod schedule;
 mod settings;
 mod snapshot;
 mod status;
@@ -135,6 +136,9 @@ enum Command {
     /// Take, compare, back up, roll back to and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Have snapshots taken regularly, and old ones deleted
+    #[command(subcommand)]
+    Schedule(schedule::Schedule),
     /// Serve volumes to this machine's VMs over vhost-user-blk
     Vhost(vhost::Vhost),
     /// Say which hosts may use a volume over NVMe
@@ -208,6 +212,7 @@ impl Cli {
             Command::Events(events) => events.run(options),
             Command::Volume(command) => command.run(options),
             Command::Snapshot(command) => command.run(options),
+            Command::Schedule(command) => command.run(options),
             Command::Vhost(command) => command.run(options),
             Command::Nvme(command) => command.run(options),
             Command::Node(command) => command.run(options),

@@ -2,7 +2,8 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, BufWriter, IsTerminal, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -12,22 +13,23 @@ use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{parse_size, show_size};
 use ballast_monitor::admin::{
-    Diff, Extent, SnapshotOrder, SnapshotSummary, VolumeOrder, with_number,
+    Diff, Extent, NewSnapshot, SnapshotOrder, SnapshotSummary, VolumeOrder, with_number,
 };
 use ballast_verify::cluster::Cluster;
 
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
-use crate::backup::{self, Container, Format, Match};
+use crate::backup::{self, Container, Format, Interruptible, Match};
 use crate::output::note;
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
-    /// Keep a volume as it is at this moment, even while it is open
+    /// Keep volumes as they are at this moment, even while they are open
     Create {
-        #[arg(value_name = "VOLUME@NAME")]
-        snapshot: SnapshotName,
+        /// Up to 64, each of another volume. All are taken at one moment, or none is
+        #[arg(value_name = "VOLUME@NAME", required = true)]
+        snapshots: Vec<SnapshotName>,
     },
     /// List a volume's snapshots, oldest first
     #[command(visible_alias = "ls")]
@@ -74,8 +76,11 @@ pub struct Export {
     /// Only what has changed since this snapshot
     #[arg(long, value_name = "VOLUME@OLD")]
     from: Option<SnapshotName>,
-    /// Do not read all of OLD for its digest, so that no import can tell it from another of its name
+    /// Read all of OLD for a digest, so that the increment fits any snapshot that has the same bytes
     #[arg(long, requires = "from")]
+    by_contents: bool,
+    /// Do not read OLD even if release 0.2.0 took it, so that it has no identity
+    #[arg(long, requires = "from", conflicts_with = "by_contents")]
     by_name: bool,
     #[command(flatten)]
     gateway: Gateway,
@@ -147,10 +152,13 @@ impl SnapshotName {
 
     /// A name that cannot come to mean a later snapshot, however late the order arrives.
     fn numbered(&self, client: &Client) -> Result<String, ClientError> {
+        Ok(with_number(&self.name, self.summary(client)?.id))
+    }
+
+    pub fn summary(&self, client: &Client) -> Result<SnapshotSummary, ClientError> {
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", &self.volume])?;
-        let found = all.iter().find(|it| it.name == self.name);
-        let missing = || ClientError::Refused(format!("no such snapshot: {self}"));
-        Ok(with_number(&self.name, found.ok_or_else(missing)?.id))
+        let found = all.into_iter().find(|it| it.name == self.name);
+        found.ok_or_else(|| ClientError::Refused(format!("no such snapshot: {self}")))
     }
 
     /// Every page of the places in which it may differ from `old`.
@@ -171,9 +179,12 @@ impl Snapshot {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let client = options.client()?;
         match self {
-            Self::Create { snapshot } => {
-                snapshot.order(&client, &SnapshotOrder::Create)?;
-                options.done(format!("Took {snapshot}."))
+            Self::Create { snapshots } => {
+                let names: Vec<_> = snapshots.iter().map(ToString::to_string).collect();
+                let new = |SnapshotName { volume, name }| NewSnapshot { volume, name };
+                client
+                    .order(&["snapshots"], &snapshots.into_iter().map(new).collect::<Vec<_>>())?;
+                options.done(format!("Took {}.", names.join(", ")))
             }
             Self::List { volume } => {
                 options.show::<Vec<_>>(&client.get(&["snapshots", &volume])?, |all| list(all))
@@ -222,45 +233,38 @@ impl Export {
         file: PathBuf,
         gateway: Gateway,
     ) -> anyhow::Result<()> {
-        let snapshot =
-            SnapshotName { volume, name: format!("export-{:08x}", rand::random::<u32>()) };
-        snapshot.order(client, &SnapshotOrder::Create)?;
-        let export = Self { snapshot, file, from: None, by_name: false, gateway };
-        let outcome = export.run(options, client);
-        let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));
-        outcome.and(deleted.with_context(|| format!("cannot delete {}", export.snapshot)))
+        backup::catch_signals()?;
+        backup::with_temporary_snapshot(client, &volume, |snapshot| {
+            let (snapshot, by_contents, by_name) = (snapshot.clone(), false, false);
+            Self { snapshot, file, from: None, by_contents, by_name, gateway }.run(options, client)
+        })
     }
 
     fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+        backup::catch_signals()?;
+        let matching = if self.by_contents { Match::Contents } else { matching(self.by_name) };
         let (gateway, bar, Self { snapshot, file, .. }) =
             (self.gateway.uri(options)?, wait::bar()?, self);
         let route = options.route(client, &gateway)?;
         let export = |output: &mut dyn io::Write| {
             let (from, output) = (self.from.as_ref(), BufWriter::new(output));
-            let bytes = backup::export(route, snapshot, from, matching(self.by_name), output, &bar);
+            let bytes = backup::export(route, snapshot, from, matching, output, &bar);
             bar.finish_and_clear();
             bytes.map(|bytes| format!("Exported {snapshot}, with {} of data.", show_size(bytes)))
         };
         if file == Path::new("-") {
             ensure!(!io::stdout().is_terminal(), "a stream is not for a terminal; name a file");
-            return export(&mut io::stdout().lock()).map(note);
+            let output = io::stdout().as_fd().try_clone_to_owned()?;
+            return export(&mut Interruptible(output.into())).map(note);
         }
-        // The name is given only to a stream that is whole, and durable.
-        let cannot = || format!("cannot write {}", file.display());
-        ensure!(!file.exists(), "{} already exists", file.display());
-        let folder = std::path::absolute(file)?.parent().with_context(cannot)?.to_owned();
-        let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cannot)?;
-        let outcome = export(&mut draft)?;
-        draft.as_file().sync_all().with_context(cannot)?;
-        draft.persist_noclobber(file).with_context(cannot)?;
-        File::open(folder).and_then(|folder| folder.sync_all()).with_context(cannot)?;
-        options.done(outcome)
+        options.done(backup::write_whole(file, export)?)
     }
 }
 
 impl Import {
     pub fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let (input, length) = self.open()?;
+        backup::catch_signals()?;
         let format = match self.size.or(length) {
             _ if !self.raw => Format::Stream,
             Some(size) if self.as_is => Format::AsIs(size),
@@ -273,7 +277,7 @@ impl Import {
             .map_or((&*self.target, None), |(it, name)| (it, Some(name)));
         let (gateway, bar) =
             (self.gateway.uri(options)?, wait::transfer_bar(self.size.or(length))?);
-        let input = BufReader::new(bar.wrap_read(input));
+        let input = BufReader::new(bar.wrap_read(Interruptible(input)));
         let route = options.route(client, &gateway)?;
         let taken = backup::import(route, target, input, format, matching(self.by_name));
         bar.finish_and_clear();
@@ -284,9 +288,9 @@ impl Import {
     }
 
     /// With its length, unless it is a pipe.
-    fn open(&self) -> anyhow::Result<(Box<dyn Read>, Option<u64>)> {
+    fn open(&self) -> anyhow::Result<(File, Option<u64>)> {
         if self.file == Path::new("-") {
-            return Ok((Box::new(io::stdin().lock()), None));
+            return Ok((io::stdin().as_fd().try_clone_to_owned()?.into(), None));
         }
         let cannot = || format!("cannot read {}", self.file.display());
         let mut file = File::open(&self.file).with_context(cannot)?;
@@ -297,12 +301,12 @@ impl Import {
             file.read_exact_at(&mut tail, offset).with_context(cannot)?;
             backup::check_tail(&tail).map_err(Container::refuse_as_raw)?;
         }
-        Ok((Box::new(file), length))
+        Ok((file, length))
     }
 }
 
 fn matching(by_name: bool) -> Match {
-    if by_name { Match::Name } else { Match::Contents }
+    if by_name { Match::Name } else { Match::Identity }
 }
 
 fn list(snapshots: &[SnapshotSummary]) -> String {

@@ -1,6 +1,7 @@
 //! A real cluster, seen as a VM sees it: through clients that we did not write, and hostile ones.
 
 mod attachments;
+mod backups;
 mod bad_input;
 mod bad_setup;
 mod bars;
@@ -41,6 +42,7 @@ mod snapshots;
 mod space;
 mod takeover;
 mod tls;
+mod together;
 mod vhost;
 
 use ballast_cast::Cast;

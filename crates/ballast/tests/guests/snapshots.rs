@@ -15,7 +15,7 @@ use crate::{MIB, assert_replicas_agree, command, eventually, noise, options, ref
 const CEPH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/ceph.sh");
 
 /// Does the same to an export and to the file that stands for it.
-fn change(cluster: &Cluster, export: &str, file: &str, commands: &[&str]) {
+pub fn change(cluster: &Cluster, export: &str, file: &str, commands: &[&str]) {
     let commands: String = commands.iter().map(|it| format!("-c '{it}' ")).collect();
     for target in [&cluster.uri(0, export), file] {
         let printed = sh(cluster, &format!("qemu-io -f raw -d unmap {commands} {target}"));
@@ -24,24 +24,24 @@ fn change(cluster: &Cluster, export: &str, file: &str, commands: &[&str]) {
 }
 
 #[track_caller]
-fn assert_reads_as(cluster: &Cluster, export: &str, file: &str) {
+pub fn assert_reads_as(cluster: &Cluster, export: &str, file: &str) {
     sh(cluster, &format!("nbdcopy {} - | cmp - {file}", cluster.uri(0, export)));
 }
 
 /// Runs a command in the scratch folder.
-fn here(cluster: &Cluster, line: &str) -> std::process::Command {
+pub fn here(cluster: &Cluster, line: &str) -> std::process::Command {
     let mut command = cluster.command(line);
     command.current_dir(cluster.scratch(""));
     command
 }
 
 #[track_caller]
-fn run(cluster: &Cluster, line: &str) {
+pub fn run(cluster: &Cluster, line: &str) {
     ballast_verify::cluster::output_of(&mut here(cluster, line)).unwrap();
 }
 
 /// `disk@1` and `disk@2`, which read as the files `1` and `2`.
-fn two_snapshots(cluster: &Cluster) {
+pub fn two_snapshots(cluster: &Cluster) {
     let mut image = noise(1, 12 * MIB);
     image.resize(32 * MIB.exact::<usize>(), 0);
     fs::write(cluster.scratch("1"), image).unwrap();
@@ -231,7 +231,7 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
         eventually("the import", || {
             let detail = cluster.json::<Value>("volume info copy").ok()?;
             let all = cluster.run("snapshot list copy").ok()?;
-            (detail["open_on"] != json!([]) && !all.contains("import-")).then_some(())
+            (detail["open_on"] != json!([]) && !all.contains("ballast-temporary-")).then_some(())
         });
         cluster.kill("gateway-0").unwrap();
         cluster.restart("gateway-0").unwrap();
@@ -252,7 +252,7 @@ fn an_import_that_has_lost_its_volume_undoes_nothing_of_its_successors() {
 fn an_increment_is_refused_by_another_base_of_the_same_name() {
     let cluster = start();
     two_snapshots(&cluster);
-    run(&cluster, "snapshot export disk@2 change --from disk@1");
+    run(&cluster, "snapshot export disk@2 change --from disk@1 --by-contents");
     run(&cluster, "snapshot import 1 other --raw");
     sh(&cluster, "cp 1 other");
     change(&cluster, "other", "other", &["write -P 9 25M 1"]);

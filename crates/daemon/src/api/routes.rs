@@ -43,8 +43,11 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
+        .routes(routes!(create_snapshots))
         .routes(routes!(list_snapshots))
         .routes(routes!(change_snapshot))
+        .routes(routes!(list_schedules))
+        .routes(routes!(set_schedule, delete_schedule))
         .routes(routes!(import))
         .routes(routes!(diff))
         .routes(routes!(usage))
@@ -182,6 +185,12 @@ async fn list_snapshots(session: Session, Path(volume): Path<String>) -> Answer 
     session.query(Query::Snapshots { volume }).await
 }
 
+/// Take snapshots of up to 64 volumes at one moment, all or none
+#[utoipa::path(post, path = "/v1/snapshots", responses((status = OK)))]
+async fn create_snapshots(session: Session, Json(all): Json<Vec<NewSnapshot>>) -> Answer {
+    session.order(Order::CreateSnapshots(all)).await
+}
+
 /// Take, delete, roll back to or clone a snapshot
 #[utoipa::path(post, path = "/v1/snapshots/{volume}/{name}", responses((status = OK)))]
 async fn change_snapshot(
@@ -190,6 +199,28 @@ async fn change_snapshot(
     Json(order): Json<SnapshotOrder>,
 ) -> Answer {
     session.order(Order::Snapshot { volume, name, order }).await
+}
+
+/// The schedules of snapshots
+#[utoipa::path(get, path = "/v1/schedules", responses((status = OK, body = Vec<ScheduleSummary>)))]
+async fn list_schedules(session: Session) -> Answer {
+    session.query(Query::Schedules).await
+}
+
+/// Make or change a schedule of snapshots
+#[utoipa::path(post, path = "/v1/schedules/{name}", responses((status = OK)))]
+async fn set_schedule(
+    session: Session,
+    Path(name): Path<String>,
+    Json(terms): Json<ScheduleTerms>,
+) -> Answer {
+    session.order(Order::Schedule { name, terms: Some(terms) }).await
+}
+
+/// End a schedule, and keep its snapshots
+#[utoipa::path(delete, path = "/v1/schedules/{name}", responses((status = OK)))]
+async fn delete_schedule(session: Session, Path(name): Path<String>) -> Answer {
+    session.order(Order::Schedule { name, terms: None }).await
 }
 
 /// Take one step of an import, whose token is a random 64-bit number

@@ -205,6 +205,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Attached { export } => Json(json!({ "export": export })).into_response(),
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
+        Reply::Schedules(schedules) => Json(schedules).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),
         Reply::Diff(diff) => Json(diff).into_response(),
         Reply::OldBlocks(outcome) => Json(outcome).into_response(),

@@ -15,6 +15,8 @@ const MAX_NQN: usize = 223;
 const MAX_HOLDER: usize = 255;
 /// How many volumes one order may create.
 const MAX_NEW_VOLUMES: usize = 1 << 15;
+/// How many snapshots one order may take. Each volume's writes wait for the slowest of them all.
+const MAX_TOGETHER: usize = 64;
 /// How many nodes or gateways one request may name.
 const MAX_MEMBERS: usize = 1 << 12;
 const MAX_ERROR: usize = 800;
@@ -126,6 +128,7 @@ impl Query {
             | Self::Activity
             | Self::Certificates
             | Self::Tokens
+            | Self::Schedules
             | Self::LastRestore
             | Self::IsRevoked { .. }
             | Self::IsRemoved { .. }
@@ -139,6 +142,17 @@ impl Order {
         match self {
             Self::CreateVolumes(volumes) => {
                 check_list(volumes.iter().map(|volume| &volume.name), MAX_NEW_VOLUMES)
+            }
+            Self::CreateSnapshots(all) if !(1..=MAX_TOGETHER).contains(&all.len()) => {
+                let why = format!("1 to {MAX_TOGETHER} snapshots can be taken together");
+                Err(Error::Invalid(format!("{why}, and these are {}", all.len())))
+            }
+            Self::CreateSnapshots(all) => all
+                .iter()
+                .try_for_each(|new| check_length(&new.volume).and(check_length(&new.name))),
+            Self::Schedule { name, terms } => {
+                let volumes = terms.as_ref().map_or(&[][..], |terms| &terms.volumes);
+                check_name(name).and(check_list(volumes.iter(), MAX_TOGETHER))
             }
             Self::Volume { name, order: VolumeOrder::Grant(Some(gateways)) } => {
                 check_length(name).and(check_list(gateways.iter(), MAX_MEMBERS))
@@ -175,7 +189,10 @@ impl Order {
             }
             Self::Import {
                 volume,
-                step: ImportStep::Snapshot(name) | ImportStep::Finish(Some(name)),
+                step:
+                    ImportStep::Snapshot(name)
+                    | ImportStep::Finish(Some(name))
+                    | ImportStep::Identify(name),
                 ..
             } => check_length(volume).and(check_length(name)),
             Self::Import { volume, .. } => check_length(volume),

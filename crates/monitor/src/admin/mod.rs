@@ -7,6 +7,7 @@
 mod bounds;
 mod events;
 mod latency;
+mod schedules;
 pub mod schema;
 mod space;
 mod view;
@@ -24,6 +25,7 @@ use utoipa::ToSchema;
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
 pub use latency::{Cause, LatencyHistory, LatencySample};
+pub use schedules::{ScheduleSummary, ScheduleTerms};
 pub(crate) use space::tenants_limit;
 pub use space::{Loss, LossOutcome, Space};
 pub use view::*;
@@ -170,6 +172,8 @@ pub enum Query {
         /// The hash of a token, from a machine that is joining.
         token: [u8; 32],
     },
+    /// Every schedule of snapshots, in order of name.
+    Schedules,
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.
@@ -299,6 +303,15 @@ pub enum Order {
         /// The name in the certificate.
         name: String,
     },
+    /// Takes snapshots of several volumes at one moment. All or none.
+    CreateSnapshots(Vec<NewSnapshot>),
+    /// Makes, changes or ends a schedule of snapshots.
+    Schedule {
+        /// The schedule's name.
+        name: String,
+        /// Without any it ends, and its snapshots stay.
+        terms: Option<ScheduleTerms>,
+    },
 }
 
 /// From its first step until its last, an import's volume opens only as `VOLUME~TOKEN`. Nobody else can
@@ -326,6 +339,8 @@ pub enum ImportStep {
     Finish(Option<String>),
     /// Deletes the volume, or rolls it back to the snapshot that the import began with.
     Undo,
+    /// Says that the next snapshot is an exact copy of the one with this identity, and is to share that.
+    Identify(String),
 }
 
 /// What to do with all the nodes of some hosts or racks.
@@ -419,6 +434,15 @@ pub struct NewVolume {
     pub size: u64,
     /// Whether several gateways may have it open at once.
     pub shared: bool,
+}
+
+/// A snapshot that is to be taken.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NewSnapshot {
+    /// The volume's name.
+    pub volume: String,
+    /// A name that none of its other snapshots has.
+    pub name: String,
 }
 
 /// What an operator can do to a volume.
@@ -646,6 +670,8 @@ pub enum Reply {
     OldBlocks(OldBlocks),
     /// Answers [`Query::Latency`].
     Latency(LatencyHistory),
+    /// Answers [`Query::Schedules`].
+    Schedules(Vec<ScheduleSummary>),
 }
 
 /// Why a request failed.

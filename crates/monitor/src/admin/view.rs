@@ -500,6 +500,8 @@ pub struct SnapshotSummary {
     pub clones: u32,
     /// Whether some gateway has it open.
     pub open: bool,
+    /// Shared only with its copies, in any cluster. One that release 0.2.0 took has none.
+    pub identity: Option<String>,
 }
 
 /// One page of the places in which two snapshots may differ.

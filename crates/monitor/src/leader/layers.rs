@@ -13,6 +13,7 @@ use ballast_wire::control::{FlattenObstacle, FlattenProgress, ToGateway};
 use super::World;
 use super::gateways::Gateways;
 use super::groups::Groups;
+use super::schedules::Schedules;
 use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
 
 /// How long writes to a shared volume stay paused for a holder that does not answer.
@@ -44,6 +45,7 @@ pub struct Layers {
     /// Those that have been handed to a gateway since then.
     offered: BTreeSet<VolumeId>,
     next_review: Time,
+    schedules: Schedules,
 }
 
 /// A map that every acting member is to have.
@@ -103,6 +105,7 @@ impl Layers {
     ) {
         let state = world.state;
         if has_ticked {
+            self.wants_spread |= self.schedules.decide(world, gateways, commands);
             commands.extend(self.spread(state, groups).map(Command::Layers));
             commands.extend(self.reclaim(world).map(Command::Layers));
             self.flatten(world, gateways, commands);
@@ -161,12 +164,16 @@ impl Layers {
         exports.into_iter().for_each(|export| gateways.announce(world, export));
         // To end a holder drops all its guests, which is too much to pay for space.
         let Some(pending) = pending else { return };
-        gateways.contend(now, &holders, now, commands);
+        // Nor is it done for a snapshot that no person has asked for.
+        if pending.schedule.is_none() {
+            gateways.contend(now, &holders, now, commands);
+        }
         let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
         let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
         if waited >= if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT } {
-            let reason = match holders.first() {
-                Some(&(gateway, _)) => {
+            let all = state.with_companions(volume);
+            let reason = match all.into_iter().flat_map(|id| state.unheeding(id)).next() {
+                Some((_, (gateway, _))) => {
                     let name = state.name_of(Peer::Gateway(gateway));
                     format!("{name} did not answer, or could not finish the writes under way")
                 }

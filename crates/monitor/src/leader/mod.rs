@@ -29,6 +29,7 @@ mod overrule;
 mod publish;
 mod reminders;
 mod roll_call;
+mod schedules;
 mod stale;
 mod stalls;
 mod steps;

@@ -197,12 +197,19 @@ impl Leader {
         }
         if state.must_wait(order) {
             self.layers.wants_spread = true;
-            let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
+            let is_pending = state.awaits_snapshot(order);
             let is_overdue = !is_pending && world.now - since >= MAX_SNAPSHOT_WAIT;
             return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
         }
         if let Err(error) = state.check_unattached(order) {
             return Some(Err(error));
+        }
+        // Nobody's writes pause for a holder that is already silent. It comes back first, or is ended.
+        let mut silent = state.holders_to_pause(order);
+        silent.retain(|&life| !self.gateways.is_up(world.now, life));
+        if !silent.is_empty() {
+            self.gateways.contend(world.now, &silent, world.now, commands);
+            return None;
         }
         // An order that is refused for an open volume first waits to see if it really is open.
         let obstacles = state.obstacles(order);

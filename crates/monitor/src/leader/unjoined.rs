@@ -45,6 +45,7 @@ fn concerns_volumes(request: &Request) -> bool {
             Query::Volumes
                 | Query::Volume { .. }
                 | Query::Snapshots { .. }
+                | Query::Schedules
                 | Query::Diff { .. }
                 | Query::Usage { .. }
                 | Query::Latency { .. }
@@ -53,6 +54,8 @@ fn concerns_volumes(request: &Request) -> bool {
             Order::CreateVolumes(_)
                 | Order::Volume { .. }
                 | Order::Snapshot { .. }
+                | Order::CreateSnapshots(_)
+                | Order::Schedule { .. }
                 | Order::Import { .. }
         )
     )

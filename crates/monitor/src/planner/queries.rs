@@ -28,6 +28,7 @@ impl Planner {
                     ..detail(state, name)?
                 }))
             }
+            Query::Schedules => Reply::Schedules(state.schedules()),
             Query::Snapshots { volume } => Reply::Snapshots(snapshots(state, volume)?),
             Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
@@ -111,6 +112,7 @@ fn snapshots(state: &State, volume: &str) -> Result<Vec<SnapshotSummary>, Error>
         size: snapshot.size,
         id: id.0,
         unix_ms: snapshot.unix_ms,
+        identity: snapshot.identity.map(|it| format!("{it:016x}")),
         clones: snapshot.clones.len().try_into().unwrap_or(u32::MAX),
         open: state.catalogue.get(id).is_some_and(|it| state.users_of(it).next().is_some()),
     });

@@ -256,6 +256,10 @@ impl State {
                     holder.accepted |= revision >= holder.heeded;
                     holder.heeded = holder.heeded.max(revision.min(latest));
                 }
+                // Writes are waiting, so this does not wait for the leader's next entry.
+                if self.pending_of(volume).is_some_and(|pending| pending.is_paused) {
+                    self.settle(volume);
+                }
             }
         }
     }
@@ -326,6 +330,7 @@ impl State {
 
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
+            self.doubt_pause(volume, id);
             self.lose_clients(id, volume);
             self.lose_source(volume, id);
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;

@@ -119,6 +119,15 @@ fn describe(order: &Order) -> Option<(String, String)> {
             };
             (format!("{volume}@{}", plain(name)), detail.into())
         }
+        Order::CreateSnapshots(all) => {
+            let names: Vec<_> = all.iter().map(|it| format!("{}@{}", it.volume, it.name)).collect();
+            (names.join(", "), "snapshots ordered together".into())
+        }
+        Order::Schedule { name, terms: None } => (name.clone(), "schedule deleted".into()),
+        Order::Schedule { name, terms: Some(it) } => {
+            let (volumes, seconds, keep) = (list(&it.volumes), it.every_seconds, it.keep);
+            (name.clone(), format!("schedule set, every {seconds} s, keeping {keep}: {volumes}"))
+        }
         Order::Import { volume, step, .. } => (volume.clone(), describe_import(volume, step)),
         Order::Node { name, order } => (name.clone(), unchanged(order)),
         Order::Hosts { names, order } => (list(names), unchanged(order)),
@@ -199,6 +208,7 @@ fn describe_import(volume: &str, step: &ImportStep) -> String {
         ImportStep::Snapshot(name) => format!("{volume}@{name} imported"),
         ImportStep::Finish(Some(name)) => format!("import finished, as {volume}@{name}"),
         ImportStep::Finish(None) => "import finished".into(),
+        ImportStep::Identify(identity) => format!("import is a copy of snapshot {identity}"),
         ImportStep::Undo => "import undone".into(),
     }
 }

@@ -92,6 +92,8 @@ pub enum LayerCommand {
     /// Begin a new round of reclaiming. Every group has done the one that is `finished`, but for
     /// some volumes.
     Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
+    /// The schedule is due. It fails if the holder of one of its volumes is `silent`.
+    RunSchedule { name: String, silent: Option<GatewayId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

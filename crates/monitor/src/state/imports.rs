@@ -24,6 +24,9 @@ pub struct Import {
     pub token: Option<u64>,
     /// The snapshot that it builds on, unless it has made the volume.
     pub base: Option<VolumeId>,
+    /// What its next snapshot is a copy of.
+    #[serde(default)]
+    pub identity: Option<u64>,
 }
 
 impl Volume {
@@ -117,7 +120,7 @@ impl State {
                 self.obey(Order::CreateVolumes(vec![new]))?;
                 let (id, _) = self.catalogue.find(&name)?;
                 let volume = self.catalogue.get_mut(id).expect("just found");
-                volume.import = Some(Import { token, base: None });
+                volume.import = Some(Import { token, base: None, identity: None });
             }
             ImportStep::Begin { base, uses } => {
                 self.check_unmarked(&name)?;
@@ -132,7 +135,17 @@ impl State {
                     )));
                 }
                 self.bar_losers(&name, Changer::Other);
-                self.set_import(id, Some(Import { token, base: Some(VolumeId(base)) }));
+                self.set_import(
+                    id,
+                    Some(Import { token, base: Some(VolumeId(base)), identity: None }),
+                );
+            }
+            ImportStep::Identify(ref identity) => {
+                let invalid = |_| Error::Invalid(format!("{identity:?} is no snapshot's identity"));
+                let identity = u64::from_str_radix(identity, 16).map_err(invalid)?;
+                let (id, _) = self.catalogue.find(&name)?;
+                let import = self.catalogue.get_mut(id).and_then(|volume| volume.import.as_mut());
+                import.expect("it has been resolved").identity = Some(identity);
             }
             ImportStep::Finish(_) => self.set_import(self.catalogue.find(&name)?.0, None),
             ImportStep::Resize(_) | ImportStep::Snapshot(_) | ImportStep::Undo => {
@@ -140,6 +153,10 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn take_imported_identity(&mut self, id: VolumeId) -> Option<u64> {
+        self.catalogue.get_mut(id)?.import.as_mut()?.identity.take()
     }
 
     /// Changes the mark of a volume that a backup may know, and that nobody holds.

@@ -38,6 +38,7 @@ mod reinstate;
 mod replay;
 mod reserve;
 mod restore;
+mod schedules;
 mod settle;
 mod snapshots;
 mod space;
@@ -45,6 +46,7 @@ mod stamps;
 mod takers;
 #[cfg(test)]
 mod tests;
+mod together;
 mod tree;
 mod writers;
 

@@ -29,6 +29,10 @@ impl State {
                 let Err(error) = self.begin_snapshot(key, &volume, &name) else { return true };
                 Err(error)
             }
+            Ok(Order::CreateSnapshots(all)) => {
+                let Err(error) = self.begin_snapshots(key, &all, None) else { return true };
+                Err(error)
+            }
             // With no holder to wait for, the snapshot is published at once.
             Ok(
                 ref order @ Order::Import {
@@ -54,6 +58,10 @@ impl State {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
             }
+            Order::CreateSnapshots(_) => {
+                unreachable!("it is answered later, so it takes another path")
+            }
+            Order::Schedule { name, terms } => self.set_schedule(name, terms)?,
             Order::CreateVolumes(volumes) => {
                 let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
                 self.catalogue.create(volumes)?;

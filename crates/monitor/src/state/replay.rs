@@ -47,7 +47,7 @@ impl State {
             let branches = replay_rollbacks(tree, &rollbacks.remove(&volume).unwrap_or_default());
             if let Some(&base) = imports.get(&volume) {
                 let base = base.map(|it| self.revive_base(volume, it, &branches).unwrap_or(it.id));
-                let import = base.map(|_| Import { token: None, base });
+                let import = base.map(|_| Import { token: None, base, identity: None });
                 self.catalogue.get_mut(volume).into_iter().for_each(|it| it.import = import);
             }
         }
@@ -87,7 +87,8 @@ impl State {
         let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
         let export = self.catalogue.add_export(volume, export).ok()?;
         let (fence, unix_ms, clones) = (self.step.epoch, self.step.unix_ms, BTreeSet::new());
-        let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
+        let snapshot =
+            Snapshot { layers, size, fence, unix_ms, clones, identity: None, schedule: None };
         self.forest.tree_mut(volume).snapshots.insert(export, snapshot);
         self.change(Change::Frozen(volume, top));
         Some(export)

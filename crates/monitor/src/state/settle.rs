@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballast_map::{Change, Epoch, GatewayId, Incarnation, Reclaim, ReclaimPlan, VolumeId};
 
 use super::tree::{Pending, Snapshot};
-use super::{LayerCommand, State, Volume};
+use super::{LayerCommand, State, Volume, short_hash};
 use crate::admin::{Error, Reply};
 
 /// How many volumes the map asks the primaries to work on at once.
@@ -19,7 +19,9 @@ pub const MAX_PLANS: usize = 512;
 /// The next thing to do to a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Move {
-    /// Name the pending snapshot.
+    /// Ask the holders whether they are still paused.
+    AskAgain,
+    /// Name the pending snapshot, and its companions.
     Publish,
     /// Free all of a deleted volume, which no clone reads.
     Remove,
@@ -44,6 +46,7 @@ impl State {
                 }
             }
             LayerCommand::Reclaim { finished } => self.begin_round(finished),
+            LayerCommand::RunSchedule { name, silent } => self.run_schedule(&name, silent),
         }
     }
 
@@ -71,6 +74,12 @@ impl State {
         behind.collect()
     }
 
+    /// Whether nobody can write the layers of the volume's pending snapshot any more.
+    fn is_frozen(&self, id: VolumeId) -> bool {
+        let volume = self.catalogue.get(id).expect("its deletion gives the snapshot up");
+        volume.fence <= self.forest.spread && self.unheeding(id).is_empty()
+    }
+
     fn next_move(&self, volume: VolumeId) -> Option<Move> {
         let tree = self.forest.trees.get(&volume)?;
         let is_heeded = || self.unheeding(volume).is_empty();
@@ -78,9 +87,10 @@ impl State {
         let is_unused = |id, snapshot: &Snapshot| {
             snapshot.clones.is_empty() && self.catalogue.get(id).is_none()
         };
-        if tree.pending.is_some() {
-            let fence = self.catalogue.get(volume)?.fence;
-            (fence <= self.forest.spread && is_heeded()).then_some(Move::Publish)
+        if let Some(pending) = &tree.pending {
+            let is_first_round = pending.is_paused && !pending.is_second_round;
+            let next = if is_first_round { Move::AskAgain } else { Move::Publish };
+            self.with_companions(volume).into_iter().all(|id| self.is_frozen(id)).then_some(next)
         } else if tree.head.is_none() && tree.snapshots.iter().all(|(id, it)| is_unused(*id, it)) {
             Some(Move::Remove)
         } else if let Some((&id, _)) = tree.snapshots.iter().find(|(id, it)| is_unused(**id, it)) {
@@ -101,7 +111,8 @@ impl State {
         self.forest.unsettled.extend(self.forest.trees.contains_key(&volume).then_some(volume));
         while let Some(next) = self.next_move(volume) {
             match next {
-                Move::Publish => self.publish(volume),
+                Move::AskAgain => self.begin_second_round(volume),
+                Move::Publish => self.publish_all(volume),
                 Move::Remove => {
                     self.unlink(volume);
                     self.forest.trees.remove(&volume);
@@ -128,39 +139,62 @@ impl State {
         }
     }
 
+    fn publish_all(&mut self, volume: VolumeId) {
+        let Pending { key, schedule, .. } =
+            self.pending_of(volume).expect("one is pending").clone();
+        let all = self.with_companions(volume);
+        // The last numbers may have gone while these snapshots waited.
+        let answer = self.catalogue.check_numbers(all.len());
+        for &id in &all {
+            if answer.is_ok() { self.publish(id) } else { self.discard_pending(id) }
+        }
+        match (schedule, &answer) {
+            (Some(name), Ok(())) => self.note_schedule_succeeded(&name, &all),
+            (Some(name), Err(error)) => self.note_schedule_failed(&name, error.to_string()),
+            (None, _) => {}
+        }
+        self.answers.give(key, answer.map(|()| Reply::Done));
+    }
+
     fn publish(&mut self, id: VolumeId) {
         let pending = self.forest.tree_mut(id).pending.take();
-        let Pending { key, name, layers, is_paused } = pending.expect("one is pending");
-        let volume = self.catalogue.get(id).expect("its deletion gives the snapshot up");
+        let Pending { key, name, layers, is_paused, schedule, .. } =
+            pending.expect("companions end together");
+        let volume = self.catalogue.get(id).expect("it is frozen");
         let (name, size) = (format!("{}@{name}", volume.name), volume.size);
         let fence = self.step.epoch;
         let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
         let top = layers.top().expect("every view has a layer");
-        let answer = self.catalogue.add_export(id, export).map(|export| {
-            let (unix_ms, clones) = (self.step.unix_ms, BTreeSet::new());
-            let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
-            self.forest.tree_mut(id).snapshots.insert(export, snapshot);
-            Reply::Done
-        });
-        // The last number has gone while this snapshot waited, so its layer is merged again.
-        if answer.is_err() {
-            self.note_garbage(id);
-        }
+        let export = self.catalogue.add_export(id, export).expect("there is a number for it");
+        let fresh = u64::from_le_bytes(short_hash(&(key, export, fence, self.step.unix_ms)));
+        let identity = Some(self.take_imported_identity(id).unwrap_or(fresh));
+        let (unix_ms, clones) = (self.step.unix_ms, BTreeSet::new());
+        let snapshot = Snapshot { layers, size, fence, unix_ms, clones, identity, schedule };
+        self.forest.tree_mut(id).snapshots.insert(export, snapshot);
         if is_paused {
             self.revise(id);
         }
-        self.answers.give(key, answer);
         self.change(Change::Frozen(id, top));
     }
 
-    /// The new layer stays, since it may have been written, and is merged with the old one.
+    /// Gives up its companions too.
     pub(super) fn abandon_snapshot(&mut self, id: VolumeId, reason: &str) {
-        let pending = self.forest.trees.get_mut(&id).and_then(|tree| tree.pending.take());
-        let Some(Pending { key, .. }) = pending else { return };
+        let Some(Pending { key, schedule, .. }) = self.pending_of(id).cloned() else { return };
+        if let Some(name) = schedule {
+            self.note_schedule_failed(&name, reason.into());
+        }
         let error = Error::Refused(format!("no snapshot was taken: {reason}"));
-        let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
-        self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
+        for id in self.with_companions(id) {
+            let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
+            self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
+            self.discard_pending(id);
+        }
         self.answers.give(key, Err(error));
+    }
+
+    /// The new layer stays, since it may have been written, and is merged with the old one.
+    fn discard_pending(&mut self, id: VolumeId) {
+        self.forest.tree_mut(id).pending = None;
         self.note_garbage(id);
         self.change(Change::Layers(id));
     }

@@ -14,6 +14,7 @@ use ballast_map::{Epoch, GatewayId, Incarnation, LayerSet, ReclaimPlan, VolumeId
 use ballast_wire::layers::{Level, Stack, View};
 use serde::{Deserialize, Serialize};
 
+use super::schedules::Schedule;
 use super::{State, Volume};
 use crate::admin::Key;
 
@@ -39,6 +40,9 @@ pub struct Forest {
     pub last_fence: Epoch,
     /// Every acting member of every group has had this map.
     pub spread: Epoch,
+    /// By name.
+    #[serde(default)]
+    pub schedules: BTreeMap<String, Schedule>,
 }
 
 /// One volume's layers.
@@ -72,6 +76,12 @@ pub struct Snapshot {
     pub unix_ms: u64,
     /// Those that still read from it.
     pub clones: BTreeSet<VolumeId>,
+    /// Shared only with its copies, in any cluster. Format 7 gave none.
+    #[serde(default)]
+    pub identity: Option<u64>,
+    /// The schedule that took it, and may delete it.
+    #[serde(default)]
+    pub schedule: Option<String>,
 }
 
 /// A snapshot whose layers may still be written, by holders that have yet to heed the new one.
@@ -83,8 +93,17 @@ pub struct Pending {
     pub name: String,
     /// What it will read.
     pub layers: LayerSet,
-    /// The volume may have more than one writer, so none writes the new layer until all know of it.
+    /// There may be more than one writer, so none writes a new layer until all know of theirs.
     pub is_paused: bool,
+    /// Every holder has paused, and is being asked whether it still is.
+    #[serde(default)]
+    pub is_second_round: bool,
+    /// The other volumes of the same order.
+    #[serde(default)]
+    pub companions: Vec<VolumeId>,
+    /// The schedule that is taking it.
+    #[serde(default)]
+    pub schedule: Option<String>,
 }
 
 /// The snapshot that lies beneath a clone.
@@ -274,7 +293,8 @@ mod tests {
         let layers = tree.head.clone().unwrap();
         tree.branch_from(layers.clone());
         let (size, fence, unix_ms, clones) = Default::default();
-        let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
+        let snapshot =
+            Snapshot { layers, size, fence, unix_ms, clones, identity: None, schedule: None };
         tree.snapshots.insert(VolumeId(tree.last_layer.into()), snapshot);
         if let Some(target) = back.and_then(|back| tree.snapshots.values().nth_back(back)) {
             tree.branch_from(target.layers.clone());
