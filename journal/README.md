@@ -28,6 +28,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [overload](overload.md) | busy is not dead | |
 | | [collapse](collapse.md) | why they collapsed, and what bounds them | in part, [cold-start](cold-start.md) |
 | | [cold-start](cold-start.md) | how 2,500 processes get the map | |
+| | [news](news.md) | peers pass signed steps of the map on | |
+| | [fleet-costs](fleet-costs.md) | what a request costs more in a large fleet | |
 | **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |
 | | [starved-host](starved-host.md) | one starved host | in part, [reflex](reflex.md) and [transport](transport.md) |
 | | [gray-detector](gray-detector.md) | the first detector | [reflex](reflex.md) |

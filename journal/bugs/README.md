@@ -73,7 +73,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [monitor-3, monitor3-1, monitor4-1](monitor-3-orders-take-effect-once.md): a retried order took effect twice
 - [operator-3, own-3](operator-3-empty-monitors-and-backups.md): empty monitors founded a second cluster, and its backup replaced the good one
 - [consensus3-1](consensus3-1-a-large-backup-timed-out.md): a backup that took over 7 s failed
-- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map; narrowed to a step that no archivist can be given before the monitors stop
+- [monitor4-3](monitor4-3-a-primary-had-nobody-to-ask.md): with every monitor down, a primary had nobody to ask for the map; closed once [gateways passed steps on](../news.md)
 - [monitor2-4, monitor3-3, monitor4-2](monitor2-4-a-copy-founded-a-cluster.md): an unused copy of a cluster's directory founded a second cluster, and an old cluster's refusal made no sense
 - [operator-12, layers-8, operator-22](operator-12-what-a-restore-undid.md): a restore undid renames, resizes and a finished upgrade
 - [vms-3, vms-4](vms-3-qemu-gave-up-on-a-gateway.md): a gateway's restart hung a guest's disk under QEMU 7.2

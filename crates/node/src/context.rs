@@ -279,6 +279,7 @@ impl Context {
         self.repairs.scrub.tick(self.now, &mut self.store);
         let (map, is_repairing) = (self.feed.map(), self.scheduler.is_repairing(self.now));
         let is_busy = self.upkeep.tick(self.now, map, &mut self.store, is_repairing);
-        self.notices.tick(self.now, &mut self.out) || is_busy || self.peers.is_waiting()
+        self.notices.tick(self.now, &mut self.out);
+        is_busy || self.peers.is_waiting()
     }
 }

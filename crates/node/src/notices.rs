@@ -32,12 +32,16 @@ impl Notices {
         }
     }
 
-    /// Sends those that have waited long enough, and returns whether any are left.
-    pub fn tick(&mut self, now: Time, out: &mut Outbox) -> bool {
+    /// Sends those that have waited long enough.
+    pub fn tick(&mut self, now: Time, out: &mut Outbox) {
         for (node, (_, messages)) in self.waiting.extract_if(.., |_, (due, _)| now >= *due) {
             out.extend(messages.into_iter().map(|message| (Peer::Node(node), message)));
         }
-        !self.waiting.is_empty()
+    }
+
+    /// When the first will have.
+    pub fn due(&self) -> Time {
+        self.waiting.values().map(|(due, _)| *due).min().unwrap_or(Time::NEVER)
     }
 }
 
@@ -50,10 +54,12 @@ mod tests {
         let (mut notices, mut out) = (Notices::default(), Outbox::new());
         let notice = |node| (Peer::Node(NodeId(node)), Message::Ping { token: node.into() });
         (1..=2).for_each(|node| notices.hold(Time(0), NodeId(node), notice(node).1));
-        assert!(notices.tick(Time(0) + MAX_WAIT / 2, &mut out));
+        notices.tick(Time(0) + MAX_WAIT / 2, &mut out);
+        assert_eq!(notices.due(), Time(0) + MAX_WAIT);
         notices.release(notice(2).0, &mut out);
         assert_eq!(out, [notice(2)]);
-        assert!(!notices.tick(Time(0) + MAX_WAIT, &mut out));
+        notices.tick(Time(0) + MAX_WAIT, &mut out);
+        assert_eq!(notices.due(), Time::NEVER);
         assert_eq!(out, [notice(2), notice(1)]);
     }
 }

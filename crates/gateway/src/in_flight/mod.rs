@@ -456,6 +456,8 @@ impl InFlight {
         }
         if !self.pieces.is_empty() || self.liveness.is_watching() {
             self.sweep_by(now + retry::SWEEP);
+        } else if self.waits_reported.is_none() {
+            self.sweep_due = None;
         }
         abandoned
     }

@@ -2,7 +2,8 @@
 
 use ballast_map::{Epoch, Peer};
 use ballast_monitor::admin::NodeOrder;
-use ballast_sim::world::{Route, gateway, millis, seconds};
+use ballast_sim::load::{Load, Profile};
+use ballast_sim::world::{Cluster, Route, Spec, gateway, millis, seconds};
 
 use crate::script::{Script, block};
 
@@ -121,4 +122,28 @@ fn a_gateway_that_has_not_heard_of_a_primary_s_death_gets_past_it_at_once() {
     assert!(s.is_answered(write));
     s.read(block(0, 0));
     s.end();
+}
+
+/// Every process must apply every change of a third of the groups, several times over.
+#[test]
+fn a_rack_dies_and_returns_with_no_long_wait_and_everyone_ends_with_the_same_map() {
+    let spec = Spec { gateways: 20, racks: 10, ..Spec::as_shipped(60, 1 << 30) };
+    let mut cluster = Cluster::serving(Spec { datagrams: Some(1472), ..spec });
+    let profile = Profile { volumes: 80, requests_per_second: 2000.0, ..Profile::default() };
+    let mut load = Load::attach(&mut cluster, profile);
+    load.run(&mut cluster, seconds(1));
+    let rack: Vec<_> = cluster.nodes().step_by(10).collect();
+    rack.iter().for_each(|node| cluster.kill(*node));
+    let at_death = load.run(&mut cluster, seconds(2)).quantile(1.0);
+    rack.iter().for_each(|node| cluster.start(*node));
+    let at_return = load.run(&mut cluster, seconds(3)).quantile(1.0);
+    println!("the longest waits were {at_death:?} and {at_return:?}");
+    assert!(at_death.max(at_return) < millis(100));
+    load.drain(&mut cluster);
+    cluster.settle();
+    cluster.run_for(seconds(1));
+    let nodes = cluster.nodes().map(|id| cluster.node(id).expect("it is up").map());
+    let lanes = (0..20).map(|id| cluster.gateway(gateway(id)).expect("it is up").map());
+    assert!(nodes.chain(lanes).all(|map| map == cluster.map()));
+    cluster.history.check();
 }
