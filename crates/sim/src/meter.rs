@@ -6,7 +6,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use ballast_map::Peer;
+use ballast_map::{GatewayId, Peer};
 
 /// What all the processes of one role have spent.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +29,7 @@ const NOTHING: Bill = Bill { allocations: 0, turns: 0, timer_turns: 0 };
 
 thread_local! {
     static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+    static HAS_COMMAND: Cell<bool> = const { Cell::new(false) };
     static PAYER: Cell<Option<Payer>> = const { Cell::new(None) };
     static BILLS: [Cell<Bill>; 2] = const { [Cell::new(NOTHING), Cell::new(NOTHING)] };
 }
@@ -55,10 +56,17 @@ pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
     if PAYER.get().is_some() { through(for_nobody, work) } else { work() }
 }
 
+/// Gives a guest's command to a gateway, whose next turn is then not for a timer.
+pub(crate) fn charge_command<T>(gateway: GatewayId, submit: impl FnOnce() -> T) -> T {
+    HAS_COMMAND.set(true);
+    charge(gateway, submit)
+}
+
 pub(crate) fn count_turn(peer: Peer, inputs: u32) {
+    let has_command = matches!(peer, Peer::Gateway(_)) && HAS_COMMAND.take();
     add(payer_of(peer), |bill| {
         bill.turns += 1;
-        if inputs == 0 {
+        if inputs == 0 && !has_command {
             bill.timer_turns += 1;
         }
     });

@@ -173,7 +173,7 @@ impl Cluster {
         self.trace.note(self.now, format_args!("{}", self.history.request(number)));
         self.guests.waiting.insert(number);
         self.call(gateway, |machine, now| {
-            meter::charge(gateway, || machine.submit(now, client, number.0, command))
+            meter::charge_command(gateway, || machine.submit(now, client, number.0, command))
         });
         number
     }
