@@ -8,9 +8,9 @@
 //! | module | its concern |
 //! | --- | --- |
 //! | `endpoint` | what goes which way, and what a datagram may change |
-//! | `sessions` | all peers: their timers, and the sum of their memory |
+//! | `sessions`, `timers` | all peers: their timers, and the sum of their memory |
 //! | `session`, `expectation` | one peer: what to send, and who notices a loss |
-//! | `outgoing`, `incoming` | the two halves of a session, each an ordered stream of frames |
+//! | `outgoing`, `incoming` | the two halves of a session, each an ordered stream of `frames` |
 //! | `congestion`, `probing` | how much may be in flight, and when to ask what became of it |
 //! | `packet`, `cipher` | a datagram's format, and its seal |
 //! | `keys`, `directory` | getting keys, and handing them out at a monitor |
@@ -24,6 +24,7 @@ mod congestion;
 mod directory;
 mod endpoint;
 mod expectation;
+mod frames;
 mod incoming;
 mod keys;
 mod outgoing;
@@ -31,6 +32,7 @@ mod packet;
 mod probing;
 mod session;
 mod sessions;
+mod timers;
 
 use std::net::SocketAddr;
 

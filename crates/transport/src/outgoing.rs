@@ -5,43 +5,27 @@
 //! ```
 //!
 //! Frames are kept whole, from `floor`, so that a peer which knows nothing of the stream can join it
-//! there. Payloads are shared with their messages, and copied only into datagrams.
+//! there.
 
 use std::collections::VecDeque;
 use std::mem::take;
 use std::ops::Range;
 
-use bytes::Bytes;
-use smallvec::SmallVec;
+use ballast_wire::Rewind;
 
 use crate::cipher::Random;
 use crate::congestion::Congestion;
+use crate::frames::Frames;
 use crate::packet::{Ack, distance, length};
-
-/// What a frame takes in memory beyond its bytes.
-const FRAME_COST: usize = size_of::<Frame>();
-
-struct Frame {
-    start: u64,
-    head: SmallVec<[u8; 128]>,
-    payload: Bytes,
-}
-
-impl Frame {
-    fn end(&self) -> u64 {
-        self.start + distance(self.head.len() + self.payload.len())
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
     pub stream: u64,
     first_number: u64,
     next_number: u64,
-    frames: VecDeque<Frame>,
+    pub frames: Frames,
     acked: u64,
     sent: u64,
-    end: u64,
     /// The packets that are later than the latest that the peer has seen, by number.
     flight: VecDeque<(u64, Range<u64>)>,
     flight_bytes: usize,
@@ -89,16 +73,6 @@ impl Outgoing {
         stream == self.stream && (self.first_number..self.next_number).contains(&number)
     }
 
-    pub fn push(&mut self, head: &[u8], payload: Bytes) {
-        let frame = Frame { start: self.end, head: SmallVec::from_slice(head), payload };
-        self.end = frame.end();
-        self.frames.push_back(frame);
-    }
-
-    pub fn floor(&self) -> u64 {
-        self.frames.front().map_or(self.end, |frame| frame.start)
-    }
-
     pub fn acked(&self) -> u64 {
         self.acked
     }
@@ -107,18 +81,13 @@ impl Outgoing {
         self.sent
     }
 
-    /// The memory that the frames take.
-    pub fn held(&self) -> usize {
-        length(self.end - self.floor()) + self.frames.len() * FRAME_COST
-    }
-
     /// The bytes that wait to be sent, for the first time or again.
     pub fn backlog(&self) -> usize {
-        length(self.end - self.sent) + self.lost.iter().map(len_of).sum::<usize>()
+        length(self.frames.end() - self.sent) + self.lost.iter().map(len_of).sum::<usize>()
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.sent < self.end || !self.lost.is_empty()
+        self.sent < self.frames.end() || !self.lost.is_empty()
     }
 
     /// Whether packets are on their way, and none is known to need repeating.
@@ -135,7 +104,7 @@ impl Outgoing {
     pub fn can_send(&self) -> bool {
         let window = self.congestion.window();
         if self.lost.is_empty() {
-            self.sent < self.end && length(self.sent - self.acked) < window
+            self.sent < self.frames.end() && length(self.sent - self.acked) < window
         } else {
             self.flight_bytes < window
         }
@@ -149,7 +118,7 @@ impl Outgoing {
     /// Takes up to `room` bytes for the packet `number`, lost ones first.
     pub fn take_piece(&mut self, number: u64, room: usize) -> Piece {
         let is_repeat = !self.lost.is_empty();
-        let all = self.lost.pop_front().unwrap_or(self.sent..self.end);
+        let all = self.lost.pop_front().unwrap_or(self.sent..self.frames.end());
         let range = all.start..all.end.min(all.start + distance(room));
         if is_repeat && range.end < all.end {
             self.lost.push_front(range.end..all.end);
@@ -160,24 +129,9 @@ impl Outgoing {
         Piece { range, is_repeat }
     }
 
-    /// Fills `out` with the stream's bytes from `offset` on.
-    pub fn copy(&self, offset: u64, mut out: &mut [u8]) {
-        let first = self.frames.partition_point(|frame| frame.start <= offset) - 1;
-        let mut skip = length(offset - self.frames[first].start);
-        for part in self.frames.range(first..).flat_map(|frame| [&*frame.head, &*frame.payload]) {
-            let wanted = &part[skip.min(part.len())..];
-            skip -= part.len() - wanted.len();
-            let place = out.split_off_mut(..wanted.len().min(out.len())).expect("it is in range");
-            place.copy_from_slice(&wanted[..place.len()]);
-            if out.is_empty() {
-                break;
-            }
-        }
-    }
-
     pub fn handle_ack(&mut self, ack: &Ack, packet_len: usize) -> Verdict {
         let is_news = ack.latest > self.latest_seen || ack.received > self.acked;
-        let is_possible = ack.latest < self.next_number && ack.received <= self.end;
+        let is_possible = ack.latest < self.next_number && ack.received <= self.frames.end();
         if ack.stream != self.stream || !is_news || !is_possible {
             return Verdict::default();
         }
@@ -198,12 +152,16 @@ impl Outgoing {
             self.flight_bytes -= len_of(&range);
             self.settle(number, range, ack, packet_len, &mut verdict);
         }
+        assert_eq!(self.flight.is_empty(), self.flight_bytes == 0, "every packet is counted once");
+        self.flight.rewind();
         verdict
     }
 
     fn advance_to(&mut self, acked: u64) {
         (self.acked, self.sent) = (acked, self.sent.max(acked));
-        while self.frames.pop_front_if(|frame| frame.end() <= acked).is_some() {}
+        self.frames.release(acked);
+        let is_in_order = self.frames.floor() <= acked && self.sent <= self.frames.end();
+        assert!(is_in_order, "floor, acked, sent and end are in that order");
         self.lost.retain_mut(|range| {
             range.start = range.start.max(acked);
             !range.is_empty()
@@ -239,14 +197,14 @@ impl Outgoing {
 
     /// The peer has forgotten the stream, so all that is held goes again.
     pub fn rewind(&mut self) {
-        let Self { stream, first_number, next_number, frames, end, .. } = take(self);
-        *self = Self { stream, first_number, next_number, frames, end, ..Self::default() };
-        (self.acked, self.sent) = (self.floor(), self.floor());
+        let Self { stream, first_number, next_number, frames, .. } = take(self);
+        *self = Self { stream, first_number, next_number, frames, ..Self::default() };
+        (self.acked, self.sent) = (self.frames.floor(), self.frames.floor());
     }
 
     /// Gives up all that is held, and frees its memory. The stream can go on afterwards.
     pub fn clear(&mut self) {
-        self.frames = VecDeque::new();
+        self.frames.clear();
         self.rewind();
     }
 }

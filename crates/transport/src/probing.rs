@@ -17,30 +17,41 @@ const MAX_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_QUEUE: Duration = Duration::from_secs(1);
 
 /// How long acknowledgements take, the peer's work included: RFC 6298's mean and deviation.
+///
+/// They are in nanoseconds, since a `Duration` takes many instructions to multiply and divide.
 #[derive(Clone, Copy)]
 pub(crate) struct RoundTrip {
-    mean: Duration,
-    deviation: Duration,
+    mean: u64,
+    deviation: u64,
+}
+
+fn nanos(span: Duration) -> u64 {
+    span.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 impl Default for RoundTrip {
     fn default() -> Self {
-        Self { mean: MIN_TIMEOUT, deviation: MIN_TIMEOUT }
+        Self { mean: nanos(MIN_TIMEOUT), deviation: nanos(MIN_TIMEOUT) }
     }
 }
 
 impl RoundTrip {
     /// One very long wait was a pause or a cut, so it counts as only somewhat long.
     pub fn record(&mut self, sample: Duration) {
-        let sample = sample.min(2 * self.timeout(0));
+        let sample = nanos(sample).min(2 * self.timeout_nanos(0));
         self.deviation = (3 * self.deviation + self.mean.abs_diff(sample)) / 4;
         self.mean = (7 * self.mean + sample) / 8;
     }
 
     /// The wait before a probe, after so many have gone unanswered.
     pub fn timeout(&self, unanswered: u8) -> Duration {
-        let first = (self.mean + 4 * self.deviation + ACK_DELAY).max(MIN_TIMEOUT);
-        (first * (1 << unanswered.min(10))).min(MAX_TIMEOUT.max(self.mean.min(MAX_QUEUE) * 2))
+        Duration::from_nanos(self.timeout_nanos(unanswered))
+    }
+
+    fn timeout_nanos(&self, unanswered: u8) -> u64 {
+        let first = (self.mean + 4 * self.deviation + nanos(ACK_DELAY)).max(nanos(MIN_TIMEOUT));
+        let longest = nanos(MAX_TIMEOUT).max(self.mean.min(nanos(MAX_QUEUE)) * 2);
+        (first << unanswered.min(10)).min(longest)
     }
 }
 

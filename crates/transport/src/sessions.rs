@@ -1,12 +1,12 @@
 //! The table of sessions: their timers, and the sum of their memory.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballast_map::{Peer, Time};
 use rustc_hash::FxHashMap;
 
 use crate::session::Session;
+use crate::timers::Timers;
 
 /// A session that has been unused for this long frees its buffers and ciphers.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub(crate) struct Sessions {
     active: Vec<Index>,
     /// Those that may have something to send.
     touched: Vec<Index>,
-    timers: BTreeSet<(Time, Index)>,
+    timers: Timers,
     next_sweep: Time,
     /// What all outgoing streams hold.
     pub queued: usize,
@@ -37,9 +37,11 @@ struct Entry {
     last_used: Option<Time>,
     is_touched: bool,
     timer: Time,
+    /// Its parts of the two sums.
+    held: (usize, usize),
 }
 
-fn place(index: Index) -> usize {
+pub(crate) fn place(index: Index) -> usize {
     usize::try_from(index).expect("an index fits")
 }
 
@@ -69,6 +71,7 @@ impl Sessions {
             last_used: None,
             is_touched: false,
             timer: Time::NEVER,
+            held: (0, 0),
         });
         index
     }
@@ -80,6 +83,18 @@ impl Sessions {
         index: Index,
         change: impl FnOnce(&mut Session) -> T,
     ) -> T {
+        self.note_use(now, index);
+        self.update(index, change)
+    }
+
+    /// Changes a session, and keeps the sums true.
+    pub fn update<T>(&mut self, index: Index, change: impl FnOnce(&mut Session) -> T) -> T {
+        let result = change(&mut self.entries[place(index)].session);
+        self.recount(index);
+        result
+    }
+
+    fn note_use(&mut self, now: Time, index: Index) {
         let entry = &mut self.entries[place(index)];
         if entry.last_used.replace(now).is_none() {
             self.active.push(index);
@@ -87,17 +102,14 @@ impl Sessions {
         if !std::mem::replace(&mut entry.is_touched, true) {
             self.touched.push(index);
         }
-        self.update(index, change)
     }
 
-    /// Changes a session, and keeps the sums true.
-    pub fn update<T>(&mut self, index: Index, change: impl FnOnce(&mut Session) -> T) -> T {
-        let session = &mut self.entries[place(index)].session;
-        let before = (session.outgoing.held(), session.incoming.held());
-        let result = change(session);
-        self.queued = self.queued - before.0 + session.outgoing.held();
-        self.unfinished = self.unfinished - before.1 + session.incoming.held();
-        result
+    fn recount(&mut self, index: Index) {
+        let Entry { session, held, .. } = &mut self.entries[place(index)];
+        let now_held = (session.outgoing.frames.held(), session.incoming.held());
+        self.queued = self.queued - held.0 + now_held.0;
+        self.unfinished = self.unfinished - held.1 + now_held.1;
+        *held = now_held;
     }
 
     /// Gives each session that was touched its turn, and notes when it wants the next.
@@ -107,22 +119,16 @@ impl Sessions {
             entry.is_touched = false;
             serve(&mut entry.session);
             let timer = entry.session.poll_timeout();
-            if timer != entry.timer {
-                self.timers.remove(&(entry.timer, index));
-                entry.timer = timer;
-                if timer != Time::NEVER {
-                    self.timers.insert((timer, index));
-                }
+            if std::mem::replace(&mut entry.timer, timer) != timer {
+                self.timers.set(index, timer);
             }
         }
     }
 
     /// The next session whose timer has run out.
     pub fn pop_due(&mut self, now: Time) -> Option<Index> {
-        if self.timers.first()?.0 > now {
-            return None;
-        }
-        let (_, index) = self.timers.pop_first()?;
+        let (_, index) = self.timers.first().filter(|(due, _)| *due <= now)?;
+        self.timers.set(index, Time::NEVER);
         self.entries[place(index)].timer = Time::NEVER;
         Some(index)
     }
@@ -130,7 +136,7 @@ impl Sessions {
     pub fn poll_timeout(&self) -> Time {
         match self.timers.first() {
             _ if !self.touched.is_empty() => Time(0),
-            Some((due, _)) => *due,
+            Some((due, _)) => due,
             None => Time::NEVER,
         }
     }

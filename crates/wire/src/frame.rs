@@ -3,6 +3,8 @@
 //! The prefix has the lengths of the other two, and the [`Format`] that the head is written in. A
 //! reader goes by that and never by its own map, which may be ahead of the sender's or behind it.
 
+use std::borrow::BorrowMut;
+
 use ballast_cast::Cast;
 use ballast_map::{Format, Peer, UnknownFormat};
 use bytes::Bytes;
@@ -70,7 +72,7 @@ pub fn max_len(sender: Peer) -> usize {
 pub fn encode_as(
     sender: Peer,
     format: Format,
-    message: Message,
+    message: impl BorrowMut<Message>,
     out: &mut Vec<u8>,
 ) -> Result<Bytes, FrameError> {
     let start = out.len();
@@ -83,10 +85,10 @@ pub fn encode_as(
     Ok(payload)
 }
 
-/// Appends the prefix and head to `out`, and returns the payload that must follow them.
+/// Appends the prefix and head to `out`, and takes from the message the payload that must follow them.
 /// The format is the one that the sender's map names.
-pub fn encode(format: Format, mut message: Message, out: &mut Vec<u8>) -> Bytes {
-    let format = format.or_newest();
+pub fn encode(format: Format, mut message: impl BorrowMut<Message>, out: &mut Vec<u8>) -> Bytes {
+    let (format, message) = (format.or_newest(), message.borrow_mut());
     let payload = message.payload_mut().map(std::mem::take).unwrap_or_default();
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_LEN]);

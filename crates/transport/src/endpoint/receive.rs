@@ -21,7 +21,7 @@ struct Opened<'a> {
     body: Body<'a>,
     key: PairKey,
     /// Unless the session's own has opened it.
-    cipher: Option<Cipher>,
+    cipher: Option<Box<Cipher>>,
 }
 
 enum Unopened {
@@ -129,7 +129,7 @@ impl Endpoint {
                 .filter(|it| it.id == header.key && it.seals != header.kind);
             let key =
                 in_use.or_else(|| self.keys.for_packet(header)).ok_or(Unopened::UnknownKey)?;
-            let cipher = Cipher::new(&key.key, header);
+            let cipher = Box::new(Cipher::new(&key.key, header));
             (cipher.open(header, datagram), key, Some(cipher))
         };
         let body = plain.and_then(Body::parse).ok_or(Unopened::Forged)?;
@@ -169,7 +169,9 @@ impl Endpoint {
             } else if session.incoming.is_broken {
                 return Ok(());
             }
-            session.opener = cipher.map(|cipher| (cipher, key)).or(session.opener.take());
+            if let Some(cipher) = cipher {
+                session.opener = Some((cipher, key));
+            }
             session.receive(now, (from, header, key), &body, shared, |message| {
                 if !matches!(message, Message::Keys(_)) {
                     delivered += 1;
