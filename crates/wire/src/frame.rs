@@ -12,7 +12,7 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Message;
+use crate::{Message, fixed};
 
 /// The length of the prefix, which is laid out alike in every format.
 pub const PREFIX_LEN: usize = 8;
@@ -24,6 +24,11 @@ const LONGEST: u32 = (1 << LENGTH_BITS) - 1;
 /// The prefix counts formats from this one.
 const FIRST: Format = Format(8);
 const _: () = assert!(Format::NEWEST.0 - FIRST.0 < 1 << (u32::BITS - LENGTH_BITS));
+
+/// A head begins with the number of its message's variant. The rest of these three is [`fixed`].
+const REQUEST: u8 = 0;
+const REPLY: u8 = 1;
+const REPLICA: u8 = 2;
 
 /// A type that one release writes and its neighbour reads. Where formats differ in how they lay it out,
 /// these two functions say how. See "Changing a format" in `docs/operating/upgrades.md`.
@@ -56,6 +61,12 @@ pub enum FrameError {
     /// Bytes follow its head, or it has a payload that its message does not take.
     #[error("a message has bytes that belong to no field")]
     Surplus,
+}
+
+impl From<fixed::Malformed> for FrameError {
+    fn from(_: fixed::Malformed) -> Self {
+        Self::Malformed(postcard::Error::DeserializeBadEncoding)
+    }
 }
 
 /// The longest head and payload, together, that a process such as `sender` has any reason to send.
@@ -92,7 +103,12 @@ pub fn encode(format: Format, mut message: impl BorrowMut<Message>, out: &mut Ve
     let payload = message.payload_mut().map(std::mem::take).unwrap_or_default();
     let start = out.len();
     out.extend_from_slice(&[0; PREFIX_LEN]);
-    message.write(format, out);
+    match message {
+        Message::Request(request) => fixed::append(&(REQUEST, &*request), out),
+        Message::Reply(reply) => fixed::append(&(REPLY, &*reply), out),
+        Message::Replica(envelope) => fixed::append(&(REPLICA, &*envelope), out),
+        other => other.write(format, out),
+    }
     let head_len = out.len() - start - PREFIX_LEN;
     let mut words = [head_len, payload.len()].map(|len| len.min(LONGEST as usize).wrapped::<u32>());
     words[1] |= u32::from(format.0 - FIRST.0) << LENGTH_BITS;
@@ -122,6 +138,7 @@ impl Flavor for Appender<'_> {
         match *bytes {
             [byte] => self.0.push(byte),
             [low, high] => self.0.extend_from_slice(&[low, high]),
+            [low, middle, high] => self.0.extend_from_slice(&[low, middle, high]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
@@ -151,7 +168,17 @@ pub fn format_of(frame: &[u8]) -> Format {
 /// Makes a message of a frame's head and payload, in the format that its prefix names.
 pub fn decode(format: Format, head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
     format.check()?;
-    let (mut message, rest) = Message::read(format, head)?;
+    let (&kind, mut rest) = head.split_first().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    let mut message = match kind {
+        REQUEST => Message::Request(fixed::take(&mut rest)?),
+        REPLY => Message::Reply(fixed::take(&mut rest)?),
+        REPLICA => Message::Replica(fixed::take(&mut rest)?),
+        _ => {
+            let (message, after) = Message::read(format, head)?;
+            rest = after;
+            message
+        }
+    };
     match message.payload_mut() {
         _ if !rest.is_empty() => return Err(FrameError::Surplus),
         Some(place) => *place = payload,

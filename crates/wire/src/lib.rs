@@ -11,6 +11,7 @@ pub mod buffer;
 pub mod client;
 pub mod control;
 mod doors;
+mod fixed;
 pub mod frame;
 mod histogram;
 pub mod keys;
