@@ -26,6 +26,8 @@ pub struct Costs {
 impl Costs {
     /// Of skewed requests for one block, of which this share are writes. Every answer is checked.
     pub fn count(write_share: f64) -> Self {
+        // Each real daemon has a pool of its own.
+        ballast_wire::buffer::set_pool_limit(usize::MAX);
         let mut cluster = Cluster::serving(Spec {
             datagrams: Some(8972),
             sector_size: 512,

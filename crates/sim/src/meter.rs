@@ -51,11 +51,6 @@ pub(crate) fn charge<T>(peer: impl Into<Peer>, work: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Does the simulator's own work, in the midst of some that may be charged.
-pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
-    if PAYER.get().is_some() { through(for_nobody, work) } else { work() }
-}
-
 /// Gives a guest's command to a gateway, whose next turn is then not for a timer.
 pub(crate) fn charge_command<T>(gateway: GatewayId, submit: impl FnOnce() -> T) -> T {
     HAS_COMMAND.set(true);
@@ -97,23 +92,18 @@ fn through<T>(gate: fn(&mut dyn FnMut()), work: impl FnOnce() -> T) -> T {
 
 #[inline(never)]
 fn for_nodes(work: &mut dyn FnMut()) {
-    paid_by(Some(Payer::Nodes), work);
+    paid_by(Payer::Nodes, work);
 }
 
 #[inline(never)]
 fn for_gateways(work: &mut dyn FnMut()) {
-    paid_by(Some(Payer::Gateways), work);
+    paid_by(Payer::Gateways, work);
 }
 
-#[inline(never)]
-fn for_nobody(work: &mut dyn FnMut()) {
-    paid_by(None, work);
-}
-
-fn paid_by(payer: Option<Payer>, work: &mut dyn FnMut()) {
-    let earlier = PAYER.replace(payer);
+fn paid_by(payer: Payer, work: &mut dyn FnMut()) {
+    assert!(PAYER.replace(Some(payer)).is_none(), "callgrind would stop counting at a second gate");
     work();
-    PAYER.set(earlier);
+    PAYER.set(None);
 }
 
 /// Another allocator, with its calls counted.

@@ -4,6 +4,7 @@
 //! [`Spec::datagrams`]: super::Spec::datagrams
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use ballast_map::{Format, Peer, Time};
 use ballast_transport::{Config, Counters, Endpoint, Sink};
@@ -34,7 +35,9 @@ pub(super) struct Transport {
 
 struct Sealed {
     max_datagram: usize,
-    datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    /// Each with its place in `bytes`, which is used again in every turn, as a real socket's is.
+    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    bytes: Vec<u8>,
 }
 
 impl Sink for Sealed {
@@ -43,7 +46,10 @@ impl Sink for Sealed {
     }
 
     fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8] {
-        meter::exempt(|| &mut self.datagrams.push_mut((to, vec![0; len])).1).as_mut_slice()
+        let start = self.datagrams.last().map_or(0, |(_, last)| last.end);
+        self.datagrams.push((to, start..start + len));
+        self.bytes.resize(self.bytes.len().max(start + len), 0);
+        &mut self.bytes[start..][..len]
     }
 }
 
@@ -115,7 +121,7 @@ impl Cluster {
         // The host's wall clock may have been set back by up to a minute.
         let started = self.now.0 + self.dice.among(1..=60_000_000_000);
         let endpoint = Endpoint::new(Config { me, seed, started });
-        let sealed = Sealed { max_datagram, datagrams: Vec::new() };
+        let sealed = Sealed { max_datagram, datagrams: Vec::new(), bytes: Vec::new() };
         self.process(me).transport =
             Some(Box::new(Transport { endpoint, sealed, opened: Vec::new() }));
     }
@@ -163,7 +169,8 @@ impl Cluster {
         let linked = transport.send(local, &mut None, None, Format::default());
         let Transport { endpoint, sealed, .. } = transport;
         meter::charge(me, || endpoint.transmit(local, sealed));
-        for (to, bytes) in std::mem::take(&mut sealed.datagrams) {
+        let copy = |(to, place): (_, Range<usize>)| (to, sealed.bytes[place].to_vec());
+        for (to, bytes) in sealed.datagrams.drain(..).map(copy).collect::<Vec<_>>() {
             let from = self.process(me).seat.address;
             self.send_packet(Packet { from, to, bytes, is_returned: false });
         }
