@@ -4,6 +4,7 @@ use std::io;
 
 use ballast_map::BLOCK_SIZE;
 use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
 
 /// No disk has smaller sectors.
 pub const MIN_SECTOR_SIZE: usize = 512;
@@ -64,6 +65,9 @@ pub enum IoClass {
     Background,
 }
 
+/// What one write carries. A lone request's batch, of a header and a block, takes no allocation.
+pub type Parts = SmallVec<[Bytes; 2]>;
+
 /// One operation on a disk. Offsets and lengths are in bytes.
 #[derive(Clone, Debug)]
 pub enum IoOp {
@@ -80,7 +84,7 @@ pub enum IoOp {
         /// Where the first part goes.
         offset: u64,
         /// What to write.
-        parts: Vec<Bytes>,
+        parts: Parts,
         /// Whether it must be on stable storage when it completes.
         durable: bool,
     },

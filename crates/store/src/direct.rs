@@ -10,6 +10,7 @@ use std::ops::Range;
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId};
 use ballast_wire::Blocks;
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use crate::device::IoClass;
 use crate::layout::Place;
@@ -96,7 +97,7 @@ impl Direct {
             }
             core.state.dirty.supersede(order.generation, places.clone());
             let purpose = Purpose::Direct(places.start);
-            core.ops.write_durably(purpose, IoClass::Background, *offset, vec![data.clone()]);
+            core.ops.write_durably(purpose, IoClass::Background, *offset, smallvec![data.clone()]);
             self.issued += 1;
         }
     }

@@ -18,7 +18,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::arena::Arena;
-use crate::device::Device;
+use crate::device::{Device, Parts};
 use crate::layout::BLOCK;
 use crate::recover::salvage;
 
@@ -132,14 +132,16 @@ pub fn rechecksum(block: &mut [u8], edit: impl FnOnce(&mut Vec<u8>)) -> Option<(
 }
 
 fn head_bytes(items_len: usize, unit: u64) -> u64 {
-    ((HEADER_LEN + items_len) as u64).next_multiple_of(unit)
+    assert!(unit.is_power_of_two(), "so that this takes no division");
+    ((HEADER_LEN + items_len) as u64 + unit - 1) & !(unit - 1)
 }
 
 /// A frame that is being filled.
 #[derive(Debug, Default)]
 pub struct Builder {
     encoded: Vec<u8>,
-    data: Vec<Bytes>,
+    /// The first is a place for the header and the items.
+    parts: Parts,
     data_blocks: u64,
 }
 
@@ -166,19 +168,21 @@ impl Builder {
     pub fn push<T: Item>(&mut self, item: &mut T) {
         if self.is_empty() {
             self.encoded.reserve(1000);
+            self.parts.push(Bytes::new());
         }
         ballast_wire::frame::serialize(item, &mut self.encoded);
         if let Some((_, blocks)) = item.payload().filter(|(_, blocks)| !blocks.data.is_empty()) {
             self.data_blocks += blocks.data.len() as u64 / BLOCK;
-            if self.data.is_empty() {
-                self.data.reserve(16);
+            if self.parts.len() == self.parts.inline_size() {
+                self.parts.reserve(14);
             }
-            self.data.push(blocks.data.clone());
+            self.parts.push(blocks.data.clone());
         }
     }
 
-    /// The frame's header, and the parts of its write.
-    pub fn finish(self, stamp: Stamp, unit: u64, scratch: &mut Arena) -> (Header, Vec<Bytes>) {
+    /// The frame's header, and the parts of its write. The builder is left empty, to be used again.
+    pub fn finish(&mut self, stamp: Stamp, unit: u64, scratch: &mut Arena) -> (Header, Parts) {
+        assert!(!self.is_empty(), "a frame has an item");
         let mut header = Header {
             stream: stamp.stream.into(),
             position: stamp.position.into(),
@@ -190,9 +194,10 @@ impl Builder {
             crc: U64::ZERO,
         };
         header.crc = header.own_crc().into();
-        let mut parts = self.data;
-        parts.insert(0, scratch.join(&[header.as_bytes(), &self.encoded], unit.exact::<usize>()));
-        (header, parts)
+        self.parts[0] = scratch.join(&[header.as_bytes(), &self.encoded], unit.exact::<usize>());
+        self.encoded.clear();
+        self.data_blocks = 0;
+        (header, std::mem::take(&mut self.parts))
     }
 }
 

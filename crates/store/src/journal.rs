@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 
 use ballast_cast::Cast;
+use ballast_wire::Rewind;
 
 use crate::Ticket;
 use crate::device::IoClass;
@@ -48,7 +49,9 @@ pub struct Journal {
     in_flight: VecDeque<Flight>,
     writing: usize,
     closed: VecDeque<Batch>,
-    open: Builder,
+    open: Box<Builder>,
+    /// That of the batch which was written last, with its memory.
+    spare: Option<Box<Builder>>,
     /// Somebody waits for a record in `open`.
     is_wanted: bool,
     /// `open` may not be written before this patch is in its extent.
@@ -57,7 +60,7 @@ pub struct Journal {
 
 #[derive(Debug)]
 struct Batch {
-    frame: Builder,
+    frame: Box<Builder>,
     position: u64,
     last: Ticket,
     gate: Option<Ticket>,
@@ -111,7 +114,8 @@ impl Journal {
             in_flight: VecDeque::new(),
             writing: 0,
             closed: VecDeque::new(),
-            open: Builder::default(),
+            open: Box::default(),
+            spare: None,
             is_wanted: false,
             gate: None,
         }
@@ -174,7 +178,7 @@ impl Journal {
         if self.open.is_empty() {
             return;
         }
-        let frame = std::mem::take(&mut self.open);
+        let frame = std::mem::replace(&mut self.open, self.spare.take().unwrap_or_default());
         let position = self.head;
         self.head += frame.bytes(self.sector());
         self.is_wanted = false;
@@ -213,6 +217,7 @@ impl Journal {
             (self.settled, self.durable) = (flight.end, flight.last);
             self.vouched = self.vouched.max(flight.vouches_for);
         }
+        self.in_flight.rewind();
     }
 
     /// Says whether recovery would notice the loss of this record, and if not, sees to it.
@@ -257,7 +262,7 @@ impl Journal {
         self.shape.journal().start + position % self.shape.journal_bytes
     }
 
-    fn write(&mut self, Batch { frame, position, last, .. }: Batch, ops: &mut Ops) {
+    fn write(&mut self, Batch { mut frame, position, last, .. }: Batch, ops: &mut Ops) {
         let end = position + frame.bytes(self.sector());
         assert!(end <= self.limit(), "no batch overwrites one that a checkpoint has yet to cover");
         let (_, parts) = frame.finish(self.stamp(position), self.sector(), &mut ops.scratch);
@@ -265,5 +270,7 @@ impl Journal {
         ops.write_durably(Purpose::Journal(position), IoClass::Journal, offset, parts);
         self.in_flight.push_back(Flight { position, end, last, vouches_for, is_done: false });
         self.writing += 1;
+        self.spare = Some(frame);
+        self.closed.rewind();
     }
 }

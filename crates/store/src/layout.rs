@@ -204,6 +204,9 @@ impl Shape {
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub shape: Shape,
+    /// The shape's, which every write asks for.
+    pub capacity: u32,
+    pub max_tail_bytes: usize,
     regions: Vec<Region>,
 }
 
@@ -231,7 +234,8 @@ impl Layout {
             start = data + u64::from(count) * SEGMENT_SIZE;
             first += count.next_multiple_of(MAX_PAGE_EXTENTS);
         }
-        Self { shape, regions }
+        let (capacity, max_tail_bytes) = (shape.capacity(), shape.max_tail_bytes().exact());
+        Self { shape, capacity, max_tail_bytes, regions }
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -2,14 +2,18 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use ballast_cast::Cast;
+use ballast_wire::Rewind;
+use slab::Slab;
 
 use crate::arena::Arena;
-use crate::device::{Io, IoClass, IoId, IoOp};
+use crate::device::{Io, IoClass, IoId, IoOp, Parts};
 use crate::layout::{Page, Place};
 use crate::reclaim::Thinned;
 use crate::{Stats, Ticket};
+
+/// An id's low bits are its operation's slot. The rest count operations, and may wrap.
+const SLOT_BITS: u32 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -53,7 +57,7 @@ impl Purpose {
 #[derive(Debug)]
 pub struct Ops {
     ready: VecDeque<Io>,
-    purposes: FxHashMap<IoId, Purpose>,
+    purposes: Slab<(IoId, Purpose)>,
     issued: u64,
     /// For buffers that live about as long as their write.
     pub scratch: Arena,
@@ -73,17 +77,11 @@ impl Ops {
     }
 
     /// A write that a checkpoint's flush will make durable.
-    pub fn write(&mut self, purpose: Purpose, offset: u64, parts: Vec<Bytes>) {
+    pub fn write(&mut self, purpose: Purpose, offset: u64, parts: Parts) {
         self.issue(purpose, IoClass::Apply, IoOp::Write { offset, parts, durable: false });
     }
 
-    pub fn write_durably(
-        &mut self,
-        purpose: Purpose,
-        class: IoClass,
-        offset: u64,
-        parts: Vec<Bytes>,
-    ) {
+    pub fn write_durably(&mut self, purpose: Purpose, class: IoClass, offset: u64, parts: Parts) {
         self.issue(purpose, class, IoOp::Write { offset, parts, durable: true });
     }
 
@@ -95,12 +93,18 @@ impl Ops {
         self.issue(Purpose::Discard, IoClass::Background, IoOp::Discard { offset, len });
     }
 
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
     pub fn poll(&mut self) -> Option<Io> {
+        self.ready.rewind();
         self.ready.pop_front()
     }
 
     pub fn complete(&mut self, id: IoId) -> Purpose {
-        self.purposes.remove(&id).expect("each operation completes once")
+        let found = self.purposes.try_remove((id.0 % (1 << SLOT_BITS)).exact());
+        found.filter(|(own, _)| *own == id).expect("each operation completes once").1
     }
 
     fn count(&mut self, op: &IoOp) {
@@ -122,8 +126,9 @@ impl Ops {
     fn issue(&mut self, purpose: Purpose, class: IoClass, op: IoOp) {
         self.count(&op);
         self.issued += 1;
-        let id = IoId(self.issued);
-        self.purposes.insert(id, purpose);
+        let slot = self.purposes.vacant_entry();
+        let id = IoId(self.issued << SLOT_BITS | slot.key() as u64);
+        slot.insert((id, purpose));
         self.ready.push_back(Io { id, class, op });
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use ballast_map::ChunkKey;
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use crate::device::IoClass;
 use crate::layout::Extent;
@@ -47,9 +48,10 @@ impl Placing {
     }
 
     pub fn pump(&mut self, core: &mut Core) {
-        for write in self.writes.iter().take(MAX_IN_FLIGHT).skip(self.issued) {
+        while let Some(write) = self.writes.get(self.issued).filter(|_| self.issued < MAX_IN_FLIGHT)
+        {
             let (offset, parts) =
-                (core.layout.offset_of(write.extent.place(0)), vec![write.data.clone()]);
+                (core.layout.offset_of(write.extent.place(0)), smallvec![write.data.clone()]);
             core.ops.write_durably(Purpose::Place(write.ticket), IoClass::Journal, offset, parts);
             self.issued += 1;
         }

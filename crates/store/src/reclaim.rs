@@ -61,6 +61,7 @@ impl Store {
             }
         }
         self.discard();
+        self.is_stirred = true;
         self.reclaim.discarding.is_some() || !self.core.state.thinned.is_empty()
     }
 

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::Store;
-use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, aligned};
+use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, Parts, aligned};
 use ballast_wire::share::{self, SMALL_COST};
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 
 use super::LATE;
@@ -326,8 +326,8 @@ fn split(op: IoOp, slice: usize) -> (IoOp, Option<IoOp>) {
     }
 }
 
-fn split_parts(parts: Vec<Bytes>, mut bytes: usize) -> (Vec<Bytes>, Vec<Bytes>) {
-    let (mut first, mut rest) = (Vec::new(), Vec::new());
+fn split_parts(parts: Parts, mut bytes: usize) -> (Parts, Parts) {
+    let (mut first, mut rest) = (Parts::new(), Parts::new());
     for mut part in parts {
         let head = part.split_to(bytes.min(part.len()));
         bytes -= head.len();

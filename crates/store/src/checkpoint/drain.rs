@@ -8,6 +8,7 @@ use std::ops::Range;
 use ballast_cast::Cast;
 
 use crate::Core;
+use crate::device::Parts;
 use crate::dirty::{Block, Generation};
 use crate::layout::{Extent, Place};
 use crate::ops::Purpose;
@@ -56,7 +57,7 @@ impl Drain {
         let &(start, block) = blocks.peek().expect("an extent is dropped with its last block");
         let (first, must_write) = (extent.place(start.into()), is_unwritten(block));
         let max_blocks = if must_write { pacing::drain_blocks(depth) } else { POSITIONS.into() };
-        let (mut parts, mut end) = (Vec::new(), start);
+        let (mut parts, mut end) = (Parts::new(), start);
         while usize::from(end - start) < max_blocks
             && let Some((_, block)) =
                 blocks.next_if(|(at, block)| *at == end && is_unwritten(block) == must_write)

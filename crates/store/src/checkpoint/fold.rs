@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballast_map::BLOCK_SIZE;
 use ballast_wire::Checksum;
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use crate::Core;
 use crate::device::IoClass;
@@ -156,7 +157,7 @@ impl Fold {
         let bytes = core.ops.scratch.copy(new);
         let twins = core.layout.offsets_of_page(page, side_of(page, core) ^ 1);
         for offset in twins {
-            core.ops.write(Purpose::FoldWrite(page), offset, vec![bytes.clone()]);
+            core.ops.write(Purpose::FoldWrite(page), offset, smallvec![bytes.clone()]);
         }
         self.in_flight.insert(page, Stage::Writing(bytes, twins.len()));
     }

@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::smallvec;
 
 use ballast_map::Rewrites;
 use ballast_wire::Signature;
@@ -71,12 +72,12 @@ enum Phase {
     Waiting(Fence),
     Draining,
     Folding,
-    Imaging(ImageWriter),
-    Logging(ImageWriter, LogWriter),
-    Written(Next),
-    Flushing(Next),
+    Imaging(Box<ImageWriter>),
+    Logging(Box<ImageWriter>, Box<LogWriter>),
+    Written(Box<Next>),
+    Flushing(Box<Next>),
     /// With how many of the roots have been started.
-    Rooting(Next, usize),
+    Rooting(Box<Next>, usize),
 }
 
 /// The root that is about to stand, and the frames that it adds to the image.
@@ -313,8 +314,8 @@ impl Checkpoints {
 
     /// Says whether the step is over.
     fn drain(&mut self, core: &mut Core) -> bool {
-        while self.drain.load() < self.depth(core) {
-            match self.drain.step(self.depth(core), core) {
+        while let Some(depth) = Some(self.depth(core)).filter(|depth| self.drain.load() < *depth) {
+            match self.drain.step(depth, core) {
                 0 => break,
                 work => self.progress.done += work as u64,
             }
@@ -342,16 +343,21 @@ impl Checkpoints {
 
     fn begin_image(&mut self, core: &mut Core) -> Phase {
         self.fold.end();
-        Phase::Imaging(ImageWriter::new(self.root.image, std::mem::take(&mut self.scope), core))
+        let scope = std::mem::take(&mut self.scope);
+        Phase::Imaging(Box::new(ImageWriter::new(self.root.image, scope, core)))
     }
 
-    fn write_image(&mut self, mut image: ImageWriter, core: &mut Core) -> Result<Phase, Overflow> {
+    fn write_image(
+        &mut self,
+        mut image: Box<ImageWriter>,
+        core: &mut Core,
+    ) -> Result<Phase, Overflow> {
         match image.step(self.root.salt, core) {
             Step::Wrote(cost) => self.count_frame(cost),
             Step::Done => {
                 return Ok(Phase::Logging(
                     image,
-                    LogWriter::new(&mut self.boundaries[0], &core.layout.shape),
+                    Box::new(LogWriter::new(&mut self.boundaries[0], &core.layout.shape)),
                 ));
             }
             Step::Overflow => return Err(Overflow),
@@ -361,8 +367,8 @@ impl Checkpoints {
 
     fn write_logs(
         &mut self,
-        image: ImageWriter,
-        mut logs: LogWriter,
+        image: Box<ImageWriter>,
+        mut logs: Box<LogWriter>,
         core: &mut Core,
     ) -> Result<Phase, Overflow> {
         let (number, point) = (self.root.number + 1, self.boundaries[0].point);
@@ -380,22 +386,22 @@ impl Checkpoints {
                 };
                 // The last root still opens, which this one would not.
                 root.is_valid().then_some(()).ok_or(Overflow)?;
-                return Ok(Phase::Written(Next { root, frames }));
+                return Ok(Phase::Written(Box::new(Next { root, frames })));
             }
             Step::Overflow => return Err(Overflow),
         }
         Ok(Phase::Logging(image, logs))
     }
 
-    fn flush(&mut self, next: Next, core: &mut Core) -> Phase {
+    fn flush(&mut self, next: Box<Next>, core: &mut Core) -> Phase {
         core.ops.flush();
         self.in_flight = 1;
         Phase::Flushing(next)
     }
 
-    fn write_root(&mut self, next: Next, copy: usize, core: &mut Core) -> Phase {
-        let Some(&offset) = ROOTS.get(copy) else { return self.finish(next, core) };
-        let parts = vec![next.root.encode()];
+    fn write_root(&mut self, next: Box<Next>, copy: usize, core: &mut Core) -> Phase {
+        let Some(&offset) = ROOTS.get(copy) else { return self.finish(*next, core) };
+        let parts = smallvec![next.root.encode()];
         core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, offset, parts);
         self.in_flight = 1;
         Phase::Rooting(next, copy + 1)

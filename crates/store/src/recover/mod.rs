@@ -206,6 +206,7 @@ impl Store {
             scrub: None,
             reclaim: Reclaim::new(device.can_discard()),
             changed: found.last,
+            is_stirred: true,
             is_faulty: false,
             lacks_space: false,
         };

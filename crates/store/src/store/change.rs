@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use ballast_map::{
-    CHUNK_BLOCKS, ChunkKey, GatewayId, GroupId, Incarnation, Map, Recall, Rewrites, Span, VolumeSet,
+    CHUNK_BLOCKS, CHUNK_SEGMENTS, ChunkKey, GatewayId, GroupId, Incarnation, Map, Recall, Rewrites,
+    Span, VolumeSet,
 };
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::Gaps;
@@ -21,7 +23,7 @@ use crate::{NoSpace, OtherKey, Store, Ticket};
 const MAX_DISPUTES: usize = 16;
 
 /// The numbers of some of a chunk's segments.
-type Segments = smallvec::SmallVec<[u8; 2]>;
+type Segments = ArrayVec<u8, CHUNK_SEGMENTS>;
 
 impl Store {
     /// Gives a new store its cluster's key, for good. No block may come until a later ticket is durable.
@@ -96,6 +98,7 @@ impl Store {
     /// Moves the disk on to a later format, in the background. An older program then refuses it.
     pub fn use_format(&mut self, format: ballast_map::Format) {
         self.checkpoints.use_format(format, &self.core);
+        self.is_stirred = true;
     }
 
     /// Raises `group_bits`, atomically. Each child gets its parent's log, with entries for its
@@ -293,6 +296,7 @@ impl Store {
             self.record(Record::Signature(signature));
         }
         assert!(self.core.state.accepts(&record), "the caller has checked {record:?}");
+        self.is_stirred = true;
         self.checkpoints.close_if_due(&mut self.core);
         let ticket = self.core.journal.push(&mut record);
         if !matches!(record, Record::Sync) {
@@ -311,6 +315,9 @@ impl Store {
     }
 
     fn grant(&mut self, segments: Segments) -> Grants {
+        if segments.is_empty() {
+            return Grants::new();
+        }
         let extents = self.core.state.extents.choose(segments.len());
         segments.into_iter().zip(extents).collect()
     }

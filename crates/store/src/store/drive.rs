@@ -32,6 +32,7 @@ impl Store {
     /// Verifies the roots and the image on the disk, and rewrites whatever is damaged.
     pub fn scrub_metadata(&mut self) {
         self.scrub = Some(Scrub::new(&self.checkpoints, self.scrub.as_ref()));
+        self.is_stirred = true;
     }
 
     /// What a finished [`Store::scrub_metadata`] found.
@@ -44,6 +45,7 @@ impl Store {
     /// Writes everything so far to its place. Checkpoints otherwise advance only as the journal
     /// does, so call this when writes have ceased. It costs nothing if nothing has changed.
     pub fn checkpoint(&mut self) {
+        self.is_stirred = true;
         self.checkpoints.ask_through(self.changed, &self.core);
         if self.core.sums.has_flawed() && !self.checkpoints.is_asked(&self.core) {
             self.checkpoints.ask(&self.core);
@@ -52,15 +54,25 @@ impl Store {
 
     /// Call until it returns nothing, after a batch of changes: they are journalled together.
     pub fn poll_io(&mut self) -> Option<Io> {
-        self.core.ops.poll().or_else(|| {
-            self.pump();
-            self.core.ops.poll()
-        })
+        if !self.core.ops.has_ready() {
+            if self.is_stirred {
+                self.pump();
+                self.is_stirred = self.core.ops.has_ready();
+            } else if cfg!(debug_assertions) {
+                self.pump();
+                assert!(
+                    !self.core.ops.has_ready(),
+                    "whatever makes work for the disk stirs the store"
+                );
+            }
+        }
+        self.core.ops.poll()
     }
 
     /// Takes the result of an operation that the store gave out.
     pub fn handle_io(&mut self, id: IoId, result: IoResult) {
         let purpose = self.core.ops.complete(id);
+        self.is_stirred = true;
         let bytes = match result {
             _ if matches!(purpose, Purpose::Discard) => return self.handle_discarded(result.err()),
             Ok(bytes) => bytes,

@@ -60,7 +60,8 @@ pub struct Store {
     pub(crate) direct: Direct,
     pub(crate) scrub: Option<Scrub>,
     pub(crate) reclaim: Reclaim,
-    /// For data, which lives until its checkpoint.
+    /// Something has happened since the parts last had nothing for the disk.
+    pub(crate) is_stirred: bool,
     /// The last record that changed anything.
     pub(crate) changed: Ticket,
     /// It goes to the disk ahead of the next change.
@@ -138,7 +139,7 @@ impl Store {
 
     /// How many segments the disk can store. It can hold as many chunks, too.
     pub fn capacity_segments(&self) -> u32 {
-        self.core.layout.shape.capacity()
+        self.core.layout.capacity
     }
 
     /// Those that are stored, or that entries in tails will need.
@@ -222,7 +223,7 @@ impl Store {
     /// How many they may hold: the budget, and at least sixteen of the largest entries. The
     /// caller keeps within it, or checkpoints do not fit and the store becomes faulty.
     pub fn tail_limit(&self) -> usize {
-        self.core.layout.shape.max_tail_bytes().exact::<usize>()
+        self.core.layout.max_tail_bytes
     }
 
     /// How many bytes of data all tails together do hold, with a little added for each entry.
