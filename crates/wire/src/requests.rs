@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ballast_map::{GatewayId, Incarnation};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Makes a retried write take effect once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +46,20 @@ impl RequestId {
 }
 
 /// The requests that a group has applied, as far as a gateway might still retry them.
+///
+/// The lanes lie in order in one allocation, since every checkpoint has them copied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Requests(BTreeMap<GatewayId, Window>);
+pub struct Requests(
+    #[serde(serialize_with = "write_map", deserialize_with = "read_map")] Vec<(GatewayId, Window)>,
+);
+
+fn write_map<S: Serializer>(lanes: &[(GatewayId, Window)], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_map(lanes.iter().map(|(lane, window)| (lane, window)))
+}
+
+fn read_map<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(GatewayId, Window)>, D::Error> {
+    Ok(BTreeMap::deserialize(input)?.into_iter().collect())
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Window {
@@ -88,7 +100,16 @@ impl Requests {
 
     /// Notes a request that has been applied, and forgets those that its gateway has settled.
     pub fn record(&mut self, id: RequestId) {
-        let window = self.0.entry(id.gateway).or_default();
+        let (_, window) = match self.place_of(id.gateway) {
+            Ok(at) => &mut self.0[at],
+            Err(at) => {
+                // A node holds a list for each group, so none may have much to spare.
+                if self.0.len() == self.0.capacity() {
+                    self.0.reserve_exact(self.0.len() / 8 + 1);
+                }
+                self.0.insert_mut(at, (id.gateway, Window::default()))
+            }
+        };
         if id.incarnation > window.incarnation {
             *window = Window { incarnation: id.incarnation, ..Window::default() };
         }
@@ -99,7 +120,7 @@ impl Requests {
 
     /// Forgets the gateways that `has_ended`. Their requests are refused before anyone looks here.
     pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
-        self.0.retain(|&gateway, window| !has_ended(gateway, window.incarnation));
+        self.0.retain(|(gateway, window)| !has_ended(*gateway, window.incarnation));
     }
 
     /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
@@ -111,18 +132,19 @@ impl Requests {
 
     /// How many lanes and runs are remembered.
     pub fn items(&self) -> usize {
-        self.0.values().map(|window| 1 + window.runs.len()).sum()
+        self.0.iter().map(|(_, window)| 1 + window.runs.len()).sum()
     }
 
     /// How many runs are remembered for all the lanes of the gateway with this number.
     pub fn runs_of(&self, number: u32) -> usize {
-        let lanes = GatewayId { number, lane: 0 }..=GatewayId { number, lane: u8::MAX };
-        self.0.range(lanes).map(|(_, window)| window.runs.len()).sum()
+        let (Ok(first) | Err(first)) = self.place_of(GatewayId { number, lane: 0 });
+        let lanes = self.0[first..].iter().take_while(|(lane, _)| lane.number == number);
+        lanes.map(|(_, window)| window.runs.len()).sum()
     }
 
     /// Whether anything is remembered of this lane.
     pub fn has_lane(&self, lane: GatewayId) -> bool {
-        self.0.contains_key(&lane)
+        self.place_of(lane).is_ok()
     }
 
     /// Whether to record `id` would take one more run.
@@ -134,7 +156,13 @@ impl Requests {
     }
 
     fn window(&self, id: RequestId) -> Option<&Window> {
-        self.0.get(&id.gateway).filter(|window| window.incarnation == id.incarnation)
+        let (_, window) = &self.0[self.place_of(id.gateway).ok()?];
+        Some(window).filter(|window| window.incarnation == id.incarnation)
+    }
+
+    /// Where the lane is, or else where it would be.
+    fn place_of(&self, lane: GatewayId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&lane, |(lane, _)| *lane)
     }
 }
 

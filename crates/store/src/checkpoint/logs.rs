@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::{Epoch, GroupId};
+use ballast_map::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::{Boundary, Step};
@@ -13,6 +13,7 @@ use crate::frame::{Builder, Header, Stamp};
 use crate::layout::{BLOCK, Shape};
 use crate::ops::Purpose;
 use crate::record::Record;
+use crate::state::SharedLogs;
 use crate::{Core, Log, pacing};
 
 /// A frame this long takes no more records.
@@ -41,7 +42,7 @@ impl LogsRoot {
 #[derive(Debug)]
 pub struct LogWriter {
     pub root: LogsRoot,
-    logs: Vec<(GroupId, Arc<Log>)>,
+    logs: SharedLogs,
     /// As they were at the boundary, less the extents that have been written down.
     claims: Claims,
     /// How many records of the last log are written.
@@ -53,7 +54,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub(super) fn new(boundary: &mut Boundary, shape: &Shape) -> Self {
         let (logs, claims) =
-            (boundary.logs.drain().collect(), std::mem::take(&mut boundary.claims));
+            (std::mem::take(&mut boundary.logs), std::mem::take(&mut boundary.claims));
         let rewrites =
             Some(std::mem::take(&mut boundary.rewrites)).filter(|it| it.latest() > Epoch(0));
         let rewrites = rewrites.map(|it| Record::Rewrites(Box::new(Arc::unwrap_or_clone(it))));

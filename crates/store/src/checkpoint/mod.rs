@@ -35,7 +35,7 @@ use crate::ops::Purpose;
 use crate::pacing::{self, Progress, Urgency};
 use crate::read::{Fence, Reads};
 use crate::root::{Point, Root};
-use crate::state::Logs;
+use crate::state::SharedLogs;
 use crate::{Core, Ticket};
 
 /// A checkpoint does not fit its area: the tails are far over their budget.
@@ -56,7 +56,7 @@ pub enum Step {
 #[derive(Debug)]
 struct Boundary {
     point: Point,
-    logs: Logs,
+    logs: SharedLogs,
     claims: Claims,
     rewrites: Arc<Rewrites>,
     deletions: Arc<Deletions>,
@@ -267,7 +267,7 @@ impl Checkpoints {
             checksum_key: state.checksum_key,
             group_bits: state.index.group_bits(),
         };
-        let (logs, claims) = (state.logs.clone(), state.claims.clone());
+        let (logs, claims) = (state.logs.share(), state.claims.clone());
         let (rewrites, signature) = (state.rewrites.clone(), state.signature.clone());
         self.boundaries.push_back(Boundary {
             point,

@@ -60,7 +60,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     if !is_intact {
         std::sync::Arc::make_mut(&mut state.deletions).note_damage();
         // Which entries the chunks have had is unknown, so no position means anything.
-        for group in state.logs.keys().copied().collect::<Vec<_>>() {
+        for group in state.logs.groups().collect::<Vec<_>>() {
             let (commit, requests) = Default::default();
             let (stale, is_suspect) = (CopyState::Incomplete, true);
             state.apply(Record::Reset {

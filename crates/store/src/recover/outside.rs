@@ -1,7 +1,6 @@
 //! Checks the bytes that the journal speaks of but does not hold.
 
 use std::io;
-use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE, Span};
@@ -19,8 +18,8 @@ use crate::state::State;
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
 /// records, so a mismatch is rot. That costs the entry its bytes, and the log nothing.
 pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
-    for (group, log) in &mut state.logs {
-        for entry in &mut Arc::make_mut(log).tail {
+    for (group, log) in state.logs.iter_mut() {
+        for entry in &mut log.tail {
             let (Some(holding), Some((key, blocks))) =
                 (state.claims.holding(entry), payload_of(entry))
             else {
@@ -40,7 +39,7 @@ pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
 pub fn check_patches(device: &mut dyn Device, layout: &Layout, state: &State) -> Vec<Record> {
     let mut records = Vec::new();
     for key in state.dirty.newest_first().flat_map(Generation::touched) {
-        let log = state.logs.get(&key.group(state.index.group_bits()));
+        let log = state.logs.get(key.group(state.index.group_bits()));
         if log.is_some_and(|log| log.state == CopyState::Complete) {
             continue;
         }

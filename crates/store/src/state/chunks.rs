@@ -103,8 +103,13 @@ impl State {
     }
 
     /// The data is missing if it does not have to be written to the extent.
-    pub(super) fn write(&mut self, open: &mut Open, mut blocks: Blocks, grants: &[(u8, Extent)]) {
-        let mut data = std::mem::take(&mut blocks.data);
+    pub(super) fn write(
+        &mut self,
+        open: &mut Open,
+        blocks: &Blocks,
+        mut data: Bytes,
+        grants: &[(u8, Extent)],
+    ) {
         for (segment, part) in blocks.span().segments() {
             let sums = blocks.sums_of(part);
             match open.chunk.segments[usize::from(segment)].without_extent(sums) {
@@ -121,14 +126,20 @@ impl State {
     }
 
     /// The blocks fill a segment, and are in the extent that their entry held, or on their way there.
-    pub(super) fn place(&mut self, open: &mut Open, mut blocks: Blocks, holding: Holding) {
+    pub(super) fn place(
+        &mut self,
+        open: &mut Open,
+        blocks: &Blocks,
+        mut data: Bytes,
+        holding: Holding,
+    ) {
         let (segment, _) = blocks.span().segments().next().expect("it fills one");
         self.remap(open, segment, Mapping::Stored(holding.extent));
         self.dirty.empty(holding.extent, Checksum::HOLE);
         if holding.is_written && !holding.is_restored {
-            blocks.data = Bytes::new();
+            data = Bytes::new();
         }
-        self.put(holding.extent, 0, &blocks.sums, &mut blocks.data, !holding.is_restored);
+        self.put(holding.extent, 0, &blocks.sums, &mut data, !holding.is_restored);
     }
 
     /// Makes blocks holes, or zeroed. Holes never take space, so that a full disk can be trimmed.

@@ -1,6 +1,7 @@
 //! The logs and chunks as of the latest record, and what each record does to them.
 
 mod chunks;
+mod logs;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,11 +9,12 @@ use std::sync::Arc;
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
 use ballast_wire::buffer::Buffer;
 use ballast_wire::{
-    Blocks, Checksum, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Signature,
+    Blocks, Checksum, ChecksumKey, CopyState, Entry, MAX_BLOCKS, Op, Position, Rewind, Signature,
 };
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
+use self::logs::Logs;
+pub use self::logs::SharedLogs;
 use crate::Log;
 use crate::claims::{Claims, Grants, Holding, SegmentKey, fills_a_segment, name_of};
 use crate::deletions::Deletions;
@@ -30,9 +32,6 @@ const MAX_LOGS: usize = 1 << 18;
 pub const ENTRY_OVERHEAD: usize = 128;
 /// The [`tail_weight`] of the largest entry.
 pub const MAX_ENTRY_WEIGHT: usize = ENTRY_OVERHEAD + MAX_BLOCKS as usize * BLOCK_SIZE;
-
-/// Shared, so that a checkpoint keeps a log as it was at the cost of a pointer.
-pub type Logs = FxHashMap<GroupId, Arc<Log>>;
 
 #[derive(Debug)]
 pub struct State {
@@ -147,45 +146,49 @@ impl State {
             Record::Truncate { group, sequence } => self.truncate(group, Some(sequence)),
             Record::Reset { group, state, commit, requests, is_suspect, has_damage } => {
                 self.truncate(group, None);
-                let old = self.logs.remove(&group).map_or_else(Log::empty, Arc::unwrap_or_clone);
-                let log = Log { state, commit, requests, is_suspect, has_damage, ..old };
-                self.logs.insert(group, Arc::new(log));
+                let log = self.logs.get_or_create(group);
+                (log.state, log.commit, log.requests) = (state, commit, requests);
+                (log.is_suspect, log.has_damage) = (is_suspect, has_damage);
             }
             Record::SetState { group, state } => {
-                if let Some(log) = self.log_mut(group) {
+                if let Some(log) = self.logs.get_mut(group) {
                     log.state = state;
                     log.is_suspect &= state != CopyState::Complete;
                 }
             }
             Record::SetHasDamage { group, has_damage } => {
-                if let Some(log) = self.log_mut(group) {
+                if let Some(log) = self.logs.get_mut(group) {
                     log.has_damage = has_damage;
                     log.kept.retain(|_| has_damage);
                 }
             }
             Record::Keep { group, key, sums } => {
-                self.log_mut(group).into_iter().for_each(|log| log.kept.push((key, sums.clone())));
+                self.logs
+                    .get_mut(group)
+                    .into_iter()
+                    .for_each(|log| log.kept.push((key, sums.clone())));
             }
             Record::SetDisputes { group, disputes } => {
-                if let Some(log) = self.log_mut(group) {
+                if let Some(log) = self.logs.get_mut(group) {
                     log.disputes = disputes;
                 }
             }
             Record::SetGaps { group, gaps } => {
-                if let Some(log) = self.log_mut(group) {
+                if let Some(log) = self.logs.get_mut(group) {
                     log.gaps = gaps;
                 }
             }
             Record::SetLacks { group, lacks } => {
-                self.log_mut(group).into_iter().for_each(|log| log.lacks = lacks);
+                self.logs.get_mut(group).into_iter().for_each(|log| log.lacks = lacks);
             }
             Record::Remove { group } => self.remove(group),
             Record::Split { group_bits } => self.split(group_bits),
             Record::SetVersion { key, version } => self.change(key, |_| version, |_, _| {}),
-            Record::Patch { key, blocks, grants }
-            | Record::Direct { key, blocks, grants }
-            | Record::Expect { key, blocks, grants } => {
-                self.change(key, |same| same, |state, chunk| state.write(chunk, blocks, &grants));
+            Record::Patch { key, mut blocks, grants }
+            | Record::Direct { key, mut blocks, grants }
+            | Record::Expect { key, mut blocks, grants } => {
+                let data = std::mem::take(&mut blocks.data);
+                self.change(key, |same| same, |state, it| state.write(it, &blocks, data, &grants));
             }
             Record::SetIncarnation(incarnation) => {
                 (self.incarnation, self.damaged, self.was_stopped_cleanly) =
@@ -208,16 +211,16 @@ impl State {
         self.index.set_every_version(Position::UNSYNCED);
         for (key, _) in self.index.iter() {
             let group = key.group(self.index.group_bits());
-            self.logs.entry(group).or_insert_with(|| Arc::new(Log::empty()));
+            self.logs.get_or_create(group);
         }
-        for log in self.logs.values_mut().map(Arc::make_mut) {
+        for (_, log) in self.logs.iter_mut() {
             (log.state, log.is_suspect) = (CopyState::Incomplete, true);
         }
         self.damaged = true;
     }
 
     fn follows(&self, group: GroupId, entry: &Entry) -> bool {
-        let next = self.logs.get(&group).and_then(|log| log.last().sequence.checked_add(1));
+        let next = self.logs.get(group).and_then(|log| log.last().sequence.checked_add(1));
         let is_own = || entry.key.group(self.index.group_bits()) == group;
         next == Some(entry.position.sequence)
             && entry.span().is_none_or(|span| span.is_valid() && is_own())
@@ -230,10 +233,6 @@ impl State {
         lacking.eq(grants.iter().map(|grant| grant.0)) && grants.iter().enumerate().all(is_own)
     }
 
-    fn log_mut(&mut self, group: GroupId) -> Option<&mut Log> {
-        self.logs.get_mut(&group).map(Arc::make_mut)
-    }
-
     /// Puts `entry` in the place of its like, whose bytes were lost. They are written when it is applied.
     pub fn restore(&mut self, group: GroupId, entry: Entry) {
         let is_like = |own: &&mut Entry| {
@@ -241,7 +240,7 @@ impl State {
             let bare = Op::Write(Blocks { data: Bytes::new(), ..blocks.clone() });
             **own == Entry { op: bare, ..entry.clone() }
         };
-        let log = self.logs.get_mut(&group).map(Arc::make_mut);
+        let log = self.logs.get_mut(group);
         if let Some(own) = log.and_then(|log| log.tail.iter_mut().find(is_like))
             && let Some(holding) = self.claims.held.get_mut(&name_of(&entry))
         {
@@ -251,7 +250,7 @@ impl State {
 
     fn append(&mut self, group: GroupId, entry: Entry) {
         self.charge(&entry);
-        self.log_mut(group).expect("checked").tail.push_back(entry);
+        self.logs.get_mut(group).expect("checked").tail.push_back(entry);
     }
 
     fn hold(&mut self, entry: &Entry, extent: Extent) {
@@ -267,11 +266,13 @@ impl State {
     }
 
     fn commit(&mut self, group: GroupId, sequence: u64) {
-        while let Some(log) = self.log_mut(group)
+        while let Some(log) = self.logs.get_mut(group)
             && let Some(mut entry) =
                 log.tail.pop_front_if(|entry| entry.position.sequence <= sequence)
         {
+            assert_eq!(entry.position.sequence, log.commit.sequence + 1, "a log has no gaps");
             log.commit = entry.position;
+            log.tail.rewind();
             if let Some(request) = entry.request {
                 log.requests.record(request);
             }
@@ -282,17 +283,16 @@ impl State {
 
     /// Takes the entry's bytes, and leaves the rest of it.
     fn apply_entry(&mut self, entry: &mut Entry) {
-        if entry.op == Op::Noop {
+        if let Op::Noop = entry.op {
             return;
         }
         let holding = self.claims.holding(entry);
         let data = payload_of(entry).map(|(_, blocks)| std::mem::take(&mut blocks.data));
-        let with_data =
-            |blocks: &Blocks| Blocks { data: data.unwrap_or_default(), ..blocks.clone() };
+        let data = data.unwrap_or_default();
         let version = |before| entry.version_after(before);
         self.change(entry.key, version, |state, chunk| match (&entry.op, holding) {
-            (Op::Write(blocks), Some(holding)) => state.place(chunk, with_data(blocks), holding),
-            (Op::Write(blocks), None) => state.write(chunk, with_data(blocks), &[]),
+            (Op::Write(blocks), Some(holding)) => state.place(chunk, blocks, data, holding),
+            (Op::Write(blocks), None) => state.write(chunk, blocks, data, &[]),
             (Op::Zero(span), _) => state.fill(chunk, *span, Checksum::HOLE),
             (Op::Mask(span), _) => state.fill(chunk, *span, Checksum::ZEROED),
             (Op::Noop, _) => {}
@@ -301,7 +301,7 @@ impl State {
 
     /// Discards the entries after `sequence`, or all of them.
     fn truncate(&mut self, group: GroupId, sequence: Option<u64>) {
-        while let Some(log) = self.log_mut(group)
+        while let Some(log) = self.logs.get_mut(group)
             && let Some(entry) =
                 log.tail.pop_back_if(|last| Some(last.position.sequence) > sequence)
         {
@@ -313,7 +313,7 @@ impl State {
 
     fn remove(&mut self, group: GroupId) {
         self.truncate(group, None);
-        self.logs.remove(&group);
+        self.logs.remove(group);
         for (key, _) in self.index.in_group(group, ChunkKey::default()).collect::<Vec<_>>() {
             self.change(key, |_| Position::ZERO, |_, _| {});
         }
@@ -325,7 +325,7 @@ impl State {
             return;
         }
         self.index.split(group_bits);
-        for (parent, log) in std::mem::take(&mut self.logs) {
+        for (parent, log) in std::mem::take(&mut self.logs).share() {
             let children = (0..1 << (group_bits - old_bits)).map(|at| parent.0 | at << old_bits);
             for child in children.map(GroupId) {
                 let mut log = Log::clone(&log);
@@ -336,7 +336,7 @@ impl State {
                     }
                     self.charge(entry);
                 }
-                self.logs.insert(child, Arc::new(log));
+                *self.logs.get_or_create(child) = log;
             }
             log.tail.iter().for_each(|entry| self.refund(entry));
         }

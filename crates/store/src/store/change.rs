@@ -280,8 +280,8 @@ impl Store {
 
     /// See [`Requests::forget`]. It is not journalled, since to remember them again does no harm.
     pub fn forget_gateways(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
-        for log in self.core.state.logs.values_mut() {
-            Arc::make_mut(log).requests.forget(&has_ended);
+        for (_, log) in self.core.state.logs.iter_mut() {
+            log.requests.forget(&has_ended);
         }
     }
 

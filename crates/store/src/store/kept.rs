@@ -56,7 +56,7 @@ fn size_of_note(sums: &Blocks) -> usize {
 impl State {
     /// The block's checksum in the latest note that has it.
     pub fn kept_sum(&self, key: ChunkKey, block: u16) -> Option<Checksum> {
-        let notes = &self.logs.get(&key.group(self.index.group_bits()))?.kept;
+        let notes = &self.logs.get(key.group(self.index.group_bits()))?.kept;
         let (_, sums) =
             notes.iter().rfind(|it| it.0 == key && it.1.span().blocks().contains(&block))?;
         Some(sums.sums[usize::from(block - sums.first)])

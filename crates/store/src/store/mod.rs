@@ -6,7 +6,6 @@ mod kept;
 pub mod layers;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
@@ -248,14 +247,14 @@ impl Store {
 
     /// In order.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        let mut groups: Vec<_> = self.core.state.logs.keys().copied().collect();
+        let mut groups: Vec<_> = self.core.state.logs.groups().collect();
         groups.sort_unstable();
         groups.into_iter()
     }
 
     /// This disk's copy of a group's log, if it has one.
     pub fn log(&self, group: GroupId) -> Option<&Log> {
-        self.core.state.logs.get(&group).map(Arc::as_ref)
+        self.core.state.logs.get(group)
     }
 
     /// The highest-numbered that has a chunk here.
