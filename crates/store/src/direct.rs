@@ -67,7 +67,7 @@ impl Direct {
     pub fn push(&mut self, order: Order, key: ChunkKey, blocks: Blocks, core: &Core) {
         let (chunk, mut data) = (core.state.index.get(key), blocks.data.clone());
         for (segment, part) in blocks.span().segments() {
-            let Some(extent) = chunk.segments[usize::from(segment)].extent() else { continue };
+            let Some(extent) = chunk.segments.get(segment).extent() else { continue };
             let mut place = extent.place(part.first);
             let alike = blocks.sums_of(part).chunk_by(|a, b| a.has_bytes() == b.has_bytes());
             for sums in alike.flat_map(|sums| sums.chunks(pacing::MAX_DIRECT_BLOCKS)) {

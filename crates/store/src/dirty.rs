@@ -151,6 +151,7 @@ impl Dirty {
     pub fn put(&mut self, first: Place, blocks: impl Iterator<Item = Block>) {
         let open = self.open();
         let own = open.blocks.entry(first.extent()).or_default();
+        own.reserve(blocks.size_hint().0);
         for (block, at) in blocks.zip(first.within_extent()..) {
             open.block_count += usize::from(own.insert(at, block));
         }

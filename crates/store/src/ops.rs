@@ -22,10 +22,10 @@ pub enum Purpose {
     Voucher,
     /// The bytes of the entry with this ticket, to a spare extent.
     Place(Ticket),
-    /// A read, and which of its pieces.
-    ReadData(u64, usize),
-    /// A read, and where the page is.
-    ReadPage(u64, u64),
+    /// A read's slot, and which of its pieces.
+    ReadData(usize, usize),
+    /// A read's slot, and where the page is.
+    ReadPage(usize, u64),
     /// A read has found damage, and this one shows whether the disk reads anything right.
     ReadLabel(u64),
     Direct(Place),

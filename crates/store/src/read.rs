@@ -9,8 +9,9 @@ use std::ops::Range;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, Span};
-use ballast_wire::{Blocks, Checksum, ChecksumKey};
+use ballast_wire::{Blocks, Checksum, ChecksumKey, Rewind};
 use bytes::{Bytes, BytesMut};
+use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
 use crate::device::IoClass;
@@ -43,7 +44,9 @@ pub enum Source {
 
 #[derive(Debug, Default)]
 pub struct Reads {
-    waiting: BTreeMap<u64, Read>,
+    slots: Slab<Read>,
+    /// The numbers of those that wait for the disk, in order.
+    waiting: VecDeque<u64>,
     begun: u64,
     done: VecDeque<(ReadId, Blocks)>,
     /// Those that have found damage. They wait for the label, which tells rot from a disk that fails
@@ -55,6 +58,7 @@ pub struct Reads {
 
 #[derive(Debug)]
 struct Read {
+    number: u64,
     request: Request,
     /// For each block of the span. Nothing while its checksum page is being read.
     blocks: SmallVec<[Option<Block>; 1]>,
@@ -89,49 +93,51 @@ impl Reads {
     }
 
     pub fn have_passed(&self, fence: Fence) -> bool {
-        self.waiting.first_key_value().is_none_or(|(&oldest, _)| oldest > fence.0)
+        self.waiting.front().is_none_or(|&oldest| oldest > fence.0)
     }
 
     pub fn poll(&mut self) -> Option<(ReadId, Blocks)> {
+        self.done.rewind();
         self.done.pop_front()
     }
 
     pub fn begin(&mut self, request: Request, core: &mut Core) {
         let Request { key, span, class, .. } = request;
         assert!(span.is_valid());
-        let (chunk, mut read) = (core.state.index.get(key), Read::new(request));
         self.begun += 1;
+        let slot = self.slots.insert(Read::new(self.begun, request));
+        let (chunk, read) = (core.state.index.get(key), &mut self.slots[slot]);
         for (segment, part) in span.segments() {
             let start = usize::from(part.first - span.first);
             let blocks = start..start + usize::from(part.count);
-            match chunk.segments[usize::from(segment)] {
+            match chunk.segments.get(segment) {
                 Mapping::Stored(extent) => {
-                    read.look_up(self.begun, blocks, extent.place(part.first), core);
+                    read.look_up(slot, blocks, extent.place(part.first), core);
                 }
                 uniform => read.blocks[blocks].fill(Some(Block::stored(uniform.background()))),
             }
         }
         for (at, Piece { blocks, offset, .. }) in read.pieces.iter().enumerate() {
-            core.ops.read(Purpose::ReadData(self.begun, at), class, *offset, bytes_in(blocks));
+            core.ops.read(Purpose::ReadData(slot, at), class, *offset, bytes_in(blocks));
         }
         read.in_flight += read.pieces.len();
         if read.in_flight == 0 {
-            self.conclude(self.begun, read, core);
+            self.conclude(slot, core);
         } else {
-            self.waiting.insert(self.begun, read);
+            self.waiting.push_back(self.begun);
         }
     }
 
     /// `bytes` is empty after an error. A longer piece is then read again block by block, so that
     /// a bad sector costs only the block that it held.
-    pub fn handle_data(&mut self, number: u64, piece: usize, bytes: Bytes, core: &mut Core) {
-        self.advance(number, core, |read, core| {
+    pub fn handle_data(&mut self, slot: usize, piece: usize, bytes: Bytes, core: &mut Core) {
+        self.advance(slot, core, |read, core| {
             let Piece { blocks, offset, data } = &mut read.pieces[piece];
             if !bytes.is_empty() || blocks.len() == 1 {
                 return *data = bytes;
             }
             for (at, offset) in std::mem::take(blocks).zip((*offset..).step_by(BLOCK_SIZE)) {
-                let purpose = Purpose::ReadData(number, read.pieces.len());
+                let purpose = Purpose::ReadData(slot, read.pieces.len());
                 core.ops.read(purpose, read.request.class, offset, BLOCK_SIZE);
                 read.pieces.push(Piece { blocks: at..at + 1, offset, data: Bytes::new() });
                 read.in_flight += 1;
@@ -140,8 +146,8 @@ impl Reads {
     }
 
     /// `page` is empty after an error.
-    pub fn handle_page(&mut self, number: u64, offset: u64, page: &[u8], core: &mut Core) {
-        self.advance(number, core, |read, core| {
+    pub fn handle_page(&mut self, slot: usize, offset: u64, page: &[u8], core: &mut Core) {
+        self.advance(slot, core, |read, core| {
             let mut next = None;
             for unknown in read.unknown.iter_mut().filter(|it| it.twins.contains(&offset)) {
                 let Unknown { ref blocks, first, digest, twins, .. } = *unknown;
@@ -160,7 +166,7 @@ impl Reads {
                     next = Some(twins[1]);
                 }
             }
-            next.into_iter().for_each(|twin| read.ask_for_page(number, twin, core));
+            next.into_iter().for_each(|twin| read.ask_for_page(slot, twin, core));
         });
     }
 
@@ -169,18 +175,19 @@ impl Reads {
         self.done.extend(self.damaged.remove(&number));
     }
 
-    fn advance(&mut self, number: u64, core: &mut Core, step: impl FnOnce(&mut Read, &mut Core)) {
-        let read = self.waiting.get_mut(&number).expect("it is waiting");
+    fn advance(&mut self, slot: usize, core: &mut Core, step: impl FnOnce(&mut Read, &mut Core)) {
+        let read = &mut self.slots[slot];
         step(read, core);
         read.in_flight -= 1;
         if read.in_flight == 0 {
-            let read = self.waiting.remove(&number).expect("just seen");
-            self.conclude(number, read, core);
+            self.waiting.remove(self.waiting.binary_search(&read.number).expect("it is waiting"));
+            self.conclude(slot, core);
         }
     }
 
-    fn conclude(&mut self, number: u64, mut read: Read, core: &mut Core) {
-        let Request { id, class, key, span, want } = read.request;
+    fn conclude(&mut self, slot: usize, core: &mut Core) {
+        let mut read = self.slots.remove(slot);
+        let (number, Request { id, class, key, span, want }) = (read.number, read.request);
         if want == Want::Kept {
             for (block, at) in read.blocks.iter_mut().zip(span.blocks()) {
                 if block.as_ref().is_none_or(|block| block.sum == Checksum::DAMAGED) {
@@ -235,14 +242,14 @@ fn bytes_in(blocks: &Range<usize>) -> usize {
 }
 
 impl Read {
-    fn new(request: Request) -> Self {
+    fn new(number: u64, request: Request) -> Self {
         let blocks = smallvec![None; usize::from(request.span.count)];
         let (unknown, pieces) = Default::default();
-        Self { request, blocks, unknown, pieces, in_flight: 0 }
+        Self { number, request, blocks, unknown, pieces, in_flight: 0 }
     }
 
     /// Deals with the blocks that lie in one extent, from `first` on.
-    fn look_up(&mut self, number: u64, blocks: Range<usize>, first: Place, core: &mut Core) {
+    fn look_up(&mut self, slot: usize, blocks: Range<usize>, first: Place, core: &mut Core) {
         let Request { want, class, .. } = self.request;
         // Repair looks at the disk's own page, or one that had rotted would keep its holes damaged.
         let source = match (want, class) {
@@ -258,16 +265,16 @@ impl Read {
             let page = core.layout.page_of(first.extent());
             let twins = core.layout.offsets_of_page(page, digest.side());
             if self.unknown.iter().all(|other| other.twins != twins) {
-                self.ask_for_page(number, twins[0], core);
+                self.ask_for_page(slot, twins[0], core);
             }
             let (is_found, is_flawed) = (false, false);
             self.unknown.push(Unknown { blocks, first, digest, twins, is_found, is_flawed });
         }
     }
 
-    fn ask_for_page(&mut self, number: u64, offset: u64, core: &mut Core) {
+    fn ask_for_page(&mut self, slot: usize, offset: u64, core: &mut Core) {
         let len = core.layout.shape.sector_size;
-        core.ops.read(Purpose::ReadPage(number, offset), self.request.class, offset, len);
+        core.ops.read(Purpose::ReadPage(slot, offset), self.request.class, offset, len);
         self.in_flight += 1;
     }
 
@@ -290,7 +297,7 @@ impl Read {
         }
     }
 
-    fn finish(self, secret: &ChecksumKey) -> Blocks {
+    fn finish(&mut self, secret: &ChecksumKey) -> Blocks {
         let sums = (0..self.blocks.len()).map(|at| self.verified_sum(secret, at)).collect();
         let mut blocks = Blocks { first: self.request.span.first, sums, data: Bytes::new() };
         if matches!(self.request.want, Want::Data | Want::Kept) {
@@ -324,18 +331,18 @@ impl Read {
     }
 
     /// The bytes of the blocks that have any. They are copied only if they lie in several places.
-    fn gather(self, sums: &[Checksum]) -> Bytes {
+    fn gather(&mut self, sums: &[Checksum]) -> Bytes {
         let present = || (0..sums.len()).filter(|&at| sums[at].has_bytes());
         if let [_] = sums
-            && let Some(bytes) = self.in_memory(0)
+            && let Some(bytes) = self.blocks[0].as_mut().and_then(|block| block.bytes.take())
         {
-            return bytes.clone();
+            return bytes;
         }
         if let [piece] = &self.pieces[..]
             && present().eq(piece.blocks.clone())
             && present().all(|at| self.in_memory(at).is_none())
         {
-            return piece.data.clone();
+            return std::mem::take(&mut self.pieces[0].data);
         }
         let mut data = BytesMut::with_capacity(present().count() * BLOCK_SIZE);
         present().for_each(|at| data.extend_from_slice(self.bytes(at).expect("it was verified")));

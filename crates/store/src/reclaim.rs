@@ -99,7 +99,7 @@ impl Store {
 
     /// Returns the segment's extent if only its page can tell.
     fn free_if_empty(&mut self, (key, segment): SegmentKey) -> Option<Extent> {
-        let extent = self.core.state.index.get(key).segments[usize::from(segment)].extent()?;
+        let extent = self.core.state.index.get(key).segments.get(segment).extent()?;
         let mut blocks = [const { None }; SEGMENT_BLOCKS as usize];
         recall(&mut blocks, extent.place(0), Source::Cache, &self.core);
         let mut known = blocks.iter().flatten().map(|block| block.sum);

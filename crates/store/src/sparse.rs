@@ -28,7 +28,8 @@ fn before(end: u8) -> u64 {
     1_u64.checked_shl(end.into()).unwrap_or(0).wrapping_sub(1)
 }
 
-fn positions(mut mask: u64) -> impl Iterator<Item = u8> {
+/// Those of the bits that are set, lowest first.
+pub fn positions(mut mask: u64) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let lowest = u8::try_from(mask.trailing_zeros()).ok().filter(|_| mask != 0)?;
         mask &= mask - 1;
@@ -52,6 +53,11 @@ impl<T> Sparse<T> {
     pub fn get_mut(&mut self, at: u8) -> Option<&mut T> {
         let rank = self.rank(at);
         self.has(at).then(|| &mut self.values[rank])
+    }
+
+    /// Makes room for so many values in all.
+    pub fn reserve(&mut self, total: usize) {
+        self.values.reserve(total.saturating_sub(self.len()));
     }
 
     /// Says whether the position had no value before.

@@ -215,6 +215,7 @@ impl Sums {
         }
         let loose = self.loose[row].get_or_default(at);
         self.weight -= weight_of(loose);
+        loose.reserve(sums.len());
         sums.iter().for_each(|&(at, sum)| _ = loose.insert(at, sum));
         self.weight += weight_of(loose);
         if loose.len() >= RIPE {

@@ -5,49 +5,29 @@
 //! a shard is divided when it is next changed.
 
 pub mod packed;
+mod segments;
 mod shard;
 
 use std::cell::Cell;
 
-use ballast_map::{CHUNK_SEGMENTS, ChunkKey, GroupId, VolumeId, VolumeSet};
+use ballast_map::{ChunkKey, GroupId, VolumeId, VolumeSet};
 use ballast_wire::Position;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::shard::Shard;
-use crate::layout::Extent;
-
-/// Where one segment of a chunk is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Mapping {
-    /// Every block is a hole.
-    #[default]
-    Absent,
-    /// Every block is zeroed.
-    Zeroed,
-    Stored(Extent),
-}
-
-impl Mapping {
-    pub fn extent(self) -> Option<Extent> {
-        if let Self::Stored(extent) = self { Some(extent) } else { None }
-    }
-}
+pub use self::segments::{Mapping, Segments};
+use self::shard::{Shard, Spot};
 
 /// The default is a chunk that does not exist.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Chunk {
     pub version: Position,
-    pub segments: [Mapping; CHUNK_SEGMENTS],
+    pub segments: Segments,
 }
 
 impl Chunk {
     pub fn exists(&self) -> bool {
         self.version != Position::ZERO
-    }
-
-    pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.segments.iter().filter_map(|mapping| mapping.extent())
     }
 }
 
@@ -76,8 +56,16 @@ pub struct Index {
     shards: Vec<Shard>,
     chunk_counts: FxHashMap<VolumeId, u32>,
     len: u32,
-    /// The chunk that was last looked up. One request asks about its chunk several times running.
-    latest: Cell<Option<(ChunkKey, Chunk)>>,
+    /// One request asks about its chunk several times running, and then changes it.
+    latest: Cell<Option<Search>>,
+}
+
+/// A chunk that has been looked for.
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    key: ChunkKey,
+    /// Its shard and its spot there, if it exists.
+    found: Option<(usize, Spot)>,
 }
 
 impl Index {
@@ -105,19 +93,11 @@ impl Index {
     }
 
     pub fn get(&self, key: ChunkKey) -> Chunk {
-        if let Some((_, chunk)) = self.latest.get().filter(|(latest, _)| *latest == key) {
-            return chunk;
-        }
-        let chunk = self.body(key).map_or_else(Chunk::default, unpack);
-        self.latest.set(Some((key, chunk)));
-        chunk
+        unpack(self.body(key).unwrap_or(packed::REMOVED))
     }
 
     pub fn version(&self, key: ChunkKey) -> Position {
-        match self.latest.get() {
-            Some((latest, chunk)) if latest == key => chunk.version,
-            _ => self.body(key).map_or(Position::ZERO, version_in),
-        }
+        self.body(key).map_or(Position::ZERO, version_in)
     }
 
     /// A chunk that does not exist is removed.
@@ -127,6 +107,19 @@ impl Index {
 
     /// The body must unpack.
     pub fn set_packed(&mut self, key: ChunkKey, body: &[u8]) {
+        match self.latest.get().filter(|latest| latest.key == key).and_then(|latest| latest.found) {
+            Some((at, spot))
+                if self.ranges[at].bits == self.group_bits
+                    && self.shards[at].body(spot).len() == body.len() =>
+            {
+                self.shards[at].overwrite(spot, body)
+            }
+            _ => self.file(key, body),
+        }
+    }
+
+    /// Sets a chunk, and may move any other.
+    fn file(&mut self, key: ChunkKey, body: &[u8]) {
         self.latest.set(None);
         let body = Some(body).filter(|body| *body != packed::REMOVED);
         let range = HashRange::of(key.group(self.group_bits), self.group_bits);
@@ -224,7 +217,17 @@ impl Index {
 
     /// The chunk's packed body, if it exists.
     pub fn body(&self, key: ChunkKey) -> Option<&[u8]> {
-        self.shard_of(key.group(self.group_bits))?.get(key)
+        let latest = self.latest.get().filter(|latest| latest.key == key);
+        let (at, spot) = latest.unwrap_or_else(|| self.search(key)).found?;
+        Some(self.shards[at].body(spot))
+    }
+
+    #[inline(never)]
+    fn search(&self, key: ChunkKey) -> Search {
+        let shard = self.place_of(key.group(self.group_bits).0.reverse_bits()).ok();
+        let found = shard.and_then(|at| Some((at, self.shards[at].find(key)?)));
+        self.latest.set(Some(Search { key, found }));
+        Search { key, found }
     }
 
     fn shard_of(&self, group: GroupId) -> Option<&Shard> {

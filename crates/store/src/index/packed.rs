@@ -9,8 +9,7 @@ use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, VolumeId};
 use ballast_wire::Position;
 
-use super::{Chunk, Mapping};
-use crate::layout::Extent;
+use super::{Chunk, Segments};
 
 /// What follows a key's first number, by that number's two lowest bits. The rest of it is the step
 /// from the previous index.
@@ -92,23 +91,14 @@ pub fn pack(chunk: &Chunk) -> Body {
     }
     put(&mut body, chunk.version.interval.0);
     put(&mut body, chunk.version.sequence);
-    let (mut stored, mut zeroed) = (0_u16, 0_u16);
-    for (at, mapping) in chunk.segments.iter().enumerate() {
-        match mapping {
-            Mapping::Absent => {}
-            Mapping::Zeroed => zeroed |= 1 << at,
-            Mapping::Stored(_) => stored |= 1 << at,
-        }
-    }
+    let (stored, zeroed, extents) = chunk.segments.parts();
     if stored.is_power_of_two() && zeroed == 0 {
         body.push(stored.trailing_zeros().exact::<u8>());
     } else {
-        body.push(MASKS);
-        body.extend([stored, zeroed].into_iter().flat_map(u16::to_le_bytes));
+        let ([a, b], [c, d]) = (stored.to_le_bytes(), zeroed.to_le_bytes());
+        body.try_extend_from_slice(&[MASKS, a, b, c, d]).expect("a body is short");
     }
-    for extent in chunk.extents() {
-        body.try_extend_from_slice(&extent.0.to_le_bytes()).expect("a body is short");
-    }
+    body.try_extend_from_slice(extents).expect("a body is short");
     body
 }
 
@@ -125,7 +115,7 @@ pub fn unpack(mut body: &[u8]) -> Option<Chunk> {
     if body == REMOVED {
         return Some(Chunk::default());
     }
-    let mut chunk = Chunk { version: take_version(&mut body)?, ..Chunk::default() };
+    let version = take_version(&mut body)?;
     let (stored, zeroed, extents) = match *body {
         [only @ 0..MASKS, ref rest @ ..] => (1 << only, 0, rest),
         [MASKS, a, b, c, d, ref rest @ ..] => {
@@ -133,17 +123,7 @@ pub fn unpack(mut body: &[u8]) -> Option<Chunk> {
         }
         _ => return None,
     };
-    let mut extents = extents.as_chunks().0.iter();
-    let mut left: u16 = stored | zeroed;
-    while left != 0 {
-        let at = left.trailing_zeros();
-        left &= left - 1;
-        chunk.segments[at as usize] = match stored >> at & 1 {
-            0 => Mapping::Zeroed,
-            _ => Mapping::Stored(Extent(u32::from_le_bytes(*extents.next()?))),
-        };
-    }
-    Some(chunk)
+    Some(Chunk { version, segments: Segments::new(stored, zeroed, extents)? })
 }
 
 pub fn take_version(body: &mut &[u8]) -> Option<Position> {

@@ -22,6 +22,14 @@ pub struct Shard {
     extents: u32,
 }
 
+/// Where a chunk's body lies, until the next [`Shard::set`].
+#[derive(Clone, Copy, Debug)]
+pub struct Spot {
+    leaf: usize,
+    start: usize,
+    end: usize,
+}
+
 #[derive(Debug, Default)]
 struct Leaf {
     last: ChunkKey,
@@ -38,13 +46,27 @@ impl Shard {
         self.chunks.max(self.extents)
     }
 
-    /// The packed body of the chunk.
-    pub fn get(&self, key: ChunkKey) -> Option<&[u8]> {
-        let leaf = self.leaves.get(self.place_of(key))?;
+    pub fn find(&self, key: ChunkKey) -> Option<Spot> {
+        let at = self.place_of(key);
+        let leaf = self.leaves.get(at)?;
         // Each record's place depends on the one before, so fetch the leaf from memory all at once.
         black_box(leaf.bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
-        let (found, body) = Records::new(&leaf.bytes).find(|(found, _)| *found >= key)?;
-        (found == key).then_some(body)
+        let mut records = Records::new(&leaf.bytes);
+        let (found, body) = records.find(|(found, _)| *found >= key)?;
+        let end = leaf.offset_of(&records);
+        (found == key).then(|| Spot { leaf: at, start: end - body.len(), end })
+    }
+
+    /// The packed body that was found there.
+    pub fn body(&self, spot: Spot) -> &[u8] {
+        &self.leaves[spot.leaf].bytes[spot.start..spot.end]
+    }
+
+    /// Replaces a body with another of the same length, so that no other moves.
+    pub fn overwrite(&mut self, spot: Spot, body: &[u8]) {
+        let old = &mut self.leaves[spot.leaf].bytes[spot.start..spot.end];
+        self.extents = self.extents + packed::count_extents(body) - packed::count_extents(old);
+        old.copy_from_slice(body);
     }
 
     /// The chunks from `key` on.
@@ -186,7 +208,7 @@ mod tests {
             let body = vec![rng.random::<u8>(); [3, 3, 12, 90][rng.random_range(0..4)]];
             let body = rng.random_bool([0.9, 0.0, 0.5][step / 10_000 % 3]).then_some(body);
             let was_there = shard.set(key, body.as_deref());
-            assert_eq!(shard.get(key), body.as_deref());
+            assert_eq!(shard.find(key).map(|spot| shard.body(spot)), body.as_deref());
             let old = match body {
                 Some(body) => model.insert(key, body),
                 None => model.remove(&key),

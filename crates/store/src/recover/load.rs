@@ -196,15 +196,15 @@ impl Loader {
     fn take_extents(&mut self, layout: &Layout) -> Extents {
         let (mut extents, mut losers) = (Extents::new(layout), Vec::new());
         for (key, chunk) in self.index.iter() {
-            for (segment, mapping) in chunk.segments.iter().enumerate() {
-                if mapping.extent().is_some_and(|extent| !extents.take(extent)) {
+            for (segment, extent) in chunk.segments.stored() {
+                if !extents.take(extent) {
                     losers.push((key, segment));
                 }
             }
         }
         for (key, segment) in losers {
             let mut chunk = self.index.get(key);
-            chunk.segments[segment] = Mapping::Absent;
+            chunk.segments.replace(segment, Mapping::Absent);
             self.index.set(key, &chunk);
             self.is_intact = false;
         }

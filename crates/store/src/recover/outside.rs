@@ -64,7 +64,7 @@ fn missing_blocks(
 ) -> Vec<u16> {
     let mut missing = Vec::new();
     for (mapping, first) in
-        state.index.get(key).segments.iter().zip((0..).step_by(SEGMENT_BLOCKS.into()))
+        state.index.get(key).segments.all().iter().zip((0..).step_by(SEGMENT_BLOCKS.into()))
     {
         let Some(extent) = mapping.extent() else { continue };
         let replayed = state.dirty.newest_first().filter_map(|it| it.blocks.get(&extent));

@@ -23,7 +23,7 @@ impl Recovered {
         let unused = layout.extents().filter(|extent| state.extents.is_unused(*extent));
         unused.for_each(|extent| needless.insert(extent));
         for key in state.index.in_volumes(deleted) {
-            state.index.get(key).extents().for_each(|extent| needless.insert(extent));
+            state.index.get(key).segments.stored().for_each(|(_, extent)| needless.insert(extent));
         }
         while let Some(first) = needless.first() {
             let run = (first.0..).take(layout.left_in_region(first) as usize);

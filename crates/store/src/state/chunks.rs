@@ -11,8 +11,7 @@ use super::State;
 use crate::claims::Holding;
 use crate::dirty::Block;
 use crate::extents::Release;
-use crate::index::packed::{self, Body};
-use crate::index::{Chunk, Mapping, unpack};
+use crate::index::{Chunk, Mapping, packed};
 use crate::layout::Extent;
 
 /// Beyond this, a segment that is trimmed piecemeal keeps its extent until it is trimmed again, and
@@ -57,7 +56,7 @@ impl State {
         let mut chunk = None;
         segments.filter(move |&segment| {
             let chunk = chunk.get_or_insert_with(|| self.index.get(key));
-            chunk.segments[usize::from(segment)].extent().is_none()
+            chunk.segments.get(segment).extent().is_none()
                 && !self.claims.keeps_extent_for((key, segment))
         })
     }
@@ -66,7 +65,7 @@ impl State {
     pub fn lacking_for_patch(&self, key: ChunkKey, blocks: &Blocks) -> impl Iterator<Item = u8> {
         let chunk = self.index.get(key);
         let needs_extent = move |&(segment, part): &(u8, Span)| {
-            let mapping = chunk.segments[usize::from(segment)];
+            let mapping = chunk.segments.get(segment);
             chunk.exists() && mapping.without_extent(blocks.sums_of(part)).is_none()
         };
         self.lacking(key, blocks.span().segments().filter(needs_extent).map(|it| it.0))
@@ -79,17 +78,16 @@ impl State {
         version: impl FnOnce(Position) -> Position,
         edit: impl FnOnce(&mut Self, &mut Open),
     ) {
-        let body = Body::try_from(self.index.body(key).unwrap_or(packed::REMOVED));
-        let body = body.expect("a body is short");
-        let before = unpack(&body);
-        let mut open = Open { key, chunk: Chunk { version: version(before.version), ..before } };
+        let mut open = Open { key, chunk: self.index.get(key) };
+        let has_existed = open.chunk.exists();
+        open.chunk.version = version(open.chunk.version);
         if open.chunk.exists() {
             edit(self, &mut open);
-            let is_empty = open.chunk.segments == [Mapping::Absent; CHUNK_SEGMENTS];
+            let is_empty = open.chunk.segments.are_all_absent();
             if is_empty && key.layer == 0 && self.emptied.len() < MAX_THINNED {
                 self.emptied.insert(key);
             }
-        } else if before.exists() {
+        } else if has_existed {
             (0..CHUNK_SEGMENTS.exact::<u8>())
                 .for_each(|at| self.remap(&mut open, at, Mapping::Absent));
             self.dirty.note_removal(key);
@@ -98,7 +96,7 @@ impl State {
             return;
         }
         let after = packed::pack(&open.chunk);
-        self.dirty.touch(key, &body, &after);
+        self.dirty.touch(key, self.index.body(key).unwrap_or(packed::REMOVED), &after);
         self.index.set_packed(key, &after);
     }
 
@@ -112,7 +110,7 @@ impl State {
     ) {
         for (segment, part) in blocks.span().segments() {
             let sums = blocks.sums_of(part);
-            match open.chunk.segments[usize::from(segment)].without_extent(sums) {
+            match open.chunk.segments.get(segment).without_extent(sums) {
                 Some(uniform) => self.remap(open, segment, uniform),
                 None => {
                     let extent = self.store(open, segment, grants);
@@ -146,8 +144,7 @@ impl State {
     pub(super) fn fill(&mut self, open: &mut Open, span: Span, sum: Checksum) {
         let sums = [sum; SEGMENT_BLOCKS as usize];
         for (segment, part) in span.segments() {
-            let (mapping, sums) =
-                (open.chunk.segments[usize::from(segment)], &sums[..part.count.into()]);
+            let (mapping, sums) = (open.chunk.segments.get(segment), &sums[..part.count.into()]);
             match mapping.without_extent(sums) {
                 Some(uniform) => self.remap(open, segment, uniform),
                 None if mapping == Mapping::Zeroed => {}
@@ -168,7 +165,7 @@ impl State {
 
     /// The segment's extent: the one that it has, or that it was granted, or that its claim keeps.
     fn store(&mut self, open: &mut Open, segment: u8, grants: &[(u8, Extent)]) -> Extent {
-        let mapping = open.chunk.segments[usize::from(segment)];
+        let mapping = open.chunk.segments.get(segment);
         if let Mapping::Stored(extent) = mapping {
             return extent;
         }
@@ -177,13 +174,13 @@ impl State {
         let kept = || self.claims.segments.get_mut(&(open.key, segment))?.extent.take();
         let extent = granted.or_else(kept).expect("the segment was granted an extent, or claimed");
         self.dirty.empty(extent, mapping.background());
-        open.chunk.segments[usize::from(segment)] = Mapping::Stored(extent);
+        open.chunk.segments.replace(segment, Mapping::Stored(extent));
         extent
     }
 
     /// Replaces the whole segment.
     fn remap(&mut self, open: &mut Open, segment: u8, new: Mapping) {
-        let old = std::mem::replace(&mut open.chunk.segments[usize::from(segment)], new);
+        let old = open.chunk.segments.replace(segment, new);
         let claim = self.claims.segments.get_mut(&(open.key, segment));
         match (old.extent(), new.extent(), claim) {
             (Some(old), Some(_), _) => self.release(old, Release::Replaced),

@@ -40,7 +40,7 @@ impl Store {
     fn has_bytes_in_memory(&self, key: ChunkKey, span: Span) -> bool {
         let chunk = self.core.state.index.get(key);
         span.segments().any(|(segment, part)| {
-            let Some(extent) = chunk.segments[usize::from(segment)].extent() else { return false };
+            let Some(extent) = chunk.segments.get(segment).extent() else { return false };
             let mut blocks = vec![None; part.count.into()];
             recall(&mut blocks, extent.place(part.first), Source::Disk, &self.core);
             blocks.iter().flatten().any(|block| block.bytes.is_some())

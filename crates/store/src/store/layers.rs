@@ -86,7 +86,7 @@ impl Store {
 
     /// What memory knows of each block. Empty if all their segments are absent.
     fn recall(&self, chunk: &Chunk, span: Span) -> SmallVec<[Option<Block>; 1]> {
-        let mapping = |segment: u8| chunk.segments[usize::from(segment)];
+        let mapping = |segment: u8| chunk.segments.get(segment);
         if span.segments().all(|(segment, _)| mapping(segment) == Mapping::Absent) {
             return SmallVec::new();
         }

@@ -179,7 +179,12 @@ impl Store {
 
     /// What each segment of the chunk holds. This takes no I/O.
     pub fn segments(&self, key: ChunkKey) -> [Segment; CHUNK_SEGMENTS] {
-        self.core.state.index.get(key).segments.map(segment_of)
+        self.core.state.index.get(key).segments.all().map(segment_of)
+    }
+
+    /// The same for one of them.
+    pub fn segment(&self, key: ChunkKey, segment: u8) -> Segment {
+        segment_of(self.core.state.index.get(key).segments.get(segment))
     }
 
     /// The layers that exist of the chunk at this place in its volume, lowest first.
@@ -188,7 +193,7 @@ impl Store {
         all.map(|(key, it)| Layer {
             key,
             version: it.version,
-            segments: it.segments.map(segment_of),
+            segments: it.segments.all().map(segment_of),
         })
     }
 

@@ -53,8 +53,7 @@ pub(super) fn new_segments(
     let is_new = |&segment: &u8| {
         let mut tail = replica.log(cx).tail.iter().rev().filter(|entry| entry.key == key);
         let is_stored = tail.find_map(|entry| entry.op.leaves_stored(segment));
-        !is_stored
-            .unwrap_or_else(|| cx.store.segments(key)[usize::from(segment)] == Segment::Stored)
+        !is_stored.unwrap_or_else(|| cx.store.segment(key, segment) == Segment::Stored)
     };
     let mut segments: ArrayVec<_, _> = op.stored_segments().filter(is_new).collect();
     if let Op::Mask(span) = op
