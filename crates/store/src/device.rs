@@ -136,5 +136,5 @@ pub fn aligned_zeroes(len: usize) -> BytesMut {
 
 /// Whether direct I/O to a disk with sectors of this size can use the memory as it is.
 pub fn is_aligned(bytes: &[u8], sector_size: usize) -> bool {
-    bytes.as_ptr().addr().is_multiple_of(sector_size) && bytes.len().is_multiple_of(sector_size)
+    (bytes.as_ptr().addr() | bytes.len()).trailing_zeros() >= sector_size.ilog2()
 }

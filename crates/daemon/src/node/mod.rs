@@ -319,13 +319,17 @@ impl NodeDaemon {
             }
             // The disk is timed from here, since that work was not its own.
             now = ballast_runtime::now();
+            let mut has_started = false;
             while let Some(io) = self.node.poll_io(now) {
                 if !self.revival.has_the_disk() {
                     self.disk.push(now, io);
+                    has_started = true;
                 }
             }
             // What the disk finishes at once is answered in the same turn.
-            now = ballast_runtime::now();
+            if has_started {
+                now = ballast_runtime::now();
+            }
             if !self.collect(now) {
                 break;
             }
@@ -346,7 +350,7 @@ impl NodeDaemon {
     /// Hands the node what the disk has finished, and says whether there was any.
     fn collect(&mut self, now: Time) -> bool {
         let mut any = false;
-        while let Some((id, result)) = self.disk.poll_completion() {
+        while let Some((id, result)) = self.disk.poll_completion(now) {
             self.node.handle_io(now, id, result);
             any = true;
         }

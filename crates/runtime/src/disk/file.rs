@@ -164,7 +164,7 @@ impl Device for Disk {
 
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let parts = vec![Bytes::copy_from_slice(data)];
-        self.run(IoOp::Write { offset, parts, durable: false }).map(drop)
+        self.run(IoOp::Write { offset, parts: parts.into(), durable: false }).map(drop)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -184,7 +184,8 @@ impl Device for Disk {
         (0..len).step_by(ZEROES_AT_ONCE).try_for_each(|done| {
             let parts =
                 vec![zeroes.slice(..(len - done).min(ZEROES_AT_ONCE as u64).exact::<usize>())];
-            self.run(IoOp::Write { offset: offset + done, parts, durable: false }).map(drop)
+            self.run(IoOp::Write { offset: offset + done, parts: parts.into(), durable: false })
+                .map(drop)
         })
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoResult};
+use ballast_wire::Rewind;
 
 use super::Engine;
 use super::operation::Operation;
@@ -55,9 +56,11 @@ impl Engine for Memory {
             bytes += io.op.bytes();
             self.run(io);
         }
+        self.unhurried.rewind();
     }
 
-    fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+    fn poll_completion(&mut self, _: Time) -> Option<(IoId, IoResult)> {
+        self.done.rewind();
         self.done.pop_front()
     }
 

@@ -32,7 +32,7 @@ trait Engine: Send {
     /// Starts what has been pushed.
     fn kick(&mut self, now: Time);
 
-    fn poll_completion(&mut self) -> Option<(IoId, IoResult)>;
+    fn poll_completion(&mut self, now: Time) -> Option<(IoId, IoResult)>;
 
     /// When another kick is due although nothing will announce it.
     fn poll_timeout(&self) -> Time {

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 
 use ballast_map::BLOCK_SIZE;
-use ballast_store::device::{IoOp, IoResult, aligned, is_aligned};
+use ballast_store::device::{IoOp, IoResult, Parts, aligned, is_aligned};
 use ballast_wire::buffer::Page;
 use bytes::{Bytes, BytesMut};
 use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::device;
 
@@ -16,7 +16,7 @@ const MAX_PARTS: usize = libc::UIO_MAXIOV as usize;
 
 pub enum Operation {
     Read { offset: u64, len: usize, buffer: ReadBuffer },
-    Write { offset: u64, parts: Vec<Bytes>, flags: ReadWriteFlags },
+    Write { offset: u64, parts: Parts, flags: ReadWriteFlags },
     Flush,
     Discard { offset: u64, len: u64 },
 }
@@ -50,7 +50,7 @@ impl Operation {
             IoOp::Read { offset, len } => Self::Read { offset, len, buffer: ReadBuffer::new(len) },
             IoOp::Write { offset, mut parts, durable } => {
                 if parts.len() > MAX_PARTS || !parts.iter().all(|p| is_aligned(p, alignment)) {
-                    parts = vec![gather(&parts)];
+                    parts = smallvec![gather(&parts)];
                 }
                 let flags = if durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
                 Self::Write { offset, parts, flags }
@@ -71,8 +71,8 @@ impl Operation {
                 }
             },
             Self::Write { offset, parts, flags } => {
-                let slices: SmallVec<[_; 32]> =
-                    parts.iter().map(|part| IoSlice::new(part)).collect();
+                let mut slices = SmallVec::<[_; 32]>::new();
+                slices.extend(parts.iter().map(|part| IoSlice::new(part)));
                 pwritev2(file, &slices, *offset, *flags)
             }
             Self::Flush => rustix::fs::fdatasync(file).map(|()| 0),

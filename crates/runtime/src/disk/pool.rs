@@ -75,7 +75,7 @@ impl Engine for Pool {
         }
     }
 
-    fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+    fn poll_completion(&mut self, _: Time) -> Option<(IoId, IoResult)> {
         (self.in_flight > 0).then(|| self.done.take())?.inspect(|_| self.in_flight -= 1)
     }
 }

@@ -61,21 +61,27 @@ impl DiskQueue {
 
     /// Starts what has been pushed. Call it in every turn.
     pub fn kick(&mut self, now: Time) {
+        if self.is_idle() {
+            return;
+        }
         self.release(now);
         self.engine.kick(now);
         self.discards.kick(now);
     }
 
     /// Takes the next operation that has ended, with its result.
-    pub fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+    pub fn poll_completion(&mut self, now: Time) -> Option<(IoId, IoResult)> {
+        if self.is_idle() {
+            return None;
+        }
         let completion = match &mut self.injector {
-            None => self.engine.poll_completion(),
+            None => self.engine.poll_completion(now),
             Some(injector) => injector.poll_failure().or_else(|| {
-                let (id, result) = self.engine.poll_completion()?;
+                let (id, result) = self.engine.poll_completion(now)?;
                 Some((id, result.map(|bytes| injector.garble(bytes))))
             }),
         };
-        completion.or_else(|| self.discards.poll_completion()).inspect(|_| self.in_flight -= 1)
+        completion.or_else(|| self.discards.poll_completion(now)).inspect(|_| self.in_flight -= 1)
     }
 
     /// Every operation has completed, and its result has been taken.

@@ -15,6 +15,7 @@ use io_uring::squeue::{Entry, Flags};
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, Probe, opcode};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::admission::{Admission, DEPTH, Load, Thread};
 use super::file::{Disk, Medium};
@@ -30,7 +31,7 @@ pub struct Ring {
     ring: IoUring,
     file: Arc<File>,
     alignment: usize,
-    /// The kernel holds pointers into these until they complete.
+    /// The kernel holds pointers into these until they complete. It never grows, so none moves.
     in_flight: Slab<InFlight>,
     admission: Admission,
     next_kick: Time,
@@ -43,7 +44,7 @@ struct InFlight {
     class: IoClass,
     started: Time,
     operation: Operation,
-    vectors: Vec<libc::iovec>,
+    vectors: SmallVec<[libc::iovec; 2]>,
     retries: u8,
 }
 
@@ -70,7 +71,7 @@ impl Ring {
             ring,
             file: disk.file.clone(),
             alignment: disk.alignment(),
-            in_flight: Slab::new(),
+            in_flight: Slab::with_capacity(DEPTH),
             admission: Admission::new(medium),
             journal_poll: may_poll.then(JournalPoll::default),
             next_kick: Time::NEVER,
@@ -93,7 +94,8 @@ impl Ring {
         }
         let operation = Operation::new(op, self.alignment);
         let flight =
-            InFlight { id, class, started: now, operation, vectors: Vec::new(), retries: 0 };
+            InFlight { id, class, started: now, operation, vectors: SmallVec::new(), retries: 0 };
+        assert!(self.in_flight.len() < DEPTH, "no more are admitted than there are slots");
         let key = self.in_flight.insert(flight);
         self.submit(key, flags);
     }
@@ -157,16 +159,16 @@ impl Engine for Ring {
         }
     }
 
-    fn poll_completion(&mut self) -> Option<(IoId, IoResult)> {
+    fn poll_completion(&mut self, now: Time) -> Option<(IoId, IoResult)> {
         let completion = self.ring.completion().next()?;
         let key = completion.user_data().exact::<usize>();
         if self.in_flight[key].should_retry(completion.result()) {
             self.submit(key, Flags::ASYNC);
-            return self.poll_completion();
+            return self.poll_completion(now);
         }
         let InFlight { id, class, started, operation, .. } = self.in_flight.remove(key);
         if let (Some(journal_poll), IoClass::Journal) = (&mut self.journal_poll, class) {
-            journal_poll.handle_end(crate::now(), started);
+            journal_poll.handle_end(now, started);
         }
         if !self.admission.is_empty() {
             self.next_kick = Time(0);

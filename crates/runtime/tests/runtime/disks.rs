@@ -44,7 +44,7 @@ impl Rig {
     fn completion_by(&mut self, deadline: Time) -> Option<(IoId, IoResult)> {
         while now() < deadline {
             self.queue.kick(now());
-            if let Some(completion) = self.queue.poll_completion() {
+            if let Some(completion) = self.queue.poll_completion(now()) {
                 return Some(completion);
             }
             let until = deadline.min(self.queue.poll_timeout());
@@ -83,7 +83,7 @@ fn contents(block: u64) -> Bytes {
 
 fn write(block: u64) -> IoOp {
     let parts = vec![contents(block).slice(..7), contents(block).slice(7..)];
-    IoOp::Write { offset: block * 4096, parts, durable: block.is_multiple_of(100) }
+    IoOp::Write { offset: block * 4096, parts: parts.into(), durable: block.is_multiple_of(100) }
 }
 
 fn read(block: u64) -> IoOp {

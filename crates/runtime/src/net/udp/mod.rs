@@ -13,7 +13,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use socket2::Socket;
 
-use self::sys::{BATCH, Run};
+use self::sys::{BATCH, Batch, Run};
 
 /// The most that is read in one turn, in bytes and in batches, so that timers and disks get theirs.
 const MAX_READ: (usize, usize) = (2 << 20, 64);
@@ -38,7 +38,8 @@ pub struct Udp {
     pub sender: UdpSender,
     slots: Vec<u8>,
     /// How many of them the next call may fill.
-    batch: usize,
+    room: usize,
+    batch: Batch,
     is_readable: bool,
     has_errors: bool,
 }
@@ -49,6 +50,7 @@ pub struct UdpSender {
     source: IpAddr,
     buffer: Vec<u8>,
     runs: Vec<Run>,
+    batch: Batch,
     /// Whether the kernel, or the network card, cuts runs into datagrams for us.
     can_segment: bool,
     max_datagrams: FxHashMap<IpAddr, usize>,
@@ -75,12 +77,14 @@ impl Udp {
             socket,
             buffer: vec![0; SEND_BUFFER],
             runs: Vec::new(),
+            batch: Batch::new(),
             max_datagrams: FxHashMap::default(),
         };
         Ok(Self {
             sender,
             slots: vec![0; BATCH * SLOT],
-            batch: BATCH,
+            room: BATCH,
+            batch: Batch::new(),
             is_readable: false,
             has_errors: false,
         })
@@ -100,24 +104,27 @@ impl Udp {
         let (mut bytes, mut batches) = (0, 0);
         while self.is_readable && bytes < MAX_READ.0 && batches < MAX_READ.1 {
             batches += 1;
-            let slots = self.slots.chunks_exact_mut(SLOT).take(self.batch);
-            let arrivals = match sys::receive(&self.sender.socket, slots) {
-                Ok(arrivals) => arrivals,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => Default::default(),
+            let slots = self.slots.chunks_exact_mut(SLOT).take(self.room);
+            let count = match self.batch.receive(&self.sender.socket, slots) {
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 // It concerns something that we sent, and is in the queue of errors too.
                 Err(_) => continue,
             };
-            self.is_readable = arrivals.len() == self.batch;
-            let len: usize = arrivals.iter().map(|arrival| arrival.len).sum();
-            if let Some(fitting) = (RECEIVE_BYTES * arrivals.len()).checked_div(len) {
-                self.batch = fitting.clamp(2, BATCH);
-            }
-            bytes += len;
-            for (arrival, slot) in arrivals.iter().zip(self.slots.chunks_mut(SLOT)) {
+            self.is_readable = count == self.room;
+            let mut len = 0;
+            for (at, slot) in self.slots.chunks_exact_mut(SLOT).take(count).enumerate() {
+                let arrival = self.batch.arrival(at);
+                len += arrival.len;
                 for datagram in slot[..arrival.len].chunks_mut(arrival.segment.max(1)) {
                     handle(Input::Datagram(arrival.from, datagram), &mut self.sender);
                 }
             }
+            if let Some(fitting) = (RECEIVE_BYTES * count).checked_div(len) {
+                // Each slot has to be described, and a thread that is not busy fills only one.
+                self.room = fitting.min(4 * count).clamp(2, BATCH);
+            }
+            bytes += len;
         }
         if self.has_errors {
             self.receive_errors(handle);
@@ -145,7 +152,7 @@ impl UdpSender {
     pub fn flush(&mut self) {
         let (mut next, mut has_failed) = (0, false);
         while next < self.runs.len() {
-            match sys::send(&self.socket, &self.buffer, &self.runs[next..]) {
+            match self.batch.send(&self.socket, &self.buffer, &self.runs[next..]) {
                 Ok(count) => (next, has_failed) = (next + count, false),
                 // The first error may be news of an earlier datagram, to any peer.
                 Err(_) if !has_failed => has_failed = true,

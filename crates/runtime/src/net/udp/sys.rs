@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
-use arrayvec::ArrayVec;
+use ballast_cast::Cast;
 use libc::{c_int, iovec, mmsghdr, msghdr, sockaddr_in, sockaddr_in6, socklen_t};
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -86,69 +86,93 @@ pub fn max_datagram(source: IpAddr, to: SocketAddr) -> io::Result<usize> {
     Ok(usize::try_from(mtu - headers).unwrap_or(0))
 }
 
-/// Sends the first few runs, and says how many.
-pub fn send(socket: &Socket, buffer: &[u8], runs: &[Run]) -> io::Result<usize> {
-    let describe = |run: &Run| {
-        let bytes = &buffer[run.start..run.start + run.len];
-        (
-            SockAddr::from(run.to),
-            iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: run.len },
-            [0; 3],
-        )
-    };
-    let mut parts: ArrayVec<(_, _, [u64; 3]), BATCH> =
-        runs.iter().take(BATCH).map(describe).collect();
-    let mut messages = ArrayVec::<mmsghdr, BATCH>::new();
-    for ((address, bytes, ancillary), run) in parts.iter_mut().zip(runs) {
-        let mut message = message(bytes, if run.len > run.segment { ancillary } else { &mut [] });
-        (message.msg_name, message.msg_namelen) =
-            (address.as_ptr().cast_mut().cast(), address.len());
-        // SAFETY: the ancillary data is absent, or has just the room for one header and its value.
-        unsafe {
-            if let Some(header) = libc::CMSG_FIRSTHDR(&message).as_mut() {
-                (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-                header.cmsg_len = libc::CMSG_LEN(size::<u16>()) as _;
-                let segment = u16::try_from(run.segment).expect("it is a datagram's length");
+/// What the kernel is told of each message in a call. It is kept, so that a call sets only what differs.
+pub struct Batch {
+    messages: [mmsghdr; BATCH],
+    parts: [Parts; BATCH],
+}
+
+/// What a message points to.
+struct Parts {
+    /// Room for an address of either kind.
+    address: sockaddr_in6,
+    bytes: iovec,
+    /// Room for one header and its value.
+    ancillary: [u64; 3],
+}
+
+// SAFETY: its pointers are followed only during a call, which has just set them.
+unsafe impl Send for Batch {}
+
+impl Batch {
+    pub fn new() -> Self {
+        // SAFETY: it consists of integers and pointers, which may be null.
+        unsafe { zeroed() }
+    }
+
+    /// Sends the first few runs, and says how many.
+    pub fn send(&mut self, socket: &Socket, buffer: &[u8], runs: &[Run]) -> io::Result<usize> {
+        let runs = &runs[..runs.len().min(BATCH)];
+        for (at, run) in runs.iter().enumerate() {
+            let address_len = write_address(run.to, &mut self.parts[at].address);
+            let message =
+                self.describe(at, ptr::from_ref(&buffer[run.start..][..run.len]).cast_mut());
+            message.msg_namelen = address_len;
+            if run.len <= run.segment {
+                message.msg_controllen = 0;
+                continue;
+            }
+            let segment = u16::try_from(run.segment).expect("it is a datagram's length");
+            // SAFETY: the ancillary data has just the room for one header and its value.
+            unsafe {
+                let header = libc::CMSG_FIRSTHDR(message);
+                ((*header).cmsg_level, (*header).cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+                (*header).cmsg_len = libc::CMSG_LEN(size::<u16>()) as _;
                 libc::CMSG_DATA(header).cast::<u16>().write_unaligned(segment);
             }
         }
-        messages.push(mmsghdr { msg_hdr: message, msg_len: 0 });
+        let (first, count) = (self.messages.as_mut_ptr(), runs.len().exact());
+        // SAFETY: so many messages point into `self` and `buffer`, which outlive the call.
+        check(unsafe { libc::sendmmsg(socket.as_raw_fd(), first, count, 0) })
     }
-    let count = messages.len().try_into().expect("they are few");
-    // SAFETY: the messages point into `parts` and `buffer`, which outlive the call.
-    check(unsafe { libc::sendmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), count, 0) })
-}
 
-/// Fills the first few of `slots`, of which there are at most [`BATCH`].
-pub fn receive<'a>(
-    socket: &Socket,
-    slots: impl Iterator<Item = &'a mut [u8]>,
-) -> io::Result<ArrayVec<Arrival, BATCH>> {
-    let describe = |slot: &mut [u8]| {
-        // SAFETY: an address consists of integers.
-        let address: sockaddr_in6 = unsafe { zeroed() };
-        (address, iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() }, [0; 3])
-    };
-    let mut parts: ArrayVec<(_, _, [u64; 3]), BATCH> = slots.map(describe).collect();
-    let mut messages = ArrayVec::<mmsghdr, BATCH>::new();
-    for (address, bytes, ancillary) in &mut parts {
-        let mut message = message(bytes, ancillary);
-        (message.msg_name, message.msg_namelen) =
-            (ptr::from_mut(address).cast(), size::<sockaddr_in6>());
-        messages.push(mmsghdr { msg_hdr: message, msg_len: 0 });
+    /// Fills the first few of `slots`, of which there are at most [`BATCH`], and says how many.
+    pub fn receive<'a>(
+        &mut self,
+        socket: &Socket,
+        slots: impl ExactSizeIterator<Item = &'a mut [u8]>,
+    ) -> io::Result<usize> {
+        let room = slots.len().exact();
+        for (at, slot) in slots.enumerate() {
+            self.describe(at, slot);
+        }
+        let first = self.messages.as_mut_ptr();
+        // SAFETY: so many messages point into `self` and `slots`, which outlive the call.
+        check(unsafe { libc::recvmmsg(socket.as_raw_fd(), first, room, 0, ptr::null_mut()) })
     }
-    let (first, room) = (messages.as_mut_ptr(), messages.len().try_into().expect("they are few"));
-    // SAFETY: the messages point into `parts` and `slots`, which outlive the call.
-    let count =
-        check(unsafe { libc::recvmmsg(socket.as_raw_fd(), first, room, 0, ptr::null_mut()) })?;
-    let arrival = |(message, (address, ..)): (&mmsghdr, &(sockaddr_in6, _, _))| {
+
+    /// What [`Batch::receive`] has put in one of the slots.
+    pub fn arrival(&self, at: usize) -> Arrival {
+        let (message, parts) = (&self.messages[at], &self.parts[at]);
         let len = usize::try_from(message.msg_len).expect("it fits its slot");
-        // SAFETY: the kernel has filled the message in, and gives this value as an integer.
-        let segment = unsafe { find::<c_int>(&message.msg_hdr, &[(libc::SOL_UDP, libc::UDP_GRO)]) };
+        let mut message = message.msg_hdr;
+        message.msg_control = parts.ancillary.as_ptr().cast_mut().cast();
+        // SAFETY: the kernel has filled the ancillary data in, and gives this value as an integer.
+        let segment = unsafe { find::<c_int>(&message, &[(libc::SOL_UDP, libc::UDP_GRO)]) };
         let segment = segment.and_then(|it| it.try_into().ok()).unwrap_or(len);
-        Arrival { from: socket_address(address), len, segment }
-    };
-    Ok(messages[..count].iter().zip(&parts).map(arrival).collect())
+        Arrival { from: socket_address(&parts.address), len, segment }
+    }
+
+    fn describe(&mut self, at: usize, bytes: *mut [u8]) -> &mut msghdr {
+        let (message, parts) = (&mut self.messages[at].msg_hdr, &mut self.parts[at]);
+        parts.bytes = iovec { iov_base: bytes.cast(), iov_len: bytes.len() };
+        (message.msg_iov, message.msg_iovlen) = (&raw mut parts.bytes, 1);
+        message.msg_name = (&raw mut parts.address).cast();
+        message.msg_namelen = size::<sockaddr_in6>();
+        message.msg_control = (&raw mut parts.ancillary).cast();
+        message.msg_controllen = size_of_val(&parts.ancillary) as _;
+        message
+    }
 }
 
 /// Takes the oldest error. Returns its number, and how much of the datagram is now in `quoted`.
@@ -190,6 +214,14 @@ unsafe fn find<T>(message: &msghdr, kinds: &[(c_int, c_int)]) -> Option<T> {
         }
     }
     None
+}
+
+/// Returns how much of `room` the address takes.
+fn write_address(address: SocketAddr, room: &mut sockaddr_in6) -> socklen_t {
+    let address = SockAddr::from(address);
+    // SAFETY: it has room for an address of any kind, and is zeroed beyond its own.
+    *room = unsafe { address.as_ptr().cast::<sockaddr_in6>().read() };
+    address.len()
 }
 
 fn socket_address(address: &sockaddr_in6) -> SocketAddr {
