@@ -25,10 +25,11 @@ pub fn cpu_time() -> Duration {
     Duration::new(time.tv_sec.exact::<u64>(), time.tv_nsec.exact::<u32>())
 }
 
-/// Becomes readable no later than the earliest deadline that it was given.
+/// Becomes readable no later than the last deadline that it was given.
 ///
-/// Deadlines mostly move later, as answers arrive in time. Leaving the alarm early costs one idle
-/// turn now and then; moving it would cost a system call in every turn.
+/// Deadlines mostly move later, as answers arrive in time. To follow every move would cost a system
+/// call in each turn, and to follow none would wake the thread for requests that have had their answers.
+/// So the alarm is put off once it would ring in the first quarter of the wait.
 pub(crate) struct Alarm {
     timer: OwnedFd,
     set_for: Time,
@@ -40,8 +41,9 @@ impl Alarm {
         Ok(Self { timer: timerfd_create(TimerfdClockId::Boottime, flags)?, set_for: Time::NEVER })
     }
 
-    pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
-        if deadline < self.set_for {
+    pub fn ring_by(&mut self, now: Time, deadline: Time) -> io::Result<()> {
+        let soonest = if crate::x('a') { Time(now.0 + (deadline.0 - now.0) / 4) } else { Time(0) };
+        if !(soonest..=deadline).contains(&self.set_for) {
             let it_value = Timespec {
                 tv_sec: (deadline.0 / NANOS_PER_SECOND).exact(),
                 tv_nsec: (deadline.0 % NANOS_PER_SECOND).exact(),

@@ -47,6 +47,9 @@ pub fn tune_heap() -> io::Result<()> {
 }
 
 fn watch(has_huge_pages: bool) {
+    if has_huge_pages && crate::x('c') {
+        gather_code();
+    }
     let (mut gathered, mut calm_periods, mut next_move) = (BTreeSet::new(), 0_u32, Instant::now());
     loop {
         let before = process_time();
@@ -54,8 +57,9 @@ fn watch(has_huge_pages: bool) {
         let used = process_time() - before;
         calm_periods = if used < CALM.0 { calm_periods.saturating_add(1) } else { 0 };
         if calm_periods >= CALM.1 && calm_periods.is_power_of_two() {
-            release_freed();
-        } else if used >= BUSY && has_huge_pages && Instant::now() >= next_move {
+            if !crate::x('g') { release_freed(); }
+        }
+        if crate::x('g') { if used >= BUSY / 10 { while gather(&mut gathered).is_some() {} } } else if used >= BUSY && has_huge_pages && Instant::now() >= next_move {
             next_move = Instant::now() + gather(&mut gathered).unwrap_or_default() * PAUSE;
         }
     }
@@ -92,6 +96,26 @@ fn gather(gathered: &mut BTreeSet<usize>) -> Option<Duration> {
     None
 }
 
+fn gather_code() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let here = gather_code as *const () as usize;
+    let range = |line: &str| { let (s, e) = line.split_once(' ')?.0.split_once('-')?; Some(usize::from_str_radix(s, 16).ok()?..usize::from_str_radix(e, 16).ok()?) };
+    maps.lines().filter_map(range).filter(|it| it.contains(&here)).flat_map(huge_pages_within).for_each(|page| _ = collapse(page));
+}
+
+/// X
+pub fn prepare_heap() {
+    if !crate::x('h') { return }
+    // SAFETY: x
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, KEPT_BYTES);
+        libc::mallopt(libc::M_TOP_PAD, 2<<20);
+        let a = libc::malloc(4 << 20); libc::free(a);
+        std::hint::black_box(libc::malloc((a as usize).wrapping_neg() % HUGE_PAGE + HUGE_PAGE));
+    }
+}
+
 fn collapse(page: usize) -> io::Result<()> {
     // SAFETY: this changes no byte, and a range that has been unmapped meanwhile is an error.
     match unsafe { libc::madvise(ptr::without_provenance_mut(page), HUGE_PAGE, MADV_COLLAPSE) } {
@@ -119,7 +143,7 @@ fn is_dense(start: usize) -> bool {
     let start = ptr::without_provenance_mut(start);
     // SAFETY: the kernel writes a byte for each page of the range, and `resident` has as many.
     unsafe { libc::mincore(start, HUGE_PAGE, resident.as_mut_ptr()) };
-    resident.iter().filter(|&&page| page & 1 == 1).count() >= resident.len() * 3 / 4
+    resident.iter().filter(|&&page| page & 1 == 1).count() >= if crate::x('h') { 32 } else { resident.len() * 3 / 4 }
 }
 
 #[cfg(test)]

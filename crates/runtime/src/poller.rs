@@ -118,7 +118,7 @@ impl Poller {
         let before = now();
         let sleep = deadline > before;
         if sleep {
-            self.alarm.ring_by(deadline)?;
+            self.alarm.ring_by(before, deadline)?;
         }
         self.gather(sleep, on_link)?;
         let after = now();

@@ -54,6 +54,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         "the map sends others to `listen`, so they must be able to dial it: {} will not do",
         config.listen
     );
+    ballast_runtime::prepare_heap();
     let keyring = load_keyring(&config.credential, Role::Node)?;
     let identity = keyring.identity();
     let id = NodeId(identity.number.try_into()?);
@@ -336,7 +337,7 @@ impl NodeDaemon {
         }
         self.reactor.transmit(&mut self.node);
         self.disk.kick(now);
-        self.reactor.stay_awake(self.disk.awake_until());
+        self.reactor.stay_awake(self.disk.awake_until().filter(|_| !ballast_runtime::x('p')));
         if now >= self.next_cpu_reading {
             self.next_cpu_reading = now + CPU_READING;
             self.node.handle_cpu_time(self.reactor.working_time());
