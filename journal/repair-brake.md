@@ -1,5 +1,8 @@
 # A brake that measures what repair costs
 
+**This brake is in 1e15e8b2, and has been taken out again.** With ten requests a second on disks of 10 to 40 ms, it held a rebuild at its least pace, under 100 KiB/s, in each of four settings that we looked at.
+A test of `volume explain` on real processes found that. We suspect the rule by which repair's own operations stand in for requests. The rest of this page describes that commit.
+
 **The problem.** On a busy cluster a rebuild sank to 2 to 13 MiB/s while tenants felt nothing, a last copy ran at 49 to 225 MiB/s, and a node that had been away for 5 s was not clean 20 s later.
 The brake compared tenants' latency with a figure from before the failure, so the load that the survivors inherit counted as repair's harm. The window at the disk was a second brake with the same fault.
 

@@ -1,6 +1,6 @@
 # twins-3: stalls still slow some rebuilds by more than half
 
-*This went with the brake that it describes. With [the new one](../repair-brake.md) all 96 draws passed.* It is what is left of [twins-2](twins-2-a-paused-source-slowed-its-askers.md), and was found by running that bug's case on other draws. The rebuild always ended, so P48 holds.
+**This bug is open,** though one of its causes has been mended. It is what is left of [twins-2](twins-2-a-paused-source-slowed-its-askers.md), and was found by running that bug's case on other draws. The rebuild always ended, so P48 holds.
 
 **How it shows.** In the simulator, some disk or process of nine nodes stands still for 10 to 300 ms in every second. `a_rebuild_takes_little_longer_among_stalls` allows 1.5 times the calm time, and passes.
 But 2 other draws of 24 were over that, with 33 s against 19 s and 25 s against 16 s.

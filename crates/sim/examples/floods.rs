@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use ballast_sim::draws::spread;
 use ballast_sim::flood::{Kind, Trial};
 use ballast_sim::repair::Hardware;
 use clap::Parser;
@@ -28,13 +27,10 @@ struct Options {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// How many seeds to play, from that one on
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
-    draws: u64,
 }
 
 fn main() {
-    let Options { hardware, kinds, floods, quiet, seconds, seed, draws } = Options::parse();
+    let Options { hardware, kinds, floods, quiet, seconds, seed } = Options::parse();
     let (requests_per_second, length) = (quiet, Duration::from_secs(seconds));
     let mut trials = Vec::new();
     for hardware in hardware {
@@ -44,21 +40,9 @@ fn main() {
             trials.extend(floods.iter().map(trial));
         }
     }
-    for trial in trials {
-        let seeds = Vec::from_iter(seed..seed + draws).into_par_iter().with_max_len(1);
-        let bursts: Vec<_> = seeds.clone().map(|seed| Trial { seed, ..trial }.burst()).collect();
-        let runs: Vec<_> = seeds.map(|seed| Trial { seed, ..trial }.run()).collect();
+    let line = |trial: &Trial| {
         let Trial { kind, floods, hardware, .. } = trial;
-        println!(
-            "{hardware:?}, {floods} of {kind:?}: healthy p99 {} ms; quiet p99 {}x, p99.9 {}x; floods {}/s, {}% of alone, evenness {}; in bursts p99.9 {}x, {}/s",
-            spread(&runs, 2, |it| it.healthy.as_secs_f64() * 1e3),
-            spread(&runs, 2, |it| it.during),
-            spread(&runs, 2, |it| it.far_tail),
-            spread(&runs, 0, |it| it.among_others),
-            spread(&runs, 0, |it| 100.0 * it.among_others / it.alone),
-            spread(&runs, 2, |it| it.evenness),
-            spread(&bursts, 2, |it| it.far_tail),
-            spread(&bursts, 0, |it| it.served),
-        );
-    }
+        format!("{hardware:?}, {floods} of {kind:?}: {}", trial.run())
+    };
+    println!("{}", trials.par_iter().with_max_len(1).map(line).collect::<Vec<_>>().join("\n"));
 }

@@ -9,7 +9,7 @@ use ballast_map::BLOCK_SIZE;
 use crate::check::Intent;
 use crate::load::{Flood, Load, Profile, Samples};
 use crate::repair::{DISK_BYTES, Hardware};
-use crate::world::{Cluster, Dice, Spec, gateway, millis, seconds};
+use crate::world::{Cluster, Spec, gateway, millis, seconds};
 
 /// How long floods run before they are measured.
 const WARM_UP: Duration = millis(500);
@@ -54,8 +54,6 @@ pub struct Outcome {
     pub healthy: Duration,
     /// Their p99 during the floods, against that.
     pub during: f64,
-    /// The same ratio of their p99.9.
-    pub far_tail: f64,
     /// The floods' requests a second, with no quiet tenants and with them.
     pub alone: f64,
     /// The floods' requests a second beside the quiet tenants.
@@ -63,14 +61,6 @@ pub struct Outcome {
     /// What the least served flood got among others, against the best served.
     pub evenness: f64,
     blocks: u64,
-}
-
-/// What [`Trial::burst`] found.
-pub struct Bursts {
-    /// The quiet volumes' p99.9 among the bursts, against that without them.
-    pub far_tail: f64,
-    /// The bursts' requests a second.
-    pub served: f64,
 }
 
 impl Kind {
@@ -94,8 +84,7 @@ impl Trial {
         let (mut cluster, mut load) = self.prepare();
         let quiet = load.profile.volumes;
         load.run(&mut cluster, seconds(1));
-        let calm = load.run(&mut cluster, self.length * 2);
-        let healthy = calm.quantile(0.99);
+        let healthy = load.run(&mut cluster, self.length * 2).quantile(0.99);
 
         load.start_floods(&mut cluster);
         load.run(&mut cluster, WARM_UP);
@@ -117,37 +106,11 @@ impl Trial {
         Outcome {
             healthy,
             during: during.div_duration_f64(healthy),
-            far_tail: far_tail(&together.filter(|it| it.volume < quiet), &calm),
             alone,
             among_others: shares.iter().sum(),
             evenness: shares.iter().copied().fold(f64::MAX, f64::min)
                 / shares.iter().copied().fold(0.0, f64::max),
             blocks: self.kind.flood().blocks,
-        }
-    }
-
-    /// Plays the quiet tenants alone, and then beside floods that last 10 to 50 ms in every 200.
-    pub fn burst(self) -> Bursts {
-        const PERIOD: Duration = millis(200);
-        let (mut cluster, mut load) = self.prepare();
-        let (quiet, mut dice) = (load.profile.volumes, Dice::new(self.seed));
-        load.run(&mut cluster, seconds(1));
-        let calm = load.run(&mut cluster, self.length * 2);
-        let (start, mut all) = (cluster.now(), Samples::default());
-        while cluster.now() - start < self.length {
-            let length = millis(10) + dice.up_to(millis(40));
-            load.start_floods(&mut cluster);
-            all.0.extend(load.run(&mut cluster, length).0);
-            load.stop_floods();
-            all.0.extend(load.run(&mut cluster, PERIOD - length).0);
-            while load.has_flood_under_way() {
-                all.0.extend(load.run(&mut cluster, PERIOD).0);
-            }
-        }
-        let served = all.filter(|it| it.volume >= quiet).0.len() as f64;
-        Bursts {
-            far_tail: far_tail(&all.filter(|it| it.volume < quiet), &calm),
-            served: served / (cluster.now() - start).as_secs_f64(),
         }
     }
 
@@ -171,13 +134,9 @@ impl Trial {
     }
 }
 
-fn far_tail(during: &Samples, calm: &Samples) -> f64 {
-    during.quantile(0.999).div_duration_f64(calm.quantile(0.999))
-}
-
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { healthy, during, alone, among_others, evenness, blocks, .. } = self;
+        let Self { healthy, during, alone, among_others, evenness, blocks } = self;
         let mib =
             among_others * ((*blocks).exact::<usize>() * BLOCK_SIZE) as f64 / f64::from(1 << 20);
         write!(f, "quiet p99 {healthy:.2?} at first, {during:.2}x during; ")?;

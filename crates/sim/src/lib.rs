@@ -13,7 +13,6 @@
 
 pub mod check;
 pub mod costs;
-pub mod draws;
 pub mod flood;
 pub mod gray;
 pub mod load;

@@ -171,16 +171,6 @@ impl Load {
         }
     }
 
-    /// Has the floods send nothing more.
-    pub fn stop_floods(&mut self) {
-        self.floods.values_mut().for_each(|flooder| flooder.is_running = false);
-    }
-
-    /// Whether any flood still waits for an answer.
-    pub fn has_flood_under_way(&self) -> bool {
-        self.under_way.values().any(|it| self.floods.contains_key(&it.volume))
-    }
-
     fn feed_flood(&mut self, cluster: &mut Cluster, volume: usize) {
         let Some(flooder) = self.floods.get_mut(&volume).filter(|it| it.is_running) else { return };
         let Flood { intent, blocks, sequential, chunks, blocks_per_chunk, .. } = flooder.flood;
@@ -229,7 +219,7 @@ impl Load {
 
     /// Waits for the requests that are under way, with no new arrivals.
     pub fn drain(&mut self, cluster: &mut Cluster) -> Samples {
-        self.stop_floods();
+        self.floods.values_mut().for_each(|flooder| flooder.is_running = false);
         let (limit, mut samples) = (cluster.now() + seconds(600), Samples::default());
         while !self.under_way.is_empty() {
             let notice = cluster.step(limit).expect("every request is answered in the end");

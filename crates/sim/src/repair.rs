@@ -1,11 +1,10 @@
 //! Promise 5 on hardware of many kinds: what a repair costs tenants, and how long it takes.
 
-use std::cell::Cell;
 use std::fmt;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Group, NodeId, Time};
+use ballast_map::{NodeId, Time};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
 
 use crate::load::{Load, Profile, Samples};
@@ -14,6 +13,7 @@ use crate::world::{Cluster, Cpu, Dice, DiskModel, Latency, Spec, micros, millis,
 const VICTIM: NodeId = NodeId(3);
 pub(crate) const DISK_BYTES: u64 = 4 << 30;
 const WINDOW: Duration = Duration::from_secs(10);
+const ABSENCE: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(900);
 
@@ -28,12 +28,6 @@ pub enum Case {
     Add,
     /// A node dies, and is started again after 40 s.
     Return,
-    /// The same after 5 s.
-    Restart,
-    /// A rebuild, during which the load is half as high again as it was before.
-    Rise,
-    /// Two nodes die. It is over once every group has two copies.
-    LastCopy,
 }
 
 /// What the nodes' disks are like.
@@ -55,8 +49,6 @@ pub enum Hardware {
     Virtual,
     /// The same, on hosts that now and then have other work for a while.
     Erratic,
-    /// Disks of 0.5 ms and 1,000 MiB a second, in virtual machines with links of 10 Gbit/s.
-    Flash,
 }
 
 /// One repair under load.
@@ -117,12 +109,6 @@ impl Hardware {
                 let latency = uneven(micros(80), micros(100));
                 DiskModel { read: latency, write: latency, ..limited(200, 20_000) }
             }
-            Self::Flash => {
-                Self::Virtual.install(cluster, node);
-                cluster.network.port(node).bytes_per_second = Some(10_000_000_000 / 8);
-                let latency = Latency::around(micros(500));
-                DiskModel { read: latency, write: latency, ..limited(1000, 50_000) }
-            }
             Self::Memory => {
                 cluster.cpu(node).each_input = micros(6);
                 DiskModel::around(micros(1))
@@ -147,9 +133,7 @@ impl Trial {
     pub fn run(self) -> Outcome {
         let (mut cluster, mut load) = self.prepare();
         let mut dice = Dice::new(self.seed).fork();
-        let rise = Cell::new(1.0);
         let mut run = |cluster: &mut Cluster, time: Duration| {
-            load.profile.requests_per_second = self.requests_per_second * rise.get();
             let step = |_| {
                 self.hardware.vary(cluster, &mut dice);
                 load.run(cluster, STEP).0
@@ -165,24 +149,22 @@ impl Trial {
 
         let before = copied(&mut cluster);
         match self.case {
-            Case::LastCopy => [VICTIM, NodeId(4)].into_iter().for_each(|it| cluster.kill(it)),
-            Case::Rebuild | Case::Rise => {
-                rise.set(if self.case == Case::Rise { 1.5 } else { 1.0 });
+            Case::Rebuild => {
                 cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
                 cluster.kill(VICTIM);
             }
             Case::Drain => cluster.order_node(VICTIM, NodeOrder::Drain),
             Case::Add => cluster.order_node(VICTIM, NodeOrder::Undrain),
-            Case::Return | Case::Restart => {
+            Case::Return => {
                 cluster.kill(VICTIM);
-                run(&mut cluster, seconds(if self.case == Case::Return { 40 } else { 5 }));
+                run(&mut cluster, ABSENCE);
                 cluster.start(VICTIM);
             }
         }
         // The failover is another matter.
         run(&mut cluster, millis(200));
         let (start, mut samples) = (cluster.now(), Samples::default());
-        while !self.is_over(&mut cluster) {
+        while !cluster.is_clean() {
             assert!(cluster.now() - start < PATIENCE, "{self:?} does not end");
             samples.0.extend(run(&mut cluster, STEP).0);
         }
@@ -196,14 +178,6 @@ impl Trial {
         let nodes = cluster.status().expect("there is a quorum").nodes;
         let sidelined = nodes.iter().map(|node| node.times_sidelined).sum();
         Outcome { healthy, during: ratio(&samples), worst_window, after, mib, took, sidelined }
-    }
-
-    fn is_over(self, cluster: &mut Cluster) -> bool {
-        if self.case != Case::LastCopy {
-            return cluster.is_clean();
-        }
-        let live = |group: &Group| group.acting.iter().filter(|it| cluster.is_up(**it)).count();
-        cluster.map().groups.iter().all(|group| live(group) >= 2)
     }
 
     fn prepare(self) -> (Cluster, Load) {

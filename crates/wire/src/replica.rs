@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::Pass;
 use crate::old_disks::Gaps;
-use crate::share::{Beat, Pressure};
+use crate::share::Pressure;
 use crate::{Blocks, CopyState, Entry, Op, Position, Requests};
 
 /// Held by a node that has yet to see `interval`, and dropped by one that has seen a later one.
@@ -253,8 +253,6 @@ pub struct Ask {
     pub urgency: Urgency,
     /// What is wanted.
     pub question: Question,
-    /// For the source's scheduler.
-    pub beat: Beat,
 }
 
 /// The order in which background work is done, most urgent first.
@@ -315,8 +313,8 @@ pub struct Answer {
     pub commit: Position,
     /// What it found.
     pub finding: Finding,
-    /// For the asker's scheduler.
-    pub beat: Beat,
+    /// The tail of its tenants' latency without repair, for an asker that has not seen its own.
+    pub usual_tail_us: Option<u32>,
     /// How long the question was with the source.
     pub spent_us: u32,
 }

@@ -211,17 +211,13 @@ pub struct Credit {
     piece_blocks: u16,
     /// The most that the volume may have outstanding at all nodes. Nothing unless the request met a standing queue.
     pub window: Option<u32>,
-    /// The node is copying a last copy flat out, so reads are better sent elsewhere.
-    pub is_rescuing: bool,
 }
 
 impl Credit {
     /// What a volume has until a node says otherwise. It is little, in case others would feel more.
-    pub const FIRST: Self =
-        Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS, window: None, is_rescuing: false };
+    pub const FIRST: Self = Self { cost: 24, piece_blocks: 2 * MIN_PIECE_BLOCKS, window: None };
     /// The most that it can have.
-    pub const AMPLE: Self =
-        Self { cost: 768, piece_blocks: MAX_BLOCKS, window: None, is_rescuing: false };
+    pub const AMPLE: Self = Self { cost: 768, piece_blocks: MAX_BLOCKS, window: None };
 
     /// Lets a volume have `cost` outstanding, in pieces of at most `piece_blocks`.
     pub fn new(cost: f64, piece_blocks: usize) -> Self {
@@ -229,7 +225,6 @@ impl Credit {
             cost: cost.clamped(),
             piece_blocks: piece_blocks.try_into().unwrap_or(u16::MAX),
             window: None,
-            is_rescuing: false,
         }
     }
 
@@ -249,21 +244,19 @@ impl Credit {
 pub struct Pressure {
     /// How far its checkpoints are behind.
     pub arrears: Arrears,
-    /// The setting of its brake on floods, in 256ths, if that is holding something back.
-    pub pace: Option<u16>,
+    /// The setting of whichever of its brakes is holding something back.
+    pub pace: Option<Pace>,
     /// Nothing unless it has a standing queue.
     pub allotment: Option<Allotment>,
 }
 
-/// What the two ends of a repair tell each other, so that they spare tenants alike.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beat {
-    /// The clock by which the sender pauses its repairs, in nanoseconds.
-    pub clock: u64,
-    /// Its tenants' p99 without repair. Nothing if it has no tenants.
-    pub p99_us: Option<u32>,
-    /// The [`cost`] that its brake allows in a second. Nothing unless it is braking.
-    pub pace: Option<u32>,
+/// The setting of a brake, in 256ths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// The one on floods.
+    Floods(u16),
+    /// The one on repair.
+    Repair(u16),
 }
 
 /// How far a node's checkpoints are behind its journal.

@@ -188,9 +188,6 @@ impl InFlight {
         let backlog = &mut lane.volumes[piece.volume].backlog;
         backlog.credits.hear(now, piece.debit, credit);
         backlog.window.hear(now, piece.cost(), now - sent, credit.window);
-        if credit.is_rescuing {
-            self.steering.handle_rescue(now, from);
-        }
         if piece.cost() <= SMALL_COST && piece.tries == 1 {
             let spent = Duration::from_micros(spent_us.into());
             self.transits.record(from, (now - sent).saturating_sub(spent));

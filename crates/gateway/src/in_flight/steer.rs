@@ -2,8 +2,7 @@
 //!
 //! A chunk has a usual member, so that its checksums are cached on one node and not three. A read
 //! goes elsewhere when that member has lately been much slower than another. Bad marks fade, so a
-//! member that is shunned is tried again, less often the worse it was. A member that is busy with
-//! the repair of a last copy says so, and is spared.
+//! member that is shunned is tried again, less often the worse it was.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,15 +20,11 @@ const TOLERANCE: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_millis(500);
 /// What a broken link counts as.
 const UNREACHABLE: Duration = Duration::from_millis(200);
-/// How long a member is spared after it has said that it is repairing a last copy.
-const RESCUE_LASTS: Duration = Duration::from_secs(1);
 const MAX_STRAGGLERS: usize = 64;
 
 #[derive(Default)]
 pub struct Steering {
     marks: FxHashMap<NodeId, Mark>,
-    /// The members that are being spared, and until when.
-    rescuers: Vec<(NodeId, Time)>,
     /// The same over all members: what to expect of one that has not been read from.
     typical: Duration,
     /// Reads that another member answered first. Their own answers say how slow a node really is.
@@ -80,8 +75,7 @@ impl Steering {
         };
         let rank = |&node: &NodeId| {
             let cost = if node == usual { cost(node) } else { cost(node) * TOLERANCE };
-            let is_spared = self.rescuers.iter().any(|it| it.0 == node && now < it.1);
-            (piece.sent_to(node), map.is_lagging(node), is_spared, cost, node != usual)
+            (piece.sent_to(node), map.is_lagging(node), cost, node != usual)
         };
         acting.iter().copied().min_by_key(rank).expect("an acting set is never empty")
     }
@@ -101,11 +95,6 @@ impl Steering {
                 self.stragglers.push_back((number, node, sent));
             }
         }
-    }
-
-    pub fn handle_rescue(&mut self, now: Time, node: NodeId) {
-        self.rescuers.retain(|it| it.0 != node && now < it.1);
-        self.rescuers.push((node, now + RESCUE_LASTS));
     }
 
     pub fn handle_straggler(&mut self, now: Time, number: u64, from: NodeId) {

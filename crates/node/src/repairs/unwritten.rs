@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use ballast_store::{Store, Ticket};
 
+const MAX_PIECES: usize = 4;
 /// One part in this many.
 const SHARE: usize = 5;
 
@@ -32,7 +33,7 @@ impl Unwritten {
         self.bytes < before
     }
 
-    pub fn has_room(&self, store: &Store, enough: usize) -> bool {
-        self.bytes < enough.max(store.backlog() / SHARE)
+    pub fn has_room(&self, store: &Store, piece: usize) -> bool {
+        self.bytes < (MAX_PIECES * piece).max(store.backlog() / SHARE)
     }
 }

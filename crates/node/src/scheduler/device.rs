@@ -1,13 +1,14 @@
 //! Keeps the device's own queue short, since nothing in there can be passed.
 //!
-//! Repair goes in slices, and so few at a time that a tenant's operation finds little ahead of it.
-//! Among floods there are two windows besides. One is for the journal and tenants' reads, and only
-//! keeps a flooded device responsive.
+//! There are two windows. One is for the journal and tenants' reads, and only keeps a flooded
+//! device responsive. The other is for repair, which nobody waits for. That goes in slices, and so
+//! few at a time that a tenant's operation finds little ahead of it.
 //!
 //! Checkpoints are the cost of writes that tenants have made already, and the store spreads them
 //! evenly. So they wait in the second window only while floods can be slowed to match.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, Time};
@@ -19,8 +20,6 @@ use rustc_hash::FxHashMap;
 
 use super::LATE;
 use super::baseline::Baseline;
-use super::depth::Depth;
-use super::intake::Direction;
 use super::window::{Slot, Window};
 
 /// The queue that keeps any device busy, beyond its own latency.
@@ -32,9 +31,13 @@ const QUEUE_SHARE: f64 = 0.5;
 /// The least windows. The first has room for a second operation beside the largest.
 const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
+/// A slice that took longer than this accounts for met a stall, and not a queue.
+const MAX_REST: Duration = Duration::from_millis(20);
 const MAX_WINDOW: f64 = 4096.0;
+/// The device has a queue for this long after more than so many operations for tenants were in flight.
+const QUEUE: (usize, Duration) = (8, Duration::from_secs(1));
 const FIRST_DEFERRED: f64 = 8.0;
-const MIN_SLICE_BLOCKS: usize = 4;
+const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
 
 /// What the rest of the scheduler asks of the device.
 #[derive(Clone, Copy)]
@@ -42,8 +45,7 @@ pub(super) struct Terms {
     /// How long a queue deferred work may keep.
     pub queue: Duration,
     pub defers_checkpoints: bool,
-    /// How long a queue repair may keep. Nothing if it is to keep the device busy.
-    pub repair_queue: Option<Duration>,
+    pub defers_repair: bool,
     /// Latency that may be of floods' making must not become the norm.
     pub is_flooded: bool,
 }
@@ -51,14 +53,15 @@ pub(super) struct Terms {
 pub(super) struct Device {
     awaited: Lane,
     deferred: Lane,
-    background: VecDeque<Sliced>,
-    pub depth: Depth,
     in_flight: FxHashMap<IoId, Flight>,
     /// For reads, cached writes and durable writes.
     baselines: [Baseline; 3],
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
+    /// How many of those in flight are the journal's or tenants' reads.
+    awaited_in_flight: usize,
+    queue_until: Time,
 }
 
 /// The store bounds what can wait here.
@@ -100,8 +103,8 @@ impl Default for Device {
             baselines,
             latest_latency,
             last_progress,
-            background: VecDeque::new(),
-            depth: Depth::default(),
+            awaited_in_flight: 0,
+            queue_until: Time(0),
         }
     }
 }
@@ -113,28 +116,10 @@ impl Device {
             if goes_at_once(&io, terms) {
                 return Some(self.launch(now, Sliced::new(io), None, None));
             }
-            self.queue(io.class).push_back(Sliced::new(io));
+            self.lane(io.class).waiting.push_back(Sliced::new(io));
         }
-        match self.awaited.pop(now).or_else(|| self.deferred.pop(now)) {
-            Some(next) => Some(self.start(now, next, terms)),
-            None => self.start_background(now),
-        }
-    }
-
-    fn start_background(&mut self, now: Time) -> Option<Io> {
-        let op = &self.background.front()?.io.op;
-        let Some(way) = way_of(kind_of(op)) else {
-            // A discard waits for its turn, but may take long, and so takes no room.
-            let next = self.background.pop_front()?;
-            return Some(self.launch(now, next, None, None));
-        };
-        let blocks = self.depth.room(now, way, op.bytes().div_ceil(BLOCK_SIZE))?;
-        let (mut next, rest);
-        next = self.background.pop_front()?;
-        (next.io.op, rest) = split(next.io.op, blocks * BLOCK_SIZE);
-        let io = self.launch(now, next, None, rest);
-        self.depth.start(cost_of(&io.op));
-        Some(io)
+        let next = self.awaited.pop(now).or_else(|| self.deferred.pop(now))?;
+        Some(self.start(now, next, terms))
     }
 
     /// How long an operation may take before another goes in beside it. That backs off while the
@@ -149,7 +134,7 @@ impl Device {
     fn start(&mut self, now: Time, mut next: Sliced, terms: Terms) -> Io {
         let (class, mut rest) = (next.io.class, None);
         if !is_awaited(class) {
-            (next.io.op, rest) = split(next.io.op, self.slice());
+            (next.io.op, rest) = split(next.io.op, self.slice(terms));
         }
         let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
         let patience = self.patience(now, target);
@@ -162,10 +147,11 @@ impl Device {
         if self.in_flight.is_empty() {
             self.last_progress = now;
         }
-        let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
-        if let Some(way) = way_of(kind) {
-            self.depth.watch(now, io.id, way, cost);
+        self.awaited_in_flight += usize::from(is_awaited(io.class));
+        if self.awaited_in_flight > QUEUE.0 {
+            self.queue_until = now + QUEUE.1;
         }
+        let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
         self.in_flight
             .insert(io.id, Flight { class, kind, cost, slot, started: now, rest, gathered });
         io
@@ -180,10 +166,8 @@ impl Device {
         terms: Terms,
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
-        if let Some(way) = way_of(flight.kind) {
-            self.depth.observe(now, id, way);
-        }
         self.learn(now, &flight, terms);
+        self.awaited_in_flight -= usize::from(is_awaited(flight.class));
         let Flight { class, rest, mut gathered, .. } = flight;
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
@@ -195,14 +179,17 @@ impl Device {
         }
         gathered.extend_from_slice(&bytes);
         let Some(op) = rest else { return Some(Ok(gathered.freeze())) };
-        self.queue(class).push_front(Sliced { io: Io { id, class, op }, gathered });
+        self.deferred.waiting.push_front(Sliced { io: Io { id, class, op }, gathered });
         None
     }
 
-    /// When an operation started, if it is repair's.
-    pub fn start_of_repair(&self, id: IoId) -> Option<Time> {
-        let is_repair = |it: &&Flight| it.class == IoClass::Background && it.kind.is_some();
-        self.in_flight.get(&id).filter(is_repair).map(|it| it.started)
+    /// How much longer than on the idle device an operation has taken, if it is a small append.
+    pub fn wait_of_append(&self, now: Time, id: IoId) -> Option<Duration> {
+        let is_append = |it: &&Flight| it.class == IoClass::Journal && it.cost <= SMALL_COST;
+        Some(
+            (now - self.in_flight.get(&id).filter(is_append)?.started)
+                .saturating_sub(self.latency()),
+        )
     }
 
     /// When something that waits may start, if nothing completes.
@@ -217,20 +204,29 @@ impl Device {
         !self.awaited.waiting.is_empty()
     }
 
+    /// Whether tenants' work has lately stood in line at the device. A learner has no other sign of overload.
+    pub fn has_queue(&self, now: Time) -> bool {
+        now < self.queue_until
+    }
+
+    /// How much deferred work the device is given at once.
+    pub fn deferred_window(&self) -> f64 {
+        self.deferred.window.size()
+    }
+
+    /// How long a small durable write takes on the idle device.
+    pub fn latency(&self) -> Duration {
+        self.baselines[DURABLE].get()
+    }
+
     fn learn(&mut self, now: Time, flight: &Flight, terms: Terms) {
         if let Some(slot) = flight.slot {
-            self.lane(flight.class).window.finish(now, slot, now);
-        }
-        if flight.class == IoClass::Background {
-            let Some(way) = way_of(flight.kind) else { return };
-            self.depth.finish(flight.cost);
-            let target = self.depth.target(way, terms.repair_queue);
-            let is_binding = flight.rest.is_some() || !self.background.is_empty();
-            return self.depth.adjust(
-                flight.cost,
-                (now - flight.started).div_duration_f64(target),
-                is_binding,
-            );
+            let window = &mut self.lane(flight.class).window;
+            // A window of half a slice holds one for half of the time. A disk that tenants fill gets there.
+            let excess = (f64::from(flight.cost.min(SMALL_COST)) / window.size() - 1.0).max(0.0);
+            let rests = flight.class == IoClass::Background && !terms.is_flooded;
+            let rest = (now - flight.started).mul_f64(if rests { excess } else { 0.0 });
+            window.finish(now, slot, now + rest.min(MAX_REST));
         }
         let Some(kind) = flight.kind else { return };
         let (latency, target) =
@@ -253,17 +249,15 @@ impl Device {
         unloaded + unloaded.mul_f64(QUEUE_SHARE).max(MIN_QUEUE) + queue
     }
 
-    /// A flood's checkpoints need every moment of the device, so their window holds two slices.
-    fn slice(&self) -> usize {
-        share::blocks_for(self.deferred.window.size() / 2.0).max(MIN_SLICE_BLOCKS) * BLOCK_SIZE
-    }
-
-    fn queue(&mut self, class: IoClass) -> &mut VecDeque<Sliced> {
-        if class == IoClass::Background {
-            &mut self.background
-        } else {
-            &mut self.lane(class).waiting
-        }
+    /// One slice fills a small window. Two would keep the device busier, but tenants feel each operation's
+    /// wake-ups as well as its bytes. A flood's checkpoints need every moment of the device, and get two.
+    pub fn slice(&self, terms: Terms) -> usize {
+        let (window, (least, most)) = (self.deferred.window.size(), SLICE_BLOCKS.into_inner());
+        let blocks = match terms.is_flooded {
+            true => share::blocks_for(window / 2.0),
+            false => share::blocks_for(window.ceil()).min(most),
+        };
+        blocks.max(least) * BLOCK_SIZE
     }
 
     fn lane(&mut self, class: IoClass) -> &mut Lane {
@@ -289,7 +283,7 @@ fn goes_at_once(io: &Io, terms: Terms) -> bool {
         IoClass::Journal => !terms.is_flooded || cost_of(&io.op) <= SMALL_COST,
         IoClass::Read => !terms.is_flooded,
         IoClass::Apply => !terms.defers_checkpoints,
-        IoClass::Background => false,
+        IoClass::Background => !terms.defers_repair,
     }
 }
 
@@ -308,15 +302,6 @@ fn kind_of(op: &IoOp) -> Option<usize> {
         IoOp::Read { .. } => Some(0),
         IoOp::Write { durable: false, .. } => Some(1),
         IoOp::Write { durable: true, .. } => Some(DURABLE),
-        _ => None,
-    }
-}
-
-/// A cached write says nothing of the disk.
-fn way_of(kind: Option<usize>) -> Option<Direction> {
-    match kind? {
-        0 => Some(Direction::Read),
-        DURABLE => Some(Direction::Write),
         _ => None,
     }
 }

@@ -124,6 +124,11 @@ impl Hearsay {
         self.borne_out.hear(now, backup, allotment);
     }
 
+    /// Whether it is naming windows of its own, if only to one gateway.
+    pub fn names_windows(&self) -> bool {
+        self.believed.allotment().is_some()
+    }
+
     /// Whether requests were lately found in a queue, if only one gateway's.
     pub fn has_queue(&self, now: Time) -> bool {
         self.believed.has_queue(now)

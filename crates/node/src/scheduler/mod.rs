@@ -10,18 +10,15 @@
 //! - [`hearsay`] keeps one gateway's word from doing that to the others.
 //!
 //! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
-//! same, a [`brake`] slows the floods. A node with neither floods nor repair holds nothing back.
+//! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
 
 mod baseline;
 mod brake;
-mod calm;
 mod congestion;
-mod depth;
 mod device;
 mod hearsay;
 mod intake;
 mod pacer;
-mod pauses;
 mod shares;
 mod surge;
 mod tail;
@@ -40,7 +37,7 @@ use ballast_wire::Entry;
 use ballast_wire::client::Request;
 use ballast_wire::delay::Crowd;
 use ballast_wire::replica::Urgency;
-use ballast_wire::share::{self, Arrears, Beat, Class, Credit, DiskUser, Pressure, SMALL_COST};
+use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
 use self::brake::Brake;
 use self::device::{AMPLE_QUEUE, Device, Terms};
@@ -58,14 +55,18 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
+/// Under overload such repair is a *rescue*. It lasts this long after its last piece, since each is long
+/// under way. Its pieces are of this size, and so many times as many as usual.
+const RESCUE_LASTS: Duration = Duration::from_secs(1);
+const RESCUE_BLOCKS: u16 = 64;
+const RESCUE_BREADTH: usize = 8;
 
 /// How long tenants are expected after the last sign of them.
 const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
 
-/// The queueing that floods may cause, against quiet tenants' usual p99.
+/// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
 const FLOOD_QUEUE: f64 = 0.25;
-/// Repair keeps a queue at the disk of one part in so many of that p99.
-const REPAIR_QUEUES_IN_P99: u32 = 3;
+const REPAIR_QUEUE: f64 = 0.2;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
 /// How long a backup expects more of a flood that a primary has told it of.
@@ -78,13 +79,22 @@ const STALL_IS_FELT: Duration = Duration::from_millis(500);
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
-/// How many times their usual p99 quiet tenants may take among floods. The promise is 2.
+/// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
+const REPAIR_LIMIT: f64 = 1.7;
+/// The limit, against what tenants see with repair at its floor. It keeps repair there, which may keep the promise.
+const LIMIT_AT_FLOOR: f64 = 0.9;
+/// Once that is this many times their usual p99, repair cannot help them, and may add a little to it.
+const HOPELESS: f64 = 3.0;
+const LIMIT_WHEN_HOPELESS: f64 = 1.1;
 
-/// Repair keeps so many times the disk's depth on its way there, since a write is first journalled.
-const DEPTHS_UNDER_WAY: f64 = 6.0;
-/// That is 4 MiB at most. A learner whose disk is far behind takes no entries.
-const MAX_BLOCKS_UNDER_WAY: usize = 1024;
+/// A piece of repair is what the brake allows in this many latencies of the device.
+const PIECE_LATENCIES: f64 = 24.0;
+/// It is no more than this many of the device's windows.
+const PIECE_WINDOWS: f64 = 8.0;
+/// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
+/// many times as fast.
+const URGENT_HASTE: f64 = 16.0;
 /// Among floods, deferred work may keep this part of their queue, and so much more for each generation
 /// that checkpoints are behind.
 const CHECKPOINT_QUEUE: f64 = 0.5;
@@ -100,6 +110,8 @@ pub(crate) struct Scheduler {
     device: Device,
     pacer: Pacer,
     tail: Tail,
+    /// The usual p99 from before this repair first sank to its floor.
+    usual_before_floor: Option<Duration>,
     flood_brake: Brake,
     last_flooded: Time,
     /// The queueing that a primary lets floods cause, and until when its word counts.
@@ -109,10 +121,13 @@ pub(crate) struct Scheduler {
     saturated_until: Time,
     tenants_expected_until: Time,
     emergency_until: Time,
+    rescue_until: Time,
+    /// Until when repair is for a group that is slow or stalled without it.
+    urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
     unsettled_until: Time,
-    /// When the process last went on after standing still.
-    last_standstill: Time,
+    /// One lag has followed another so closely that repair itself may be stalling the disks.
+    lags_recur_until: Time,
 }
 
 impl Default for Scheduler {
@@ -124,6 +139,7 @@ impl Default for Scheduler {
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
+            usual_before_floor: None,
             flood_brake: Brake::new(1.0, FLOOD_PACES),
             last_flooded: Time(0),
             primarys_flood_queue: Default::default(),
@@ -132,8 +148,10 @@ impl Default for Scheduler {
             saturated_until: Time(0),
             tenants_expected_until: Time(0),
             emergency_until: Time(0),
+            rescue_until: Time(0),
+            urgent_until: Time(0),
             unsettled_until: Time(0),
-            last_standstill: Time(0),
+            lags_recur_until: Time(0),
         }
     }
 }
@@ -188,6 +206,9 @@ impl Scheduler {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
             self.observe(now, turn.latency(now));
+        } else if turn.class == Class::Usual && self.congestion.names_windows() {
+            // It has waited at its gateway, for a time that no node sees.
+            self.pacer.note_overload(now, turn.latency(now));
         }
         if let Some(visit) = turn.visit {
             let took = (was_served && turn.took_work(now)).then(|| now - turn.started);
@@ -196,7 +217,6 @@ impl Scheduler {
         let mut credit =
             self.intake.credit(turn, self.shares.part_for(turn.claim.weight.get().into()));
         credit.window = self.congestion.window(now, gateway, turn.claim, || turn.members(map, key));
-        credit.is_rescuing = now < self.emergency_until;
         (credit, now - turn.arrived)
     }
 
@@ -204,21 +224,33 @@ impl Scheduler {
     /// that order. With none of them it is the usual.
     fn observe(&mut self, now: Time, latency: Duration) {
         let is_flooded = self.shares.is_flooded(now) || self.held_flood_queue(now).is_some();
+        self.pacer.note_request(now);
         let is_unsettled = now - latency < self.unsettled_until;
         if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
-            self.tail.add(now, latency);
+            self.usual_before_floor = None;
+            return self.tail.add(now, latency);
         }
-        if is_unsettled {
+        self.tail.skip(now);
+        let may_be_repair =
+            !is_flooded && now < self.lags_recur_until && self.pacer.is_under_way(now);
+        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled || may_be_repair) else {
             return;
-        }
-        if !is_flooded {
-            self.pacer.observe(now, latency);
-        } else if let Some(usual) = self.tail.usual() {
+        };
+        if is_flooded {
             if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
                 self.flood_brake = Brake::new(1.0, FLOOD_PACES);
             }
             let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
-            self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
+            return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
+        }
+        let limit = usual.mul_f64(REPAIR_LIMIT);
+        self.pacer.observe(now, latency, limit);
+        // What tenants see at the floor becomes the limit, or a rise in load would keep repair there for good.
+        if self.pacer.brake().is_at_floor() {
+            let before = *self.usual_before_floor.get_or_insert(usual);
+            let margin =
+                if limit > before.mul_f64(HOPELESS) { LIMIT_WHEN_HOPELESS } else { LIMIT_AT_FLOOR };
+            self.tail.add(now, latency.mul_f64(margin / REPAIR_LIMIT));
         }
     }
 
@@ -258,20 +290,25 @@ impl Scheduler {
 
     /// A member of one of this node's groups has begun or ceased to lag.
     pub fn note_lag(&mut self, now: Time, has_begun: bool) {
+        if has_begun && now < self.unsettled_until {
+            self.lags_recur_until = now + LAG_IS_FELT;
+        }
         self.unsettled_until = now + if has_begun { STALL_IS_FELT } else { LAG_IS_FELT };
     }
 
     /// This node's own process has stood still until now.
     pub fn note_standstill(&mut self, now: Time) {
-        self.last_standstill = now;
+        self.pacer.note_standstill(now);
     }
 
     /// A member of some group that this node leads has told it this.
     pub fn hear_pressure(&mut self, now: Time, node: NodeId, pressure: Pressure) {
         self.congestion.hear(now, node, pressure.allotment);
         self.intake.hear_arrears(node, pressure.arrears);
-        if let Some(pace) = pressure.pace {
-            self.flood_brake.hear(pace);
+        match pressure.pace {
+            Some(Pace::Floods(pace)) => self.flood_brake.hear(pace),
+            Some(Pace::Repair(pace)) => self.pacer.hear(pace),
+            None => {}
         }
     }
 
@@ -302,96 +339,103 @@ impl Scheduler {
             now
         } else if now < self.emergency_until {
             self.emergency_until
+        } else if self.is_flooded(now) {
+            // Floods make tenants' latency useless as a guide, so repair takes a share beside them.
+            let is_owed = self.shares.repair_is_owed(now, part_of_floods(urgency));
+            if is_owed { now } else { self.shares.next_review() }
         } else if self.expects_tenants(now) {
-            self.shares.review(now);
-            let whole = share::cost(self.piece_blocks(now, urgency).into());
-            self.pacer.next_piece(now, self.pace(now, urgency), whole)
+            self.pacer.next_piece()
         } else {
             now
         }
     }
 
-    fn pace(&self, now: Time, urgency: Urgency) -> f64 {
-        let share = self.pacer.pace_for(share_among_floods(urgency));
-        let harmless = self.pacer.harmless_pace(self.device.depth.latency());
-        match urgency {
-            // Floods take up whatever repair leaves, so a pause would show nothing.
-            _ if self.shares.is_flooded(now) => share,
-            Urgency::SickMember => share.max(harmless),
-            _ => harmless,
+    /// The most blocks in one piece. A tenant may have to wait behind all of it on a link.
+    pub fn piece_blocks(&self, now: Time) -> u16 {
+        if self.is_rescuing(now) {
+            return RESCUE_BLOCKS;
         }
-    }
-
-    fn is_braked(&self, now: Time, urgency: Urgency) -> bool {
-        urgency > Urgency::OneCopy && self.expects_tenants(now)
-    }
-
-    /// The most blocks in one piece. A tenant may have to wait behind all of it on a link, so it is what
-    /// the pace allows in the time of a request.
-    pub fn piece_blocks(&self, now: Time, urgency: Urgency) -> u16 {
-        // Pieces that the disk would take long over would keep more urgent ones waiting.
-        let mut cost = DEPTHS_UNDER_WAY * self.device.depth.size();
-        if self.is_braked(now, urgency) {
-            let p99 = self.pacer.p99();
-            cost = cost.min(self.pace(now, urgency) * p99.as_secs_f64());
-        }
+        let rate = self.pacer.brake().pace() * self.haste(now);
+        let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
+        // Pieces that the device would take long over would keep more urgent ones waiting.
+        let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
         Credit::new(0.0, share::blocks_for(cost)).piece_blocks()
-    }
-
-    /// How many blocks repair should have on their way to the disk, or from it, to fill its depth.
-    pub fn blocks_under_way(&self) -> usize {
-        (DEPTHS_UNDER_WAY * self.device.depth.size()).clamped::<usize>().min(MAX_BLOCKS_UNDER_WAY)
     }
 
     /// The most blocks that a tenant should find ahead of it at the disk. Nothing if there are no tenants.
     pub fn slice_blocks(&self, now: Time) -> Option<u16> {
-        let blocks = self.device.depth.slice().clamped();
-        self.expects_tenants(now).then(|| self.piece_blocks(now, Urgency::Rebalance).min(blocks))
+        let blocks = self.device.slice(self.terms(now)) / BLOCK_SIZE;
+        self.expects_tenants(now).then(|| self.piece_blocks(now).min(blocks.clamped()))
     }
 
     /// A piece has started, here or at its source.
     pub fn charge_piece(&mut self, now: Time, blocks: u16, urgency: Urgency) {
-        let cost = share::cost(blocks.into());
-        self.users.charge(now, None, cost);
+        // A mend waits for no turn, so it takes nobody's. It may be waiting for a catch-up.
+        if urgency == Urgency::Now {
+            return self.users.charge(now, None, share::cost(blocks.into()));
+        }
         if urgency == Urgency::OneCopy {
             self.expect_emergency(now);
         }
-        if self.is_braked(now, urgency) {
-            self.pacer.charge(now, cost);
-        } else if urgency != Urgency::Now {
-            self.pacer.excuse(now);
+        if matches!(urgency, Urgency::OneCopy | Urgency::SickMember) {
+            self.urgent_until = now + EMERGENCY_LASTS;
         }
+        let cost = share::cost(blocks.into());
+        self.shares.charge_repair(now, cost);
+        self.users.charge(now, None, cost);
+        let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
+        let time = (self.device.latency() * cost).div_f64(self.haste(now));
+        let whole = self.device.latency().mul_f64(PIECE_LATENCIES / 2.0);
+        self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
     }
 
     /// A source has `spent` so long on a question that was `sent` then. The rest is put down to the links,
     /// unless a member has lagged since: the question may have waited for the source's process to go on.
     pub fn note_answer(&mut self, now: Time, sent: Time, spent: Duration) {
-        if sent >= self.unsettled_until.max(self.last_standstill) {
-            self.pacer.note_transit(now, (now - sent).saturating_sub(spent));
+        if let Some(usual) = self.tail.usual().filter(|_| sent >= self.unsettled_until) {
+            self.pacer.stand_in(now, (now - sent).saturating_sub(spent), usual);
         }
     }
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
     pub fn expect_emergency(&mut self, now: Time) {
-        self.emergency_until = now + EMERGENCY_LASTS;
+        (self.emergency_until, self.rescue_until) = (now + EMERGENCY_LASTS, now + RESCUE_LASTS);
     }
 
     /// Whether a piece has started in the last second.
     pub fn is_repairing(&self, now: Time) -> bool {
-        self.pacer.is_under_way(now)
+        self.pacer.has_worked_within(now, Duration::from_secs(1))
     }
 
-    /// What goes with each of repair's questions and answers.
-    pub fn beat(&self, now: Time) -> Beat {
-        self.pacer.tell(now)
+    /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
+    pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
+        let usual = self.tail.own().filter(|_| self.shares.has_tenants(now))?;
+        usual.as_micros().try_into().ok()
     }
 
-    /// A node that joins gets its first tenants during its repair, so it goes by what its sources see.
-    pub fn hear_beat(&mut self, now: Time, beat: Beat) {
-        self.pacer.hear(now, beat);
-        if beat.p99_us.is_some() {
+    /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
+    pub fn hear_usual_tail(&mut self, now: Time, micros: Option<u32>) {
+        if let Some(micros) = micros {
+            self.tail.hear(now, Duration::from_micros(micros.into()));
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
+    }
+
+    /// Whether a group waits for this node's repair while tenants are late whatever it does. To yield to
+    /// them would gain them nothing, and would stop the group for as long as the overload lasts.
+    fn is_rescuing(&self, now: Time) -> bool {
+        now < self.rescue_until && (self.congestion.has_queue(now) || self.device.has_queue(now))
+    }
+
+    /// How many times as many pieces as usual may be under way. Under overload each waits in a long
+    /// queue at the disk, where only its number of places gives repair a share.
+    pub fn breadth(&self, now: Time) -> usize {
+        if self.is_rescuing(now) { RESCUE_BREADTH } else { 1 }
+    }
+
+    fn is_flooded(&mut self, now: Time) -> bool {
+        self.shares.review(now);
+        self.shares.is_flooded(now)
     }
 
     /// Whether the node has tenants, or will have once its repair is done or its lag is over.
@@ -403,6 +447,10 @@ impl Scheduler {
     fn expects_quiet_tenants(&self, now: Time) -> bool {
         self.shares.has_quiet_tenants(now)
             || !self.shares.has_tenants(now) && now < self.tenants_expected_until
+    }
+
+    fn haste(&self, now: Time) -> f64 {
+        if now < self.urgent_until { URGENT_HASTE } else { 1.0 }
     }
 }
 
@@ -419,11 +467,14 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
+        // A node that stalls its own disk lags, and then has no requests to tell it so.
         if self.pacer.is_under_way(now)
-            && let Some(started) = self.device.start_of_repair(id)
-            && started >= self.last_standstill
+            && let Some((waited, usual)) =
+                self.device.wait_of_append(now, id).zip(self.tail.usual())
+            && (now - waited >= self.unsettled_until || !self.shares.has_tenants(now))
+            && waited > usual.mul_f64(REPAIR_LIMIT)
         {
-            self.pacer.note_operation(now, now - started, self.unsettled_until);
+            self.pacer.stand_in(now, waited, usual.mul_f64(REPAIR_LIMIT));
         }
         self.device.finish(now, id, result, self.terms(now))
     }
@@ -431,7 +482,6 @@ impl Scheduler {
     /// A volume's read of so many blocks has started.
     pub fn note_read(&mut self, now: Time, volume: VolumeId, blocks: u16) {
         self.users.charge(now, Some(volume), share::cost(blocks.into()));
-        self.pacer.note_tenants_work(now, share::cost(blocks.into()));
     }
 
     /// A volume's entry has been journalled. It will cost as much again at its checkpoint.
@@ -440,7 +490,6 @@ impl Scheduler {
         if let Some(request) = &entry.request {
             self.congestion.note_work(now, request.gateway);
             self.users.charge(now, Some(entry.key.volume), 2 * cost);
-            self.pacer.note_tenants_work(now, 2 * cost);
             // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
@@ -467,36 +516,116 @@ impl Scheduler {
 
     /// What this node tells its primaries. A pace that is not being tried would mislead them.
     pub fn pressure(&self, now: Time) -> Pressure {
-        let is_tried = self.shares.is_flooded(now) && self.intake.is_binding(now);
-        let pace = is_tried.then(|| self.flood_brake.tell());
+        let pace = if self.shares.is_flooded(now) {
+            self.intake.is_binding(now).then(|| Pace::Floods(self.flood_brake.tell()))
+        } else {
+            self.pacer.is_binding(now).then(|| Pace::Repair(self.pacer.brake().tell()))
+        };
         Pressure { arrears: self.arrears, pace, allotment: self.congestion.tell(now) }
     }
 
     fn terms(&self, now: Time) -> Terms {
         let (is_flooded, arrears) = (self.shares.is_flooded(now), self.arrears.generations());
         let floods = self.held_flood_queue(now);
+        let part = if now < self.urgent_until { 2.0 * REPAIR_QUEUE } else { REPAIR_QUEUE };
         // Deferred work gets a share only if it may keep as long a queue as the rest does.
         let queue = match floods {
             Some(queue) => queue.mul_f64(CHECKPOINT_QUEUE + arrears * ARREARS_QUEUE),
+            None if self.expects_quiet_tenants(now) => self.usual_p99().mul_f64(part),
             None => AMPLE_QUEUE * 3 / 2,
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
-        let spares_tenants = now >= self.emergency_until && self.expects_quiet_tenants(now);
         Terms {
             queue,
             defers_checkpoints,
-            repair_queue: spares_tenants.then(|| self.pacer.p99() / REPAIR_QUEUES_IN_P99),
+            defers_repair: !self.is_rescuing(now),
             is_flooded: is_flooded || floods.is_some(),
         }
     }
 }
 
-/// What repair may use among floods, against all tenants together.
-fn share_among_floods(urgency: Urgency) -> f64 {
+/// What repair may use among floods, against all of them together.
+fn part_of_floods(urgency: Urgency) -> f64 {
     match urgency {
         Urgency::Now | Urgency::OneCopy | Urgency::SickMember => 1.0,
         Urgency::TwoCopies => 0.5,
         Urgency::Rebalance => 0.25,
         Urgency::Scrub => 0.0625,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_waited_for_a_lagging_source_does_not_slow_repair() {
+        let (mut scheduler, sent) = (Scheduler::default(), Time(1_000_000_000));
+        let (stop, spent) = (Duration::from_millis(200), Duration::from_secs(1));
+        let (answered, pace) = (sent + stop + spent, scheduler.pacer.brake().pace());
+        scheduler.hear_usual_tail(sent, Some(1000));
+        scheduler.note_lag(sent + stop, false);
+        scheduler.note_answer(answered, sent, spent);
+        assert!(scheduler.pacer.brake().pace() >= pace);
+        scheduler.note_answer(answered + stop + spent, answered, spent);
+        assert!(scheduler.pacer.brake().pace() < pace);
+    }
+
+    #[test]
+    fn one_lag_excuses_late_tenants_but_lags_that_follow_each_other_slow_repair() {
+        let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
+        let late = Duration::from_millis(5);
+        scheduler.hear_usual_tail(now, Some(1000));
+        scheduler.charge_piece(now, 1, Urgency::TwoCopies);
+        let pace = scheduler.pacer.brake().pace();
+        scheduler.note_lag(now, true);
+        scheduler.note_lag(now + late, false);
+        scheduler.observe(now + late, late);
+        assert!(scheduler.pacer.brake().pace() >= pace);
+        scheduler.note_lag(now + 10 * late, true);
+        scheduler.observe(now + 11 * late, late);
+        assert!(scheduler.pacer.brake().pace() < pace);
+    }
+
+    #[test]
+    fn mends_take_no_turn_from_a_catch_up() {
+        let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
+        scheduler.hear_usual_tail(now, Some(1000));
+        (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Now));
+        assert!(scheduler.next_piece(now, Urgency::TwoCopies) <= now);
+        (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Scrub));
+        assert!(scheduler.next_piece(now, Urgency::TwoCopies) > now);
+    }
+
+    /// Tenants' p99 against its baseline, and repair's pace, after two minutes of a repair. The p99
+    /// would be `without_repair`, and grows by half of the pace.
+    fn after_a_long_repair(without_repair: f64) -> (f64, f64) {
+        const MS: Duration = Duration::from_millis(1);
+        let (mut scheduler, mut p99) = (Scheduler::default(), 1.0);
+        for request in 0..130_000 {
+            let now = Time(0) + MS * request;
+            if request >= 10_000 {
+                if scheduler.pacer.next_piece() <= now {
+                    scheduler.pacer.charge(now, MS, MS);
+                }
+                p99 = without_repair + scheduler.pacer.brake().pace() / 2.0;
+            }
+            // They are spread evenly, from half of the p99 to just over it.
+            let part = 0.5 + f64::from(request * 379 % 1000) / 1980.0;
+            scheduler.observe(now, MS.mul_f64(p99 * part));
+        }
+        (p99, scheduler.pacer.brake().pace())
+    }
+
+    #[test]
+    fn repair_stays_at_its_floor_if_only_that_keeps_the_promise() {
+        let (p99, _) = after_a_long_repair(1.85);
+        assert!(p99 < 2.0, "{p99}");
+    }
+
+    #[test]
+    fn repair_leaves_its_floor_if_tenants_are_far_later_whatever_it_does() {
+        let (p99, pace) = after_a_long_repair(4.0);
+        assert!(pace > 0.5 && p99 < 4.0 * 1.25, "{p99} at {pace}");
     }
 }

@@ -31,6 +31,7 @@ pub(super) struct Shares {
     /// What has been used here by requests that are never held, by excess and by repair.
     steady: f64,
     excess: f64,
+    repair: f64,
     /// The part of `steady` that was for quiet volumes.
     quiet_use: f64,
     quiet: Party,
@@ -98,6 +99,12 @@ impl Shares {
         }
     }
 
+    /// A piece of repair has started.
+    pub fn charge_repair(&mut self, now: Time, cost: u32) {
+        self.review(now);
+        self.repair += f64::from(cost);
+    }
+
     /// How many times their usual allowance of queueing floods may cause. Nothing if there is no limit.
     pub fn leeway(&self, now: Time) -> Option<f64> {
         Some(1.0 + self.extra_leeway).filter(|it| *it < MAX_LEEWAY && self.has_quiet_tenants(now))
@@ -135,7 +142,13 @@ impl Shares {
         self.floods.is_present(now) && 2.0 * self.quiet_use < self.steady + self.excess
     }
 
-    fn next_review(&self) -> Time {
+    /// Whether repair has had less than `part` of what floods have.
+    pub fn repair_is_owed(&mut self, now: Time, part: f64) -> bool {
+        self.review(now);
+        self.repair < part * self.excess
+    }
+
+    pub fn next_review(&self) -> Time {
         self.reviewed + REVIEW_EVERY
     }
 
@@ -158,7 +171,7 @@ impl Shares {
             return;
         }
         let kept = share::remembered(now - std::mem::replace(&mut self.reviewed, now));
-        for used in [&mut self.steady, &mut self.excess, &mut self.quiet_use] {
+        for used in [&mut self.steady, &mut self.excess, &mut self.repair, &mut self.quiet_use] {
             *used *= kept;
         }
         self.volumes.retain(|_, volume| now - volume.seen < PRESENCE);

@@ -105,13 +105,7 @@ fn a_node_cannot_read_a_group_that_is_not_its_own() {
     let ([a, b, .., outsider], tap) = (s.cast, Tap::new(&mut s));
     s.write(block(0, 0));
     let question = Question::Data { key: ChunkKey::new(VICTIM, 0), span: Span::block(0) };
-    let ask = Ask {
-        token: 1,
-        since: Position::ZERO,
-        urgency: Urgency::Now,
-        question,
-        beat: Default::default(),
-    };
+    let ask = Ask { token: 1, since: Position::ZERO, urgency: Urgency::Now, question };
     let answered = [b, outsider].map(|asker| {
         let ask = envelope(&s, Body::Ask(ask.clone()));
         s.inject(asker, a, ask);
@@ -138,7 +132,7 @@ fn a_repair_takes_an_answer_only_from_the_node_that_it_asked() {
     });
     let finding = Finding::Chunks { versions: Vec::new(), more: false };
     let (token, commit) = (token.unwrap(), Position::ZERO);
-    let nothing = Answer { token, commit, finding, beat: Default::default(), spent_us: 0 };
+    let nothing = Answer { token, commit, finding, usual_tail_us: None, spent_us: 0 };
     let nothing = envelope(&s, Body::Answer(nothing));
     s.inject(liar, away, nothing);
     s.run_for(millis(200));

@@ -168,8 +168,7 @@ impl Acceptance {
                 Want::Sums => Question::Sums { key, is_disputed: true },
                 _ => Question::Kept { key, span: self.order.span },
             };
-            let (since, beat) = (replica.log(cx).commit, cx.scheduler.beat(cx.now));
-            let ask = Ask { token, since, urgency: Urgency::Now, question, beat };
+            let ask = Ask { token, since: replica.log(cx).commit, urgency: Urgency::Now, question };
             replica.send(cx, node, Body::Ask(ask));
         }
     }

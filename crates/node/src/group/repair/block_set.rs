@@ -73,11 +73,7 @@ impl FromIterator<u16> for BlockSet {
 
 impl From<Span> for BlockSet {
     fn from(span: Span) -> Self {
-        let below = |end: u16, word: usize| {
-            let bits = usize::from(end).saturating_sub(word * 64);
-            if bits < 64 { (1 << bits) - 1 } else { u64::MAX }
-        };
-        Self(std::array::from_fn(|word| below(span.blocks().end, word) & !below(span.first, word)))
+        span.blocks().collect()
     }
 }
 

@@ -608,7 +608,7 @@ impl ChunkRepair {
             }
             _ => None,
         });
-        spans.map(BlockSet::from).fold(BlockSet::default(), BlockSet::with)
+        spans.flat_map(Span::blocks).collect()
     }
 
     fn note_lack(&mut self, source: NodeId, blocks: BlockSet) {

@@ -207,12 +207,13 @@ impl Replica {
         let Holders { outsiders, strays, .. } = self.holders(cx);
         let strays = strays.into_iter().filter(|_| urgency == Urgency::Now);
         let sources: Sources = members.iter().copied().chain(outsiders).chain(strays).collect();
-        let piece = cx.scheduler.piece_blocks(cx.now, urgency);
         let next = self.work.chunks.iter().enumerate().find_map(|(index, chunk)| {
             let in_turn = (chunk.purpose == Purpose::Mend) == (urgency == Urgency::Now)
                 && !chunk.lacks_room(cx);
-            let step = in_turn.then(|| chunk.next_step(&members, &sources, piece))??;
-            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node, urgency));
+            let step = in_turn.then(|| {
+                chunk.next_step(&members, &sources, cx.scheduler.piece_blocks(cx.now))
+            })??;
+            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(cx, node));
             (!is_full).then_some((index, step))
         });
         let Some((index, step)) = next else { return false };
@@ -255,8 +256,7 @@ impl Replica {
     ) -> u64 {
         let token = cx.token();
         cx.peers.expect(cx.now, node);
-        let beat = cx.scheduler.beat(cx.now);
-        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question, beat }));
+        self.send(cx, node, Body::Ask(Ask { token, since, urgency, question }));
         token
     }
 }
@@ -271,7 +271,7 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 }
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeId, answer: Answer) {
-    let Answer { token, commit, finding, beat, spent_us } = answer;
+    let Answer { token, commit, finding, usual_tail_us, spent_us } = answer;
     if !cx.layout(replica.id).informs(from) {
         let chunk = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token));
         if let (Some(chunk), Finding::Blocks { blocks, .. } | Finding::Unreadable { blocks, .. }) =
@@ -282,7 +282,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
         }
         return;
     }
-    cx.scheduler.hear_beat(cx.now, beat);
+    cx.scheduler.hear_usual_tail(cx.now, usual_tail_us);
     replica.learn_commit(cx, commit);
     // A member that serves reads must not take blocks from beyond what it has applied.
     if replica.is_complete(cx) && replica.log(cx).commit < commit {

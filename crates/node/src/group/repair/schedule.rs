@@ -12,15 +12,15 @@ use smallvec::SmallVec;
 use super::chunk::Step;
 use super::source;
 use crate::context::Context;
-use crate::group::{Groups, Replica};
+use crate::group::Groups;
 use crate::repairs::Queue;
 
-/// Enough that some are being fetched while others' checksums are being compared.
-pub(super) const CHUNKS_OF_A_GROUP: usize = 8;
-/// In all. Only a last copy takes them all from one source, so that several share other work.
-const MAX_PIECES: usize = 24;
-const PIECES_OF_A_SOURCE: usize = 6;
-/// A node that returns asks for little but a block or two at a time. So many of those count as one.
+/// Few chunks at a time from each of several groups, so that many sources share the work.
+pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
+/// In all, and from any one source.
+const MAX_PIECES: usize = 16;
+/// A node that returns asks for little but a block or two at a time. So many of those count as one in
+/// all, which spreads them over the sources.
 const SCRAPS: usize = 6;
 /// A piece that has been awaited for this long counts only against its own source.
 const OVERDUE: Duration = Duration::from_millis(250);
@@ -36,14 +36,13 @@ impl Load {
     /// Counts a piece that has `waited` for a source, or for our own disk.
     pub fn add(&mut self, step: Step, waited: Duration) {
         let is_small = matches!(step, Step::Ask(_, Question::Data { span, .. }) if span.count <= 2);
-        let scraps = if is_small { 1 } else { SCRAPS };
         if waited < OVERDUE {
-            self.scraps += scraps;
+            self.scraps += if is_small { 1 } else { SCRAPS };
         }
         let Step::Ask(node, _) = step else { return };
         match self.sources.iter_mut().find(|(source, _)| *source == node) {
-            Some((_, load)) => *load += scraps,
-            None => self.sources.push((node, scraps)),
+            Some((_, load)) => *load += 1,
+            None => self.sources.push((node, 1)),
         }
     }
 
@@ -51,9 +50,8 @@ impl Load {
         self.sources.iter().find(|(source, _)| *source == node).map_or(0, |(_, load)| *load)
     }
 
-    pub fn may_ask(&self, node: NodeId, urgency: Urgency) -> bool {
-        let pieces = if urgency <= Urgency::OneCopy { MAX_PIECES } else { PIECES_OF_A_SOURCE };
-        self.on(node) < pieces * SCRAPS
+    pub fn may_ask(&self, cx: &Context, node: NodeId) -> bool {
+        self.on(node) < MAX_PIECES * cx.scheduler.breadth(cx.now)
     }
 }
 
@@ -85,11 +83,9 @@ pub(crate) fn schedule(groups: &mut Groups, cx: &mut Context) -> bool {
 
 fn line_up(groups: &Groups, cx: &Context) -> Queue {
     let working = groups.iter().map(|group| &group.replica).filter(|it| !it.work.is_idle());
-    // Of those that are equally urgent the shortest goes first, so that none waits behind a large one.
-    let place = |it: &Replica| (it.urgency(cx), it.work.chunks_to_catch_up(), it.id);
-    let mut places: Vec<_> = working.map(place).collect();
-    places.sort_unstable();
-    places.into_iter().map(|(urgency, _, id)| (urgency, id)).collect()
+    let mut queue: Queue = working.map(|replica| (replica.urgency(cx), replica.id)).collect();
+    queue.sort_unstable();
+    queue
 }
 
 fn start_pieces(groups: &mut Groups, cx: &mut Context, queue: &[(Urgency, GroupId)]) {
@@ -128,12 +124,13 @@ fn start_piece(
     queue: &[(Urgency, GroupId)],
     loads: &mut Loads,
 ) -> Result<(), Time> {
-    if !cx.repairs.unwritten.has_room(&cx.store, cx.scheduler.blocks_under_way() * BLOCK_SIZE) {
+    let piece = usize::from(cx.scheduler.piece_blocks(cx.now)) * BLOCK_SIZE;
+    if !cx.repairs.unwritten.has_room(&cx.store, piece) {
         return Err(Time::NEVER);
     }
     for &(urgency, id) in queue {
         let load = if urgency == Urgency::OneCopy { &mut loads.one_copy } else { &mut loads.all };
-        if load.scraps >= MAX_PIECES * SCRAPS {
+        if load.scraps >= MAX_PIECES * SCRAPS * cx.scheduler.breadth(cx.now) {
             break;
         }
         let due = cx.scheduler.next_piece(cx.now, urgency);

@@ -13,11 +13,9 @@ use crate::repairs::{Asker, SourceRead};
 
 const CHUNKS_IN_PAGE: usize = 1024;
 const MAX_QUEUED: usize = 4096;
-/// No read takes up less of the disk than so many blocks do.
-const SMALL_READ: u16 = 4;
+const MAX_READING: usize = 6;
 
 pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, ask: Ask) {
-    cx.scheduler.hear_beat(cx.now, ask.beat);
     let asker = Asker { node: from, token: ask.token, arrived: cx.now };
     replica.learn_commit(cx, ask.since);
     if replica.is_member(cx) && !replica.is_complete(cx) {
@@ -86,7 +84,7 @@ fn decline(cx: &mut Context, replica: &Replica, asker: Asker, ask: Ask) {
 pub(crate) fn answer_without_copy(cx: &mut Context, from: NodeId, envelope: Envelope) {
     let Body::Ask(Ask { token, since, question, .. }) = envelope.body else { return };
     let Some(finding) = nothing(question) else { return };
-    let answer = Answer { token, commit: since, finding, beat: Default::default(), spent_us: 0 };
+    let answer = Answer { token, commit: since, finding, usual_tail_us: None, spent_us: 0 };
     let envelope = Envelope { body: Body::Answer(answer), ..envelope };
     cx.out.push_back((Peer::Node(from), Message::Replica(envelope)));
 }
@@ -104,9 +102,7 @@ fn nothing(question: Question) -> Option<Finding> {
 /// Starts the next read if it is time to. If not, says when it may be.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     let source_reads = &mut cx.repairs.source_reads;
-    let reading: usize =
-        source_reads.reading.iter().map(|it| usize::from(it.blocks().max(SMALL_READ))).sum();
-    let has_room = reading < cx.scheduler.blocks_under_way();
+    let has_room = source_reads.reading.len() < MAX_READING * cx.scheduler.breadth(cx.now);
     let next =
         source_reads.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
     let next = next.ok_or(Time::NEVER)?;
@@ -121,7 +117,7 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     if current {
         let SourceRead { group, key, span, want, .. } = source_read;
         source_reads.reading.push(source_read);
-        cx.scheduler.charge_piece(cx.now, source_read.blocks(), urgency);
+        cx.scheduler.charge_piece(cx.now, if want == Want::Sums { 1 } else { span.count }, urgency);
         cx.read(
             group,
             Reader::Peer(SourceRead { version: cx.store.version(key), ..source_read }),
@@ -134,10 +130,6 @@ pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
 }
 
 impl SourceRead {
-    fn blocks(&self) -> u16 {
-        if self.want == Want::Sums { 1 } else { self.span.count }
-    }
-
     pub fn finish(self, cx: &mut Context, replica: &mut Replica, mut blocks: Blocks) {
         cx.repairs.source_reads.finished(&self);
         cx.repairs.wake();
@@ -179,9 +171,9 @@ fn found(cx: &Context, version: Position, blocks: Blocks) -> Finding {
 
 impl Asker {
     fn answer(self, cx: &mut Context, replica: &Replica, commit: Position, finding: Finding) {
-        let (token, beat) = (self.token, cx.scheduler.beat(cx.now));
+        let (token, usual_tail_us) = (self.token, cx.scheduler.usual_tail_us(cx.now));
         let spent_us = (cx.now - self.arrived).as_micros().clamped();
-        let answer = Answer { token, commit, finding, beat, spent_us };
+        let answer = Answer { token, commit, finding, usual_tail_us, spent_us };
         replica.send(cx, self.node, Body::Answer(answer));
     }
 }
