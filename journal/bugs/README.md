@@ -197,7 +197,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down; it is open for small fleets
 - [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined; it is open
 - [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then, which no longer blames a node; it is open
-- [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls slowed some rebuilds by more than half
+- [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls still slow some rebuilds by more than half; it is open
 - [core-1](core-1-a-stall-of-every-disk.md): a stall of every disk sidelined whoever met it first
 - [core-2](core-2-probation-on-a-starved-fleet.md): a slow disk passed its probation on a starved fleet
 - [identity-1](identity-1-peers-kept-a-dead-address.md): a node stayed unreachable after its address had changed
