@@ -30,6 +30,16 @@ These were played with seed 1, on debug builds and four crowded cores.
 | leaves, signed steps and shared lanes | 16 of cuts, lost monitors, monitors that went back, and restores | all passed |
 | the same | the first 80 of 98 reproducers of older bugs | no mended bug was back. As before, guests-8b showed (X32), three were skipped, and store-4, vms-2 and operator-11 no longer fit the program |
 
+**The whole check** was played on `c48b1bc6`, and after two more fixes on `ddbf553a`. Both had seed 1, groups of 3 GiB, a release build without LTO, and 32 quiet cores.
+**All 126 scenarios passed both times,** with 14.4 and 15.0 million answers and none wrong. `big-groups` now passes. They cover 96 rows, and the other 40 have only tests, P8 and P110 among them.
+On `c48b1bc6` eight scenarios also passed on six or eight cores each. Whether a courier ran in them was not recorded.
+
+Of the 98 reproducers, on `ddbf553a`, 84 did not show their bug, and guests-8b did. Three were skipped, and four could not set themselves up: the three above, and operator-10, which failed at `sgdisk`.
+Six had not ended after 230 s, and gave no verdict: monitor-4b, operator-5, promises-9, promises-10, quorum-2 and vms-7.
+
+**At 1,500 nodes P60 and P110 are broken.** In one run of `bench/shape steady lags rack` on `c48b1bc6`, ten healthy nodes were sidelined with no fault, and two were marked down among stalls. No request failed, so [an earlier load's failure](news.md) stays unexplained.
+The loss of a rack made a request wait 8.2 s. On `7c67ab9b` it was 14.0 s, in one run in which the rack came straight after the start.
+
 A story confirmed an older breach of P20 and P56: a block that two members dispute gave EIO while the third lagged.
 
 **A gap in the check itself.** A scenario has four cores, and there a gateway has one lane and no courier. `--jobs 4` on 32 cores gives it two lanes, and `--jobs 5` allows a courier.
