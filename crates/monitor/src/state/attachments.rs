@@ -13,7 +13,7 @@ use ballast_map::{Epoch, VolumeId};
 use ballast_wire::control::with_token;
 use serde::{Deserialize, Serialize};
 
-use super::domains::Saved;
+use super::saves::Saved;
 use super::{State, Volume, short_hash};
 use crate::admin::{
     Answer, AttachMode, AttachmentState, AttachmentSummary, Error, EventKind, ImportStep, Order,

@@ -11,24 +11,12 @@
 
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
-use serde::{Deserialize, Serialize};
 
-use super::attachments::{Attachment, Attachments, MAX_ATTACHMENTS, Role};
+use super::attachments::{Attachment, MAX_ATTACHMENTS, Role};
+use super::saves::Saved;
 use super::{State, Volume};
 
 type Life = (GatewayId, Incarnation);
-
-/// Whose saved memory still fits the volume.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Saved {
-    /// Format 7 stored it, or an operator has vouched for it.
-    #[default]
-    Unknown,
-    /// Nothing has changed it since this domain was saved, on this gateway's hypervisor. That run of
-    /// the domain began at this time, in milliseconds since 1970.
-    Current(String, u32, u64),
-    Outdated,
-}
 
 /// What keeps a domain from having its volume.
 #[derive(Default)]
@@ -36,40 +24,6 @@ pub struct Hindrances {
     pub attachments: Vec<u64>,
     /// Other gateways that have it open with no attachment.
     pub holders: Vec<Life>,
-}
-
-impl Saved {
-    pub(super) fn is_current(&self) -> bool {
-        matches!(self, Self::Current(..))
-    }
-
-    pub(super) fn outdate(&mut self) {
-        *self = Self::Outdated;
-    }
-}
-
-impl Attachments {
-    /// libvirt does not say which image it is restoring. A hypervisor that has kept an older one of its
-    /// own would resume that at `virsh start`, so it is not trusted to have fetched the latest.
-    fn fits_image(&self, holder: &str, gateway: u32) -> bool {
-        match &self.saved {
-            Saved::Unknown => true,
-            Saved::Current(domain, place, _) => {
-                domain == holder && (*place == gateway || !self.images.contains(&gateway))
-            }
-            Saved::Outdated => false,
-        }
-    }
-
-    /// For a step that is being taken. A domain that has been replaced leaves an image too.
-    fn track_images(&mut self, step: DomainStep, gateway: u32) {
-        match (step, &self.saved) {
-            (DomainStep::Save { .. }, _) => self.images.insert(gateway),
-            (DomainStep::Restore { .. }, Saved::Current(_, place, _)) => self.images.remove(place),
-            (DomainStep::Restore { .. }, _) => self.images.remove(&gateway),
-            _ => return,
-        };
-    }
 }
 
 fn is_own(attachment: &Attachment, gateway: u32, holder: &str) -> bool {
@@ -113,13 +67,7 @@ impl State {
         }
         let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
         if let (DomainStep::Restore { written_ms }, false) = (step, is_here) {
-            if !all.fits_image(holder, gateway) {
-                return Err(AttachError::Changed);
-            }
-            if matches!((written_ms, &all.saved), (Some(written), Saved::Current(.., began)) if written < *began)
-            {
-                return Err(AttachError::OldImage);
-            }
+            all.check_image(holder, gateway, written_ms)?;
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
             lane.number != gateway && !it.is_beside && all.standing.is_empty()

@@ -38,6 +38,7 @@ mod reinstate;
 mod replay;
 mod reserve;
 mod restore;
+mod saves;
 mod settle;
 mod snapshots;
 mod space;

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use ballast_map::{Epoch, Rewrite, Rewrites, Standing, VolumeId};
 
 use super::attachments::{Attachment, Role};
-use super::domains::Saved;
 use super::restore::SHORT_LEAP;
+use super::saves::Saved;
 use super::{State, short_hash};
 use crate::admin::{Error, EventKind};
 
