@@ -69,6 +69,7 @@ pub fn run_gateway(path: &Path) -> anyhow::Result<()> {
 /// Fails if this program could not start on a gateway's configuration, or does not know
 /// the cluster's `format`. A gateway asks this of its successor before it reloads.
 pub fn check_gateway(path: &Path, format: ballast_map::Format) -> anyhow::Result<()> {
+    gateway::unblock_all()?;
     let setup = gateway::Setup::read(path)?;
     format.check()?;
     logging::start(&setup.config.log)?;

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ballast_verify::cluster::{Cluster, Injector, Options};
+use rustix::process::Signal;
 
 use crate::blkio::Disk;
 use crate::raw::{self, Raw, header};
 use crate::vhost::export;
 use crate::{
-    MIB, PROGRAM, assert_replicas_agree, config_of, eventually, noise, nvme, options, path_of,
-    start, tls,
+    LIMIT, MIB, PROGRAM, assert_replicas_agree, config_of, eventually, noise, nvme, options,
+    path_of, start, tls,
 };
 
 /// Returns once the new program has begun.
@@ -318,4 +319,43 @@ fn a_reload_that_requires_proof_keeps_nobody_who_gave_none() {
     reload(&cluster);
     [admin, queue].into_iter().for_each(nvme::assert_closed);
     plain.assert_closed();
+}
+
+#[track_caller]
+fn assert_stops_in_good_order(cluster: &Cluster, stops_before: usize) {
+    let stops = || cluster.log("gateway-0").matches(": stopping\n").count();
+    eventually("an orderly stop", || (stops() > stops_before).then_some(()));
+}
+
+#[test]
+fn a_stop_that_comes_between_the_programs_is_done_afterwards() {
+    for signal in [Signal::TERM, Signal::INT] {
+        let cluster = start();
+        install_slow_program(&cluster);
+        let client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
+        begin_reload_with(&cluster, || cluster.signal("gateway-0", signal).unwrap());
+        assert_stops_in_good_order(&cluster, 0);
+        client.assert_closed();
+    }
+}
+
+#[test]
+fn a_stop_is_obeyed_at_whatever_moment_of_a_reload_it_comes() {
+    const MOMENTS: u32 = 40;
+    let cluster = start();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let began = Instant::now();
+    cluster.reload("gateway-0").unwrap();
+    while cluster.log("gateway-0").matches("starting").count() < 2 {
+        assert!(began.elapsed() < LIMIT);
+    }
+    let span = began.elapsed();
+    for (stops, moment) in (0..MOMENTS).enumerate() {
+        let _client = eventually("the gateway", || Raw::open(&uri).ok());
+        cluster.reload("gateway-0").unwrap();
+        thread::sleep(span * moment / MOMENTS);
+        cluster.terminate("gateway-0").unwrap();
+        assert_stops_in_good_order(&cluster, stops);
+        cluster.restart("gateway-0").unwrap();
+    }
 }

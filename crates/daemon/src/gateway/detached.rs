@@ -45,6 +45,7 @@ pub unsafe fn detach<T>(name: &CStr, keep: impl FnOnce() -> io::Result<T>) -> io
     // SAFETY: nothing here owns a descriptor.
     unsafe { libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0) };
     let kept = keep()?;
+    super::signals::unblock_all()?;
     // It leaves the gateway's session, so that no signal to that reaches it, and closes the streams.
     // SAFETY: the process has one thread, and the name ends in a zero.
     unsafe {

@@ -25,6 +25,7 @@ mod origin;
 mod probe;
 mod reload;
 mod setup;
+mod signals;
 pub mod signpost;
 mod stream;
 mod trial;
@@ -41,7 +42,6 @@ use std::thread;
 use anyhow::ensure;
 use ballast_cast::Cast;
 use ballast_map::{ClusterId, VolumeId};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use crate::config::GatewayConfig;
@@ -54,6 +54,8 @@ use lobby::Lobby;
 pub use nvme::holder;
 pub(crate) use reload::{Inheritance, Invocation, inherited_listener, take_over};
 pub(crate) use setup::Setup;
+use signals::Signals;
+pub(crate) use signals::unblock_all;
 pub(crate) use trial::try_start;
 
 /// What an NBD client is told of the volume or snapshot that it has opened. Unlike a name, it is true
@@ -88,7 +90,6 @@ pub(crate) fn run(
     invocation: &Invocation,
     guests: Option<Inheritance>,
 ) -> anyhow::Result<()> {
-    ballast_runtime::tune_heap()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(setup, invocation, guests))
 }
@@ -99,9 +100,8 @@ async fn serve(
     guests: Option<Inheritance>,
 ) -> anyhow::Result<()> {
     let Setup { config, keyring, .. } = setup;
-    let mut reload = reload::listen()?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let signals = Signals::block()?;
+    ballast_runtime::tune_heap()?;
     // Listen first. Lanes that boot end their predecessors, which must not happen to a gateway that
     // is still running when a second is started by mistake.
     let start = if guests.is_some() { Start::Reload } else { Start::Fresh };
@@ -134,11 +134,11 @@ async fn serve(
         .await;
     let reload_or_stop = async {
         tokio::select! {
-            prepared = invocation.wait_for_reload(&mut reload, &lanes) => return Some(prepared),
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            biased;
+            () = signals.await_stop() => {}
+            prepared = invocation.wait_for_reload(&signals, &lanes) => return Some(prepared),
         }
-        // The next program would not know of the stop, so a reload that has paused the lanes is off.
+        // A reload that has paused the lanes is called off.
         lanes.ask_all(|lane, _| lane.resume()).await;
         lanes.await_migrations().await;
         None

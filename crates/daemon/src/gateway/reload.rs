@@ -31,7 +31,6 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use socket2::{SockAddr, Socket};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -39,7 +38,8 @@ use super::lane::Lane;
 use super::lanes::Lanes;
 use super::nvme::{self, Target};
 use super::setup::Setup;
-use super::trial::{self, Running};
+use super::signals::{self, Signals};
+use super::trial::{self, Abilities, Running};
 use super::{nbd, vhost};
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
@@ -105,7 +105,7 @@ struct Manifest {
 /// A reload that is about to happen.
 pub struct Prepared {
     listeners: Vec<OwnedFd>,
-    /// Only the next program need understand it.
+    /// The output of the next program's trial.
     checked: String,
 }
 
@@ -141,9 +141,9 @@ impl Invocation {
     }
 
     /// Returns once a reload has been asked for that will work, and the guests are paused for it.
-    pub async fn wait_for_reload(&self, signal: &mut Signal, lanes: &Lanes) -> Prepared {
+    pub async fn wait_for_reload(&self, signals: &Signals, lanes: &Lanes) -> Prepared {
         loop {
-            signal.recv().await;
+            signals.await_reload().await;
             match self.prepare(lanes).await {
                 Ok(prepared) => return prepared,
                 Err(error) => tracing::error!("not reloading: {error:#}"),
@@ -217,6 +217,7 @@ impl Invocation {
         }
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
         let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
+        let looks_at_blocked_stops = Abilities::of(&checked).looks_at_blocked_stops;
         let manifest = Manifest {
             counts,
             listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,
@@ -224,27 +225,11 @@ impl Invocation {
             checked,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
-        mask_signal(libc::SIG_BLOCK);
+        if !looks_at_blocked_stops {
+            signals::unblock_stops()?;
+        }
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
-    }
-}
-
-/// Listens for the signal to reload, which the last program has held back until now.
-pub fn listen() -> io::Result<Signal> {
-    let signal = signal(SignalKind::user_defined2())?;
-    mask_signal(libc::SIG_UNBLOCK);
-    Ok(signal)
-}
-
-/// A handler does not outlive `exec`, and without one the signal kills. A blocked one waits.
-fn mask_signal(how: libc::c_int) {
-    let mut set = std::mem::MaybeUninit::uninit();
-    // SAFETY: the first call initialises the set, and the others only use it.
-    unsafe {
-        libc::sigemptyset(set.as_mut_ptr());
-        libc::sigaddset(set.as_mut_ptr(), libc::SIGUSR2);
-        libc::pthread_sigmask(how, set.as_ptr(), std::ptr::null_mut());
     }
 }
 

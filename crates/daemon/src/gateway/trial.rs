@@ -14,7 +14,7 @@ use socket2::SockRef;
 use super::exports::control_socket;
 use super::lobby::{listen_tcp, listen_unix, nbd_guard};
 use super::nvme::Target;
-use super::setup::Setup;
+use super::setup::{Setup, Texts};
 use super::{lane_count, tcp_addresses};
 use crate::config::GatewayConfig;
 
@@ -86,6 +86,28 @@ impl Running {
     }
 }
 
+/// What the next program can do that release 0.3 cannot. Its trial says so.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Abilities {
+    /// See [`signals`](super::signals).
+    pub looks_at_blocked_stops: bool,
+}
+
+impl Abilities {
+    pub fn of(output: &str) -> Self {
+        serde_json::from_str(output).unwrap_or_default()
+    }
+}
+
+#[derive(Serialize)]
+struct Output<'a> {
+    #[serde(flatten)]
+    texts: &'a Texts,
+    #[serde(flatten)]
+    abilities: Abilities,
+}
+
 fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
     let is_any = one.ip().is_unspecified() || other.ip().is_unspecified();
     one.port() != 0 && one.port() == other.port() && (is_any || one.ip() == other.ip())
@@ -118,5 +140,6 @@ pub(crate) fn try_start(setup: &Setup) -> anyhow::Result<()> {
             .with_context(|| format!("cannot make {}", directory.display()))?;
         running.try_unix(&control_socket(directory))?;
     }
-    Ok(serde_json::to_writer(io::stdout(), texts)?)
+    let abilities = Abilities { looks_at_blocked_stops: true };
+    Ok(serde_json::to_writer(io::stdout(), &Output { texts, abilities })?)
 }
