@@ -23,8 +23,10 @@ impl Format {
     pub const FROZEN: Self = Self(7);
     /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
     pub const OLDEST: Self = Self(8);
-    /// The newest that it does. A new cluster begins with this one.
-    pub const NEWEST: Self = Self(8);
+    /// That of release 0.4. Its rules, messages and records are used only from this format on.
+    pub const NINE: Self = Self(9);
+    /// The newest that this program reads and writes. A new cluster begins with this one.
+    pub const NEWEST: Self = Self::NINE;
 
     /// Whether this program can read and write it.
     pub fn is_known(self) -> bool {

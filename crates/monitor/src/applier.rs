@@ -31,8 +31,6 @@ pub enum Applied {
     Step(Option<Delta>),
 }
 
-impl Encoded for State {}
-
 impl Encoded for Proposal {}
 
 /// A snapshot or a backup, in the format that the state itself names.

@@ -12,6 +12,8 @@ mod applier;
 mod backup;
 mod consensus;
 mod durable;
+#[cfg(test)]
+mod format8_logs;
 mod forward;
 mod health;
 mod leader;

@@ -17,6 +17,7 @@ mod deposits;
 mod domains;
 mod doors;
 mod fleet;
+mod formats;
 mod groups;
 mod homes;
 mod hosts;
@@ -122,6 +123,9 @@ pub struct State {
     entries: u64,
     pub answers: answers::Answers,
     last_incarnation: Incarnation,
+    /// It is stored after the rest, from format 9 on.
+    #[serde(skip)]
+    pub tail: formats::Tail,
     #[serde(skip)]
     step: Step,
     /// Both follow from the rest, and are kept so that an entry costs only what it touches.

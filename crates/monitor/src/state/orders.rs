@@ -82,7 +82,7 @@ impl State {
             Order::RenewAll => self.renew_all(),
             Order::RaiseFormat { format, .. } if format <= self.map.settings.format => {}
             Order::RaiseFormat { format, .. } => {
-                self.change_settings(|settings| settings.format = format);
+                self.raise_format(format);
                 self.record(EventKind::Ordered, String::new(), format!("format {format} in use"));
             }
             Order::Node { name, order } => self.order_node(self.find_node(&name)?, order)?,

@@ -45,7 +45,8 @@ fn an_unknown_version_is_told_from_a_damaged_label() {
     let mut disk = SimDisk::new(DISK_SIZE);
     Store::format(&mut disk, LABEL, &Config::tiny()).unwrap();
     let mut sector = disk.read(0, 4096).unwrap()[..512].to_vec();
-    sector[8] = 9;
+    const UNKNOWN: u32 = ballast_map::Format::NEWEST.0 as u32 + 1;
+    sector[8] = UNKNOWN.try_into().unwrap();
     for root in disk.written() {
         disk.write(root, &sector.repeat(8)).unwrap();
     }
@@ -54,8 +55,8 @@ fn an_unknown_version_is_told_from_a_damaged_label() {
     let stored_crc = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);
     sector[504..].copy_from_slice(&stored_crc.to_le_bytes());
     disk.write(0, &sector.repeat(8)).unwrap();
-    assert!(matches!(open(&mut disk), OpenError::UnknownVersion(9)));
-    assert!(matches!(Store::inspect(&mut disk), Err(OpenError::UnknownVersion(9))));
+    assert!(matches!(open(&mut disk), OpenError::UnknownVersion(UNKNOWN)));
+    assert!(matches!(Store::inspect(&mut disk), Err(OpenError::UnknownVersion(UNKNOWN))));
 
     sector[8] = 2;
     let stored_crc = checksum(CrcAlgorithm::Crc64Nvme, &sector[..504]);

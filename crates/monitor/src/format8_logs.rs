@@ -1,0 +1,45 @@
+//! Fails if applying an entry in format 8 no longer does what it did in release 0.3.
+//!
+//! That release wrote `tests/format-8/logs.xz`, which is never recorded again. If this fails, keep the
+//! old rule wherever `State::has_format_9` is false. The words of an event or a refusal count too.
+
+use std::process::Command;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+use crate::applier::encode_state;
+use crate::durable::decode_record;
+use crate::state::{Proposal, State};
+
+#[derive(Deserialize)]
+struct Log {
+    snapshot: Bytes,
+    /// Each with the first bytes of the SHA-256 of the snapshot that it led to.
+    entries: Vec<(Bytes, [u8; 4])>,
+}
+
+fn recorded_logs() -> Vec<Log> {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-8/logs.xz");
+    postcard::from_bytes(&Command::new("xzcat").arg(path).output().unwrap().stdout).unwrap()
+}
+
+#[test]
+fn each_pinned_entry_leads_to_the_state_that_release_0_3_made_of_it() {
+    let tail_of = |state: &State| postcard::to_stdvec(&state.tail).unwrap();
+    let (no_tail, mut count) = (tail_of(&State::default()), 0);
+    for (number, log) in recorded_logs().into_iter().enumerate() {
+        let mut state: State = decode_record(&log.snapshot).unwrap();
+        assert!(encode_state(&state) == log.snapshot, "the snapshot of log {number} has changed");
+        for (at, (entry, digest)) in log.entries.into_iter().enumerate() {
+            let entry: Proposal = decode_record(&entry).unwrap();
+            state.apply(entry.clone());
+            let made = Sha256::digest(encode_state(&state));
+            assert!(made.starts_with(&digest), "log {number} differs at entry {at}: {entry:?}");
+            assert_eq!(tail_of(&state), no_tail, "format 8 cannot store the effect of {entry:?}");
+            count += 1;
+        }
+    }
+    assert!(count > 5000);
+}

@@ -1,0 +1,62 @@
+//! What format 9 adds to the state, and the step into it.
+//!
+//! Monitors of release 0.3 apply the same log until that step, so in format 8 every entry must lead
+//! to just the state that they make of it. `format8_logs` holds this program to that.
+
+use ballast_map::Format;
+use ballast_wire::frame::{self, Encoded};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// What only format 9 stores. It keeps its default in format 8, where a snapshot would lose it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tail {}
+
+impl State {
+    /// Whether the rules of format 9 hold.
+    pub fn has_format_9(&self) -> bool {
+        self.map.settings.format >= Format::NINE
+    }
+
+    /// The one way in which the format rises, by an order or in a restore.
+    pub(super) fn raise_format(&mut self, format: Format) {
+        let had_format_9 = self.has_format_9();
+        self.change_settings(|settings| settings.format = settings.format.max(format));
+        if self.has_format_9() && !had_format_9 {
+            self.enter_format_9();
+        }
+    }
+
+    /// Brings what format 8 has left into line with the new rules.
+    fn enter_format_9(&mut self) {}
+}
+
+impl Encoded for State {
+    fn write(&self, format: Format, out: &mut Vec<u8>) {
+        frame::serialize(self, out);
+        if format >= Format::NINE {
+            frame::serialize(&self.tail, out);
+        }
+    }
+
+    fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if format >= Format::NINE {
+            (state.tail, rest) = postcard::take_from_bytes(rest)?;
+        }
+        Ok((state, rest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Encoded for Tail {}
+
+    #[test]
+    fn the_tail_is_pinned() {
+        crate::pinned::pin_record::<Tail>("state-tail");
+    }
+}
