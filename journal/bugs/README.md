@@ -215,6 +215,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [checker2-1](checker2-1-advice-counted-on-a-stuck-node.md): `ok-to-stop` counted on a node that the leader knew to be stuck
 - [checker3-1, checker3-2, checker3-4, ledger-2](checker3-1-procedures-that-were-cut-short.md): a restore, an `init` or a change of key could not be taken up again
 - [steps-6, k-22](steps-6-a-stop-was-lost-in-a-reload.md): a stop that came during a reload was lost
+- [record-1](record-1-zeroing-tore-a-block.md): a long write-zeroes tore a block at each seam
+- [attach-19](attach-19-a-targets-write-held-up-its-source.md): a target's waiting write held up its source's reads
+- [fronts-3](fronts-3-a-wait-that-the-test-read-missed.md): an NVMe host got errors from waits that the gateway's test read did not meet
+- [leads-23, clients-1b](leads-23-a-reload-forgot-a-held-host.md): reloads gave a limited NVMe host errors
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again

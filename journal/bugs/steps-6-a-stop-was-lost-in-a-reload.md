@@ -13,3 +13,7 @@ Release 0.3 unblocks only SIGUSR2, so a gateway that went back to it with stops 
 A reload from or to 0.3 keeps that release's half of the race. Keepers, holders and trials unblock everything as they start.
 
 **Tests.** `a_stop_that_comes_between_the_programs_is_done_afterwards` and `a_stop_is_obeyed_at_whatever_moment_of_a_reload_it_comes`. Both fail at 62589170.
+
+**The test that failed now and then.** At 62589170, on a crowded machine, `a_history_outlives_a_reload_a_restart_a_move_and_the_leading_monitor` failed 6 of 44 runs because its gateway would not end after SIGTERM. That is this bug.
+In an earlier series of 11 runs it also failed once at its comparison of the histories, whose values were not kept. By reading, that was the test's own mistake: a sample names its cause only if it is slow beside the median of all samples, and the test adds one before it compares.
+It now compares every field after the restart and the leader's death, before it adds that sample, and the measured fields again afterwards.

@@ -4,6 +4,9 @@
 //! the first copies still under way, they could land on top. Nothing says which connection replaces
 //! which, so whenever one comes or goes, every write under way is guarded: a later command of
 //! another client waits for those that it overlaps, and only for those.
+//!
+//! A write that waits for its door holds back only the clients of that door. It may be waiting for a
+//! client of another to finish, as a migration's target waits for its source.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,14 +24,23 @@ pub struct Drain {
 struct Guard {
     client: ClientId,
     range: Range<u64>,
+    /// The door that the write waits for, if it does.
+    parked_at: Option<u64>,
     /// Each is filed under one guard, so that the end of any other costs it nothing.
     held: Vec<JobSlot>,
 }
 
 impl Drain {
     pub fn guard(&mut self, write: &Job) {
-        let guard = Guard { client: write.client, range: write.whole.clone(), held: Vec::new() };
+        let (client, range) = (write.client, write.whole.clone());
+        let parked_at = write.is_parked.then_some(write.door);
+        let guard = Guard { client, range, parked_at, held: Vec::new() };
         self.guards.entry(write.serial).or_insert(guard);
+    }
+
+    /// The write waits for its door no longer.
+    pub fn handle_unparked(&mut self, write: &Job) {
+        self.guards.entry(write.serial).and_modify(|guard| guard.parked_at = None);
     }
 
     /// Whether every guarded write with a lower serial has ended.
@@ -42,6 +54,7 @@ impl Drain {
         let mut older = self.guards.range_mut(..job.serial).rev().map(|(_, guard)| guard);
         let found = older.find(|guard| {
             guard.client != job.client
+                && guard.parked_at.is_none_or(|door| door == job.door)
                 && guard.range.start < job.whole.end
                 && job.whole.start < guard.range.end
         });

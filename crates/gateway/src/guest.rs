@@ -62,11 +62,16 @@ pub enum Command {
         /// How long it is.
         len: u64,
     },
+    /// Asks for the right to write, and waits for it, as a write would. It changes no data.
+    Knock {
+        /// Whether that write would be of zeroes.
+        is_zeroes: bool,
+    },
 }
 
 impl Command {
     pub(crate) fn is_write(&self) -> bool {
-        !matches!(self, Self::Read { .. } | Self::Status { .. } | Self::Flush)
+        !matches!(self, Self::Read { .. } | Self::Status { .. } | Self::Flush | Self::Knock { .. })
     }
 
     /// The bytes that it concerns, which may lie beyond the volume.
@@ -78,7 +83,7 @@ impl Command {
             | Self::Fill { offset, len }
             | Self::Status { offset, len } => (offset, len),
             Self::Damage { offset } => (offset, crate::divide::BLOCK),
-            Self::Flush => (0, 0),
+            Self::Flush | Self::Knock { .. } => (0, 0),
         };
         offset..offset.saturating_add(len)
     }

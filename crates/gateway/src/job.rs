@@ -7,6 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::blame::Waits;
+use crate::divide::BLOCK;
 use crate::guest::{Answer, ClientId, CommandError, Extent, Segment};
 use crate::slot::VolumeSlot;
 
@@ -14,6 +15,10 @@ pub struct Job {
     /// Rises in the order of submission.
     pub serial: u64,
     pub client: ClientId,
+    /// The one by which that client came in.
+    pub door: u64,
+    /// It is a write that waits for its door to open.
+    pub is_parked: bool,
     pub volume: VolumeSlot,
     pub kind: Kind,
     /// All that the command covers.
@@ -50,9 +55,13 @@ impl Kind {
     }
 
     /// As much of `range` as can be done in one go: a write is done no further than it has data.
+    /// A part that is not the last ends with a block, so that no block is written in two steps.
     pub fn first_part(&self, range: Range<u64>) -> Range<u64> {
         match self {
-            Self::Write(data) => range.start..range.end.min(range.start + data.len() as u64),
+            Self::Write(data) if range.end - range.start > data.len() as u64 => {
+                let end = range.start + data.len() as u64;
+                range.start..end - end % BLOCK
+            }
             _ => range,
         }
     }

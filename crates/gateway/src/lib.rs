@@ -56,6 +56,7 @@ use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Temp
 pub use blame::Tally;
 use catalogue::{Catalogue, Topic};
 use commands::Commands;
+pub use commands::MAX_STATUS_BYTES;
 use domains::Domains;
 use flatten::Flattening;
 pub use guest::{

@@ -15,7 +15,7 @@ use crate::guest::{ClientId, Command};
 const INSTALMENT: Duration = Duration::from_millis(50);
 
 /// What some commands count for against a volume's limits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Cost {
     operations: u64,
     bytes: u64,
@@ -29,9 +29,10 @@ impl Cost {
             Command::Read { .. } | Command::Write { .. } | Command::Fill { .. } => {
                 Self { operations: 1, bytes: range.end - range.start }
             }
-            Command::Zero { .. } | Command::Damage { .. } | Command::Status { .. } => {
-                Self { operations: 1, bytes: 0 }
-            }
+            Command::Zero { .. }
+            | Command::Damage { .. }
+            | Command::Status { .. }
+            | Command::Knock { .. } => Self { operations: 1, bytes: 0 },
             Command::Flush => Self::default(),
         }
     }

@@ -9,6 +9,8 @@ use crate::identify::NAMESPACE;
 
 /// The bytes in a logical block. Guests expect 512, although 4 KiB is what is cheap.
 pub(crate) const SECTOR: u64 = 512;
+/// The bytes that are written in one step.
+const BLOCK: u64 = 4096;
 
 const FLUSH: u8 = 0x00;
 const WRITE: u8 = 0x01;
@@ -47,7 +49,8 @@ pub fn commands(capsule: Capsule) -> Result<SmallVec<[Command; 1]>, Status> {
         MANAGE_DATASET => {
             let ranges = data.get(..(usize::from(entry.0[40]) + 1) * RANGE_LEN);
             let ranges = ranges.ok_or(Status::DataLength)?.chunks(RANGE_LEN);
-            return ranges.filter(|range| range.u32_at(4) > 0).map(discard).collect();
+            let parts = ranges.filter(|range| range.u32_at(4) > 0).map(discard);
+            return parts.collect::<Result<_, _>>().map(join_within_blocks);
         }
         _ => return Err(Status::InvalidOpcode),
     };
@@ -73,6 +76,35 @@ fn discard(range: &[u8]) -> Result<Command, Status> {
     Ok(Command::Zero { offset: offset_of(range.u64_at(8))?, len })
 }
 
+/// Joins the ranges that meet inside a block, which would otherwise be zeroed in two steps.
+fn join_within_blocks(mut parts: SmallVec<[Command; 1]>) -> SmallVec<[Command; 1]> {
+    parts.sort_unstable_by_key(|part| part.range().start);
+    parts.dedup_by(|next, last| {
+        let (former, latter) = (last.range(), next.range());
+        let is_joined = latter.start < former.end
+            || latter.start == former.end && !former.end.is_multiple_of(BLOCK);
+        if is_joined {
+            let len = former.end.max(latter.end) - former.start;
+            *last = Command::Zero { offset: former.start, len };
+        }
+        is_joined
+    });
+    parts
+}
+
 fn offset_of(sector: u64) -> Result<u64, Status> {
     sector.checked_mul(SECTOR).ok_or(Status::OutOfRange)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_discards_ranges_that_meet_inside_a_block_are_one_command() {
+        let zero = |(offset, len)| Command::Zero { offset, len };
+        let parts = [(512, 3584), (9216, 512), (0, 512), (4096, 4096)].map(zero);
+        let joined = [(0, 4096), (4096, 4096), (9216, 512)].map(zero);
+        assert_eq!(join_within_blocks(parts.into_iter().collect())[..], joined);
+    }
 }

@@ -30,6 +30,7 @@ mod nvme_holder;
 mod nvme_limits;
 mod nvme_linux;
 mod nvme_tokens;
+mod nvme_waits;
 mod qemu;
 mod raw;
 mod reconnect;

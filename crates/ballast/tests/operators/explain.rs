@@ -174,11 +174,19 @@ fn a_history_outlives_a_reload_a_restart_a_move_and_the_leading_monitor() {
     eventually("the history", || (explain(&cluster) == before).then_some(()));
     cluster.terminate("gateway-0").and_then(|()| cluster.restart("gateway-0")).unwrap();
     cluster.kill(cluster.status().unwrap().leader().unwrap()).unwrap();
+    eventually("the history again", || (explain(&cluster) == before).then_some(()));
 
     // A client that is gone within a second is counted too.
     io(&cluster.uri(1, "vm"), "read 0 4k");
     let after = eventually("both", || Some(explain(&cluster)).filter(|it| it.len() > before.len()));
     let (last, earlier) = after.split_last().unwrap();
+    // A sample names its cause only if it is slow beside the median, which the new one may have moved.
+    let measured = |sample: &Value| {
+        let mut fields = sample.as_object().unwrap().clone();
+        fields.retain(|name, _| !["cause", "cause_percent", "culprit"].contains(&name.as_str()));
+        fields
+    };
+    let [earlier, before] = [earlier, &before].map(|all| Vec::from_iter(all.iter().map(measured)));
     assert_eq!(earlier, before);
     assert_eq!(json!([last["gateway"], last["requests"]]), json!(["gateway-1", 1]));
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{process, thread};
 
-use ballast_gateway::{ClientId, Cost, Gateway, Opened, Opener};
+use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener};
 use ballast_map::{Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
@@ -376,10 +376,10 @@ impl Claim {
         self.grant.borrow().as_ref().map(|grant| grant.volume)
     }
 
-    /// Returns once a read at `offset` has ended, however it did. It waits as a guest's would.
-    pub async fn touch(&self, offset: u64) {
+    /// Returns once `command` has ended, however it did. It waits as a guest's would, but not for the limits.
+    pub async fn touch(&self, command: Command) {
         let (Some(client), (done, wait)) = (self.place.client, oneshot::channel()) else { return };
-        self.place.lane_handle.tell(move |lane, now| lane.touch(now, client, offset, done));
+        self.place.lane_handle.tell(move |lane, now| lane.touch(now, client, command, done));
         _ = wait.await;
     }
 

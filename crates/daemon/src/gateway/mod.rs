@@ -130,6 +130,7 @@ async fn serve(
     // libvirt is started after this, so that its hook finds the sockets.
     _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
     let nvme = lobby.nvme();
+    nvme.iter().for_each(|target| target.adopt_stalls(&lanes.identity, &invocation.config));
     reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())
         .await;
     let reload_or_stop = async {
@@ -160,6 +161,7 @@ async fn serve(
     lanes.stop().await;
     if let Some(target) = nvme {
         target.await_hosts(began).await;
+        target.leave_stalls(&lanes.identity, &invocation.config);
     }
     Ok(())
 }

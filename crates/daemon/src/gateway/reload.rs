@@ -215,6 +215,7 @@ impl Invocation {
         if timeout(DRAIN_LIMIT, gather).await.is_err() {
             tracing::warn!("some guests still have requests in flight, and will have to reconnect");
         }
+        nvme.into_iter().for_each(|target| target.leave_stalls(&lanes.identity, &self.config));
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
         let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
         let looks_at_blocked_stops = Abilities::of(&checked).looks_at_blocked_stops;

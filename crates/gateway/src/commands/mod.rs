@@ -29,7 +29,7 @@ use crate::slot::{JobSlot, VolumeSlot};
 use crate::stats::{Completion, LATE, Latencies, Meter};
 
 /// How much one answer to [`Command::Status`] covers.
-const MAX_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
+pub const MAX_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
 /// A fill is written this much at a time, and each part waits for the volume's limits.
 const FILL_BYTES: u64 = 4 << 20;
 /// What a command weighs against the limits below, besides its data.
@@ -70,6 +70,7 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
         Command::Damage { offset } => (offset, 1, most, Kind::Damage),
         Command::Status { offset, len } => (offset, len, u64::MAX, Kind::Status(Vec::new())),
         Command::Flush => return Ok(None),
+        Command::Knock { .. } => return Ok(Some((Kind::Zero, 0..0))),
     };
     if len == 0 || len > most {
         return Err(CommandError::BadLength);
@@ -96,7 +97,10 @@ impl Commands {
         let &Grant { size, revision, .. } =
             volume.grant().expect("a volume with clients is attached");
         let payload = if let Command::Write { data, .. } = &command { data.len() } else { 0 };
-        let is_zeroes = matches!(command, Command::Zero { .. } | Command::Fill { .. });
+        let is_zeroes = matches!(
+            command,
+            Command::Zero { .. } | Command::Fill { .. } | Command::Knock { is_zeroes: true }
+        );
         let is_prepaid = state.savings.spend(Cost::of(&command));
         let work = interpret(command, size).and_then(|work| match work {
             Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
@@ -128,6 +132,8 @@ impl Commands {
         let mut job = Job {
             serial,
             client,
+            door: state.entry.door,
+            is_parked: must_ask,
             volume: state.volume,
             kind,
             cursor: range.start,
@@ -306,8 +312,12 @@ impl Commands {
     }
 
     pub fn enqueue_unless_held(&mut self, lane: &mut Lane, slot: JobSlot) {
-        let job = &self.jobs[slot.0];
-        if !lane.volumes[job.volume].drain.hold(slot, job) {
+        let job = &mut self.jobs[slot.0];
+        let drain = &mut lane.volumes[job.volume].drain;
+        if std::mem::take(&mut job.is_parked) {
+            drain.handle_unparked(job);
+        }
+        if !drain.hold(slot, job) {
             self.enqueue(lane, slot);
         }
     }

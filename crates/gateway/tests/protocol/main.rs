@@ -1,5 +1,6 @@
 //! A gateway against scripted nodes and a scripted monitor.
 
+mod order;
 mod rig;
 
 use std::time::{Duration, Instant};

@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 
-use ballast_gateway::{ClientId, Command, Event, Gateway, Opened, Opener, Ticket};
+use ballast_gateway::{ClientId, Command, Cost, Event, Gateway, Opened, Opener, Ticket};
 use ballast_map::Time;
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
@@ -44,7 +44,7 @@ struct Reservation {
     reply: Option<Reply<Opened>>,
     /// The lobby watches it. Nothing until the volume is open.
     grant: watch::Sender<Option<Grant>>,
-    /// Dropped when the read of [`Lane::touch`] ends.
+    /// Dropped when the command of [`Lane::touch`] ends.
     touching: Option<oneshot::Sender<()>>,
 }
 
@@ -280,11 +280,18 @@ impl Lane {
         client
     }
 
-    /// Reads a byte through a reservation, and drops `done` when that has ended.
-    pub fn touch(&mut self, now: Time, client: ClientId, offset: u64, done: oneshot::Sender<()>) {
+    /// Submits a command through a reservation, past its limits, and drops `done` when that has ended.
+    pub fn touch(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        command: Command,
+        done: oneshot::Sender<()>,
+    ) {
         if let Some(reservation) = self.reservations.get_mut(&client) {
             reservation.touching = Some(done);
-            self.gateway.submit(now, client, 0, Command::Read { offset, len: 1 });
+            self.gateway.grant_savings(client, Cost::of(&command));
+            self.gateway.submit(now, client, 0, command);
         }
     }
 

@@ -13,6 +13,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use ballast_gateway::Cost;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -27,13 +28,14 @@ pub enum Left {
 }
 
 /// What all the queues of a host's last controller left.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Backlog {
     /// By the number of the queue, on which Linux sends them again.
     costs: BTreeMap<u16, Cost>,
     has_unread: bool,
     owed: Cost,
     /// When the next instalment is due.
+    #[serde(skip)]
     due: Option<Instant>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::ops::{Add, Range};
+use std::ops::Add;
 use std::sync::Arc;
 
 use ballast_gateway::{Answer, Command, CommandError, Cost, Throttle};
@@ -13,6 +13,7 @@ use ballast_nvme::{
 use ballast_runtime::{Reactor, Ready};
 use ballast_wire::send_queue::SendQueue;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::super::channel::Channel;
 use super::super::guest::{Guest, Intake, Pulled};
@@ -21,6 +22,7 @@ use super::super::reload::SavedGuest;
 use super::super::writer::Writer;
 use super::backlog::{Left, Terms};
 use super::pings::{Ping, Pings};
+use super::rehearsal::Rehearsal;
 use super::saved::Saved;
 use super::stalls::{self, Stalls};
 use super::tether::Tether;
@@ -43,8 +45,8 @@ struct Pending {
     parts: usize,
     failure: Option<Status>,
     since: Time,
-    /// That of its first part.
-    range: Range<u64>,
+    /// One for each of its parts.
+    rehearsals: SmallVec<[Rehearsal; 1]>,
 }
 
 pub struct Connection {
@@ -153,7 +155,7 @@ impl Connection {
             }
             Ok(commands) => {
                 self.pending_bytes += cost;
-                let (parts, range, since) = (commands.len(), commands[0].range(), intake.now);
+                let (parts, since) = (commands.len(), intake.now);
                 let pending = Pending {
                     ticket,
                     cost,
@@ -161,7 +163,7 @@ impl Connection {
                     parts,
                     failure: None,
                     since,
-                    range,
+                    rehearsals: commands.iter().map(Rehearsal::of).collect(),
                 };
                 let tag = self.pending.insert(pending) as u64;
                 commands.into_iter().for_each(|command| self.channel.submit(intake, tag, command));
@@ -208,7 +210,8 @@ impl Guest for Connection {
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
         let oldest = self.pending.iter().map(|(_, it)| it).min_by_key(|it| it.since);
         let stalled = oldest.filter(|it| ballast_runtime::now() - it.since >= stalls::MIN_WAIT);
-        self.ties.stalls.note(&self.connect, stalled.map(|it| it.range.clone()), self.left());
+        let rehearsals = stalled.map(|it| it.rehearsals.to_vec());
+        self.ties.stalls.note(&self.connect, rehearsals, self.left());
         self.channel.dismiss(reactor);
     }
 

@@ -8,6 +8,7 @@ pub mod holder;
 mod io;
 mod link;
 mod pings;
+mod rehearsal;
 mod saved;
 mod secrets;
 mod stalls;
@@ -15,6 +16,7 @@ mod tether;
 mod waits;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,8 @@ use ballast_map::ClusterId;
 use ballast_nvme::{
     Authentication, Connect, Controller, Namespace, Progress, Reply, Status, Ticket,
 };
+use ballast_runtime::Keepsake;
+use ballast_runtime::trust::Identity;
 use ballast_wire::control::{AttachError, Grant, split_token};
 use ballast_wire::origin::Origin;
 use socket2::Socket;
@@ -51,6 +55,8 @@ const NEWS_LIMIT: Duration = Duration::from_secs(5);
 /// How long a gateway that stops waits for hosts to hang up. It is less than a stop allows the lanes,
 /// so that a host that never hangs up leaves no volume attached.
 const HANG_UP_WAIT: Duration = Duration::from_secs(2);
+/// Its number changes with what [`Stalls`] holds. A file with another number is ignored.
+const STALLS_FILE: &str = "nvme-stalls-1";
 
 /// What all of a gateway's NVMe connections share.
 pub struct Target {
@@ -121,6 +127,20 @@ impl Target {
     /// Has every controller send itself to `saved`. From now on no queue is admitted.
     pub fn save(&self, saved: &mpsc::UnboundedSender<Kept>) {
         self.controllers.save(saved);
+    }
+
+    /// Goes on holding the hosts that the last program of the gateway with this `config` was holding.
+    pub fn adopt_stalls(&self, gateway: &Identity, config: &Path) {
+        let file = Keepsake::open(gateway, config, STALLS_FILE);
+        file.ok().and_then(Keepsake::take).iter().for_each(|bytes| self.stalls.adopt(bytes));
+    }
+
+    /// Leaves them for the next program. To be called once the queues have been closed or saved.
+    pub fn leave_stalls(&self, gateway: &Identity, config: &Path) {
+        let file = Keepsake::open(gateway, config, STALLS_FILE);
+        if let Err(error) = file.and_then(|file| file.write(&self.stalls.encode())) {
+            tracing::warn!(%error, "cannot tell the next process which NVMe hosts to hold");
+        }
     }
 
     /// Gives the hosts of a gateway that `began` to stop their time to hang up. The holder would wait

@@ -9,12 +9,13 @@
 //! So a host that seems to have the defaults is let in before then, at the price of one retry.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use ballast_map::Time;
 use ballast_nvme::{Connect, Status};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use tokio::time::{sleep, sleep_until};
 
@@ -22,6 +23,7 @@ use super::super::lanes::Claim;
 use super::super::stream::{FarEnd, far_end};
 use super::backlog::{Backlog, Left, Terms};
 use super::controllers::{Names, names};
+use super::rehearsal::Rehearsal;
 
 /// A command that has waited so long when its queue closes is taken to have timed out.
 pub const MIN_WAIT: Duration = Duration::from_secs(2);
@@ -38,18 +40,20 @@ const KEEP: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct Stalls(Mutex<FxHashMap<Names, Stall>>);
 
+#[derive(Serialize, Deserialize)]
 struct Stall {
     /// The oldest command's, by the number of its queue.
-    ranges: BTreeMap<u16, Range<u64>>,
+    rehearsals: BTreeMap<u16, Vec<Rehearsal>>,
     backlog: Backlog,
     /// When the host's last controller, or its last attempt to get one, ended.
+    #[serde(skip, default = "Instant::now")]
     heard: Instant,
     long_rests: u32,
 }
 
 impl Stall {
     fn new(now: Instant) -> Self {
-        Self { ranges: BTreeMap::new(), backlog: Backlog::default(), heard: now, long_rests: 0 }
+        Self { rehearsals: BTreeMap::new(), backlog: Backlog::default(), heard: now, long_rests: 0 }
     }
 
     /// The host tries to connect. Returns whether it is to be held.
@@ -61,16 +65,16 @@ impl Stall {
 }
 
 impl Stalls {
-    /// The I/O queue has closed. It may have had no answer to a command for a `range`, and have `left`
-    /// commands waiting for the limits.
-    pub fn note(&self, connect: &Connect, range: Option<Range<u64>>, left: Option<Left>) {
-        if range.is_none() && left.is_none() {
+    /// The I/O queue has closed. It may have had a command that `stalled`, and have `left` commands
+    /// waiting for the limits.
+    pub fn note(&self, connect: &Connect, stalled: Option<Vec<Rehearsal>>, left: Option<Left>) {
+        if stalled.is_none() && left.is_none() {
             return;
         }
         let (mut all, heard) = (self.all(), Instant::now());
         all.retain(|_, stall| stall.heard.elapsed() < KEEP);
         let stall = all.entry(names(connect)).or_insert(Stall::new(heard));
-        stall.ranges.extend(range.map(|range| (connect.queue, range)));
+        stall.rehearsals.extend(stalled.map(|parts| (connect.queue, parts)));
         left.into_iter().for_each(|left| stall.backlog.note(connect.queue, left));
     }
 
@@ -82,18 +86,13 @@ impl Stalls {
         socket: &Socket,
     ) -> Result<Terms, Status> {
         let names = names(connect);
-        let ranges = self
-            .all()
-            .get_mut(&names)
-            .and_then(|stall| stall.handle_attempt(Instant::now()).then(|| stall.ranges.clone()));
+        let is_held =
+            self.all().get_mut(&names).is_some_and(|it| it.handle_attempt(Instant::now()));
         let is_ready = async {
-            let Some(ranges) = ranges else { return true };
-            // A read or a write is shorter than a chunk, so its two ends cover its groups.
-            for range in ranges.into_values() {
-                claim.touch(range.start).await;
-                claim.touch(range.end.saturating_sub(1)).await;
+            if !is_held {
+                return true;
             }
-            self.all().entry(names.clone()).and_modify(|stall| stall.ranges.clear());
+            while self.rehearse_more(&names, claim).await.is_some() {}
             self.save_up(&names, claim).await.is_some()
         };
         let is_ready = tokio::select! {
@@ -108,6 +107,34 @@ impl Stalls {
         }
         all.entry(names).and_modify(|stall| stall.heard = Instant::now());
         Err(Status::Busy)
+    }
+
+    /// Tries one stretch of the host's stalled commands, if any is left. No later attempt repeats it.
+    async fn rehearse_more(&self, names: &Names, claim: &Claim) -> Option<()> {
+        let next = self.all().get(names)?.rehearsals.values().flatten().next()?.clone();
+        let (commands, mut rest) = next.step();
+        for command in commands {
+            claim.touch(command).await;
+        }
+        for parts in self.all().get_mut(names)?.rehearsals.values_mut() {
+            parts.retain(|part| *part != next);
+            parts.extend(rest.take());
+        }
+        Some(())
+    }
+
+    /// What the gateway's next program needs, to go on holding these hosts.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(ballast_runtime::now().0, &*self.all())).expect("stalls serialize")
+    }
+
+    /// Takes over what the last program has left.
+    pub fn adopt(&self, bytes: &[u8]) {
+        if let Ok((left_at, all)) = postcard::from_bytes(bytes)
+            && ballast_runtime::now() - Time(left_at) < KEEP
+        {
+            *self.all() = all;
+        }
     }
 
     /// Pays for the host's backlog. What has been paid is kept for the next attempt, if this one fails.
