@@ -59,6 +59,14 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mirror-1](mirror-1-a-source-that-had-reconnected.md): a mirror won against a source that had reconnected
 - [forced-1](forced-1-a-reader-kept-the-volume.md): a reader kept a volume from the holder that had been forced in
 - [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
+- [attach-3, steps-3](attach-3-a-dead-lane-was-the-successor.md): a migrated guest never wrote again if its volume had changed lanes
+- [attach-8](attach-8-a-dead-lane-was-asked.md): a target waited for a source that had closed
+- [record-4, snaps-6](record-4-a-source-stood-beside-nobody.md): a source that connected after its target never wrote again
+- [record-2](record-2-shared-during-a-migration.md): a source read what its target had overwritten
+- [snaps-1](snaps-1-a-target-read-beneath-a-snapshot.md): a migration's target read overwritten bytes while a snapshot was being taken
+- [attach-7](attach-7-a-reload-counted-as-silence.md): a gateway's reload gave a running domain's volume away
+- [attach-22](attach-22-unshare-spared-a-dead-holder.md): `unshare` did not bar a gateway that had restarted
+- [leads-21, attach-20](leads-21-a-reader-kept-the-owner-out.md): a reader kept a volume's owner out
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death

@@ -29,7 +29,7 @@ mod state;
 
 use std::collections::BTreeMap;
 
-use ballast_map::{FailureDomain, MonitorId};
+use ballast_map::{FailureDomain, Format, MonitorId};
 use ballast_wire::Marker;
 
 pub use backup::{BetterBackup, check_replacement};
@@ -73,6 +73,8 @@ pub struct Founding {
     pub failure_domain: FailureDomain,
     /// Groups split whenever that leaves the average node with no more copies than this.
     pub max_copies_per_node: u32,
+    /// The format in which it begins. Only tests of an upgrade choose an older one than the newest.
+    pub format: Format,
 }
 
 impl Default for Founding {
@@ -82,6 +84,7 @@ impl Default for Founding {
             expected_nodes: 0,
             failure_domain: FailureDomain::Host,
             max_copies_per_node: 180,
+            format: Format::NEWEST,
         }
     }
 }

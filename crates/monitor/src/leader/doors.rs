@@ -169,6 +169,9 @@ impl Turn<'_, '_> {
             let behind = self.gateways.tell_of_doors(self.world, id, self.commands);
             return Ok((behind.is_empty() || step.is_end()).then(|| listing(volume)));
         }
+        if self.gateways.delays_step_in_format_8(self.world, volume, self.commands) {
+            return Ok(None);
+        }
         let hindrances = state.hindrances(volume, lane.number, holder, step)?;
         self.abandon(id, volume, &hindrances.attachments, since)?;
         if let Some(user) = self.gateways.contend(now, &hindrances.holders, since, self.commands) {
@@ -188,7 +191,7 @@ impl Turn<'_, '_> {
         door: u64,
         write: &mut Write,
     ) -> Result<Option<Grant>, AttachError> {
-        let (now, state) = (self.world.now, self.world.state);
+        let state = self.world.state;
         let held = state.holder(lane, life, id).and(state.catalogue.get(id));
         let volume = held.ok_or(AttachError::Unknown)?;
         let grant = state.grant(lane, life, id, volume);
@@ -196,6 +199,7 @@ impl Turn<'_, '_> {
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }
+        self.gateways.review_in_format_8(self.world, id, self.commands);
         let in_the_way = volume.in_the_way_of_write(lane, door);
         self.abandon(id, volume, &in_the_way, write.since)?;
         let is_ready = match volume.attachments.standing.get(&door).map(|it| (it.role, it.since)) {
@@ -213,8 +217,7 @@ impl Turn<'_, '_> {
                 self.ask_sources(life, id, volume, since, write) && is_sure
             }
             Some(_) if !grant.exclusive && !volume.is_shared() => {
-                self.gateways.announce(self.world, id);
-                self.gateways.contend(now, &state.rivals(volume, lane), now, self.commands);
+                self.gateways.displace_rivals(self.world, id, lane, self.commands);
                 false
             }
             _ => in_the_way.is_empty(),
@@ -236,9 +239,7 @@ impl Turn<'_, '_> {
         write: &mut Write,
     ) -> bool {
         let (now, target) = (self.world.now, Arrival { incarnation: asker, token: write.token });
-        let sources = volume.holders.iter().filter(|(lane, _)| !volume.is_mere_target(**lane));
-        let sources = sources.map(|(lane, holder)| (*lane, holder.incarnation));
-        let sources = Vec::from_iter(sources);
+        let sources = volume.sources();
         if now >= write.next_question {
             write.next_question = now + REMIND_EVERY;
             for &(lane, incarnation) in &sources {
@@ -263,8 +264,8 @@ impl Turn<'_, '_> {
         let mut are_all_silent = true;
         for attachment in numbers.iter().map(|number| &volume.attachments.standing[number]) {
             let gateway = attachment.gateway.filter(|_| attachment.is_domain);
-            let lanes = state.lanes_of(gateway.ok_or_else(|| state.refusal_for(attachment))?);
-            let heard = lanes.map(|life| self.gateways.renewed_at(life)).max().unwrap_or_default();
+            let heard =
+                self.gateways.heard_at(gateway.ok_or_else(|| state.refusal_for(attachment))?);
             if heard >= since + CLOSING {
                 return Err(state.refusal_for(attachment));
             }

@@ -20,7 +20,7 @@ use super::boots::Boots;
 use super::reminders::{REMIND_EVERY, Reminders};
 use super::stale::StaleGuests;
 use crate::admin::MAX_NAME;
-use crate::state::{Command, GatewayCommand, State, Volume};
+use crate::state::{Command, GatewayCommand, Holder, State, Volume};
 
 const LEASE: Duration = Duration::from_secs(3);
 pub const LEASE_WITH_MARGIN: Duration = Duration::from_secs(5);
@@ -42,6 +42,8 @@ type Life = (GatewayId, Incarnation);
 #[derive(Default)]
 pub struct Gateways {
     renewed: BTreeMap<Life, Time>,
+    /// When each gateway last renewed a lease or asked to boot, on any lane and in any life.
+    heard: BTreeMap<u32, Time>,
     /// When each was welcomed, for as long as that keeps it from being retired.
     welcomed: BTreeMap<Life, Time>,
     pub stale: StaleGuests,
@@ -119,7 +121,16 @@ impl Gateways {
             && world.state.is_current(gateway, incarnation)
         {
             self.renewed.insert((gateway, incarnation), world.now);
+            self.heard.insert(gateway.number, world.now);
         }
+        if let FromGateway::Boot { .. } = request {
+            self.heard.insert(gateway.number, world.now);
+        }
+    }
+
+    /// Of the gateway with this number. A reload or a restart does not break its record.
+    pub fn heard_at(&self, gateway: u32) -> Time {
+        self.heard.get(&gateway).copied().unwrap_or_default()
     }
 
     pub fn is_up(&self, now: Time, life: Life) -> bool {
@@ -347,7 +358,7 @@ impl Gateways {
 
     fn attach(
         &mut self,
-        world: &World,
+        world: &mut World,
         (gateway, incarnation): Life,
         token: u64,
         Wanted { name, resumes }: &Wanted,
@@ -374,11 +385,21 @@ impl Gateways {
         if state.gateways[&gateway].has_detached(id, token) {
             return Some(ToGateway::Done { incarnation, token });
         }
-        if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token)
-            && state.doors(volume, gateway).iter().any(|door| door.admits(key))
-        {
-            self.changed.iter_mut().for_each(|changed| changed.add(id));
-            return answer(Ok(state.grant(gateway, incarnation, id, volume)));
+        if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
+            if volume.successor() == Some(gateway)
+                && !volume.is_for_target(attachment)
+                && state.has_format_9()
+            {
+                self.displace_rivals(world, id, gateway, commands);
+                return None;
+            }
+            if state.doors(volume, gateway).iter().any(|door| door.admits(key)) {
+                self.changed.iter_mut().for_each(|changed| changed.add(id));
+                return answer(Ok(state.grant(gateway, incarnation, id, volume)));
+            }
+        }
+        if self.delays_attach_in_format_8(world, id, gateway, commands) {
+            return None;
         }
         let resumes = resumes.map(|tenure| tenure.incarnation);
         if let Some(old) = resumes.filter(|_| state.holder(gateway, incarnation, id).is_none()) {
@@ -403,6 +424,20 @@ impl Gateways {
         answer(Err(AttachError::InUse(state.name_of(Peer::Gateway(user)))))
     }
 
+    /// The volume is this lane's. Its other holders are told to let go, and are ended if they are silent.
+    pub fn displace_rivals(
+        &mut self,
+        world: &mut World,
+        id: VolumeId,
+        lane: GatewayId,
+        commands: &mut Vec<Command>,
+    ) {
+        let (now, state) = (world.now, world.state);
+        let rivals = state.catalogue.get(id).map_or(Vec::new(), |it| state.rivals(it, lane));
+        self.announce(world, id);
+        self.contend(now, &rivals, now, commands);
+    }
+
     /// Answers once every other holder has made way or has ended. The grant then names the map that
     /// ended it, so that the newcomer is fenced from its writes.
     fn arrive(
@@ -418,8 +453,8 @@ impl Gateways {
         let held = state.holder(gateway, incarnation, id).and(state.catalogue.get(id));
         let Some(volume) = held else { return Some(Err(AttachError::Unknown)) };
         let arrival = Arrival { incarnation, token };
-        let others = state.users_of(volume).filter(|other| *other != gateway);
-        let mut others: Vec<_> = others.map(|it| (it, volume.holders[&it].incarnation)).collect();
+        let others = state.live_holders(volume).filter(|(other, _)| *other != gateway);
+        let mut others: Vec<_> = others.map(|(other, it)| (other, it.incarnation)).collect();
         newcomer.clear.extend(others.iter().filter(|it| self.made_way.contains(&(arrival, **it))));
         others.retain(|other| !newcomer.clear.contains(other));
         if others.is_empty() {
@@ -521,12 +556,9 @@ impl Gateways {
 fn remind_holders(world: &mut World, id: VolumeId) -> bool {
     let state = world.state;
     let Some(volume) = state.catalogue.get(id) else { return false };
-    let behind = state.users_of(volume).filter(|gateway| {
-        let holder = volume.holders[gateway];
-        !holder.accepted || holder.heeded < volume.revision
-    });
-    let remind = |gateway| {
-        let incarnation = volume.holders[&gateway].incarnation;
+    let holders = state.live_holders(volume);
+    let behind = holders.filter(|(_, holder)| !holder.accepted || holder.heeded < volume.revision);
+    let remind = |(gateway, Holder { incarnation, .. })| {
         let grant = state.grant(gateway, incarnation, id, volume);
         world.tell_gateway(gateway, ToGateway::Changed { incarnation, grant });
     };

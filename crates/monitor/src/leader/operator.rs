@@ -201,7 +201,7 @@ impl Leader {
             let is_overdue = !is_pending && world.now - since >= MAX_SNAPSHOT_WAIT;
             return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
         }
-        if let Err(error) = state.check_unattached(order) {
+        if let Err(error) = state.check_unattached(order).and(state.check_not_migrating(order)) {
             return Some(Err(error));
         }
         // An order that is refused for an open volume first waits to see if it really is open.
@@ -215,7 +215,9 @@ impl Leader {
         if !holders.is_empty() && (user.is_none() || !all_answer) {
             return None;
         }
-        if commands.iter().any(|command| must_follow(order, command)) {
+        if commands.iter().any(|command| must_follow(order, command))
+            || self.gateways.delays_order_in_format_8(world, order, commands)
+        {
             return None;
         }
         if let Err(error) = self.check_order(world, order) {

@@ -93,9 +93,9 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
         attachments: state.attachments_of(volume),
         nvme_hosts: volume.hosts.clone(),
         unaware: state
-            .users_of(volume)
-            .filter(|gateway| volume.holders[gateway].heeded < volume.revision)
-            .map(|gateway| state.name_of(Peer::Gateway(gateway)))
+            .live_holders(volume)
+            .filter(|(_, holder)| holder.heeded < volume.revision)
+            .map(|(gateway, _)| state.name_of(Peer::Gateway(gateway)))
             .collect(),
         open_on: state
             .users_of(volume)

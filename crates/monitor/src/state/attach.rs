@@ -100,8 +100,18 @@ impl State {
 
     /// The gateways that have `volume` open, as far as the monitor knows.
     pub fn users_of(&self, volume: &Volume) -> impl Iterator<Item = GatewayId> {
-        let live = volume.holders.iter().filter(|(id, it)| self.is_current(**id, it.incarnation));
-        live.map(|(id, _)| *id)
+        self.live_holders(volume).map(|(lane, _)| lane)
+    }
+
+    pub fn live_holders(&self, volume: &Volume) -> impl Iterator<Item = (GatewayId, Holder)> {
+        let all = volume.holders.iter().map(|(lane, holder)| (*lane, *holder));
+        all.filter(|(lane, holder)| self.is_current(*lane, holder.incarnation))
+    }
+
+    /// They answer nothing and cannot write, but may have a lease, or guests that a reload will resume.
+    pub fn ended_holders(&self, volume: &Volume) -> impl Iterator<Item = (GatewayId, Incarnation)> {
+        let all = volume.holders.iter().map(|(lane, holder)| (*lane, holder.incarnation));
+        all.filter(|(lane, life)| !self.is_current(*lane, *life))
     }
 
     /// Whether a detach with this token has nothing left to do. That later ones have overtaken it is
@@ -135,7 +145,22 @@ impl State {
         gateway: GatewayId,
         attachment: Option<u64>,
     ) -> Vec<(GatewayId, Incarnation)> {
-        if volume.is_for_target(attachment) { Vec::new() } else { self.rivals(volume, gateway) }
+        let comes_beside = self.comes_beside(volume, gateway, attachment);
+        if comes_beside { Vec::new() } else { self.rivals(volume, gateway) }
+    }
+
+    fn comes_beside(&self, volume: &Volume, lane: GatewayId, attachment: Option<u64>) -> bool {
+        volume.is_for_target(attachment) || self.displaces_readers(volume, lane, attachment)
+    }
+
+    /// Whether this is the owner, and other gateways have opened its volume while it was away.
+    fn displaces_readers(&self, volume: &Volume, lane: GatewayId, attachment: Option<u64>) -> bool {
+        let is_owner = attachment.is_some() && !volume.is_for_target(attachment);
+        if !self.has_format_9() || !is_owner || volume.is_shared() {
+            return false;
+        }
+        let rivals = self.rivals(volume, lane);
+        !rivals.is_empty() && rivals.iter().all(|(rival, _)| rival.number != lane.number)
     }
 
     pub fn grant(
@@ -279,9 +304,13 @@ impl State {
         if is_barred || gateway.has_detached(volume_id, token) {
             return;
         }
-        let is_beside = volume.is_for_target(attachment);
+        let is_beside = self.comes_beside(volume, id, attachment);
+        let displaces_readers = self.displaces_readers(volume, id, attachment);
         if attachment.is_some_and(|number| !self.bind(volume_id, number, id.number)) {
             return;
+        }
+        if displaces_readers {
+            self.cut_off_plain_clients(volume_id);
         }
         if let Some(holder) = self.holder_mut(id, incarnation, volume_id) {
             holder.token = holder.token.max(token);
@@ -361,7 +390,7 @@ impl State {
         }
         self.gateway_mut(id).volumes.remove(&volume);
         self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
-        self.review_sides(volume);
+        self.review_sides_in_format_8(volume);
     }
 
     pub(super) fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {

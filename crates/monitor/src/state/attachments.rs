@@ -252,11 +252,14 @@ impl State {
         self.revise_doors(id);
         self.bar_for_owner(id, number);
         self.note_attachment(id, number);
-        self.review_sides(id);
+        self.review_sides_in_format_8(id);
     }
 
     /// Refuses what would give a holder other data under its name, or leave the volume two writers.
     pub fn check_unattached(&self, order: &Order) -> Result<(), Error> {
+        if self.has_format_9() {
+            self.check_not_migrating(order)?;
+        }
         let (name, allowed, or_else) = match order {
             Order::Volume { name, order: VolumeOrder::Delete }
             | Order::Snapshot { volume: name, order: SnapshotOrder::Rollback, .. } => {
@@ -273,6 +276,20 @@ impl State {
         let Some(extra) = all.nth(allowed) else { return Ok(()) };
         let holder = self.describe_holder(extra);
         Err(Error::Refused(format!("{name} is attached to {holder}. Detach it first{or_else}")))
+    }
+
+    /// The source of a migration has a lease, and its target's write may be stale, so the two never share.
+    pub fn check_not_migrating(&self, order: &Order) -> Result<(), Error> {
+        let Order::Volume { name, order: VolumeOrder::Share(true) } = order else { return Ok(()) };
+        let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
+        let mut all = volume.attachments.standing.values();
+        let Some(target) = all.find(|it| it.role != Role::Writer && !volume.is_shared()) else {
+            return Ok(());
+        };
+        Err(Error::Refused(format!(
+            "{name} is being migrated to {}. Finish that migration or detach its target first",
+            self.describe_holder(target)
+        )))
     }
 
     pub(super) fn describe_holder(&self, attachment: &Attachment) -> String {

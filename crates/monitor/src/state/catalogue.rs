@@ -28,6 +28,9 @@ pub struct Catalogue {
     /// from the volumes, and no listing has to pass over them.
     export_ids: BTreeMap<String, VolumeId>,
     last_id: VolumeId,
+    /// The entries that may have changed since the last [review](super::review).
+    #[serde(skip)]
+    touched: BTreeSet<VolumeId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,7 +49,8 @@ pub struct Volume {
     pub shared_since: Option<u64>,
     /// See [`Grant::fence`](ballast_wire::control::Grant::fence).
     pub fence: Epoch,
-    pub holders: BTreeMap<GatewayId, Holder>,
+    /// Some may have ended, so ask for `State::live_holders`, `ended_holders` or `rivals` instead.
+    pub(super) holders: BTreeMap<GatewayId, Holder>,
     #[serde(default)]
     pub attachments: Attachments,
     pub takers: super::takers::Takers,
@@ -126,7 +130,12 @@ impl Catalogue {
     }
 
     pub(super) fn get_mut(&mut self, id: VolumeId) -> Option<&mut Volume> {
+        self.touched.insert(id);
         self.volumes.get_mut(&id)
+    }
+
+    pub(super) fn take_touched(&mut self) -> BTreeSet<VolumeId> {
+        std::mem::take(&mut self.touched)
     }
 
     pub fn find(&self, name: &str) -> Result<(VolumeId, &Volume), Error> {

@@ -56,16 +56,22 @@ impl Volume {
         self.is_beside(lane) && !self.has_owner_on(lane.number)
     }
 
+    /// The holders that may serve a migration's source, or may have until they ended.
+    pub fn sources(&self) -> Vec<(GatewayId, Incarnation)> {
+        let sources = self.holders.iter().filter(|(lane, _)| !self.is_mere_target(**lane));
+        sources.map(|(lane, holder)| (*lane, holder.incarnation)).collect()
+    }
+
     pub(super) fn is_beside(&self, lane: GatewayId) -> bool {
         self.holders.get(&lane).is_some_and(|holder| holder.is_beside)
     }
 
-    /// The target that has won the volume, and waits for the source to let go.
-    fn successor(&self) -> Option<GatewayId> {
+    /// The owner's lane, if it still waits for the others to let go.
+    pub fn successor(&self) -> Option<GatewayId> {
         self.holders.keys().copied().find(|it| self.is_beside(*it) && self.has_owner_on(it.number))
     }
 
-    pub(super) fn is_for_target(&self, attachment: Option<u64>) -> bool {
+    pub fn is_for_target(&self, attachment: Option<u64>) -> bool {
         attachment
             .and_then(|it| self.attachments.standing.get(&it))
             .is_some_and(|it| !it.is_owner())
@@ -273,22 +279,17 @@ impl State {
         volume.revision
     }
 
-    /// Gives the volume to a target that has won it, if the source has let go.
-    pub(super) fn review_sides(&mut self, id: VolumeId) {
-        let volume = self.catalogue.get(id).expect("it is in the catalogue");
-        if let Some(lane) = volume.successor().filter(|it| self.rivals(volume, *it).is_empty()) {
-            self.step_forward(id, lane);
-        }
-    }
-
     pub(super) fn step_forward(&mut self, id: VolumeId, lane: GatewayId) {
         let volume = self.volume_mut(id);
         volume.holders.get_mut(&lane).expect("it is a holder").is_beside = false;
         volume.revision += 1;
     }
 
-    /// A volume that has become shared has no sides.
-    pub(super) fn level_sides(&mut self, id: VolumeId) {
+    /// Format 8 lets a volume be shared while it has sides, and then makes them all writers.
+    pub(super) fn level_sides_in_format_8(&mut self, id: VolumeId) {
+        if self.has_format_9() {
+            return;
+        }
         let volume = self.volume_mut(id);
         volume.holders.values_mut().for_each(|holder| holder.is_beside = false);
         for number in volume.attachments.numbers(|it| it.role == Role::Target) {
@@ -296,9 +297,24 @@ impl State {
         }
     }
 
+    /// The holders that must go before the volume's sharing changes. One that stands beside has never
+    /// waited for a lease, and one that has ended would be spared a bar though it has lost its clients.
+    pub fn in_the_way_of_sharing(
+        &self,
+        volume: &Volume,
+        is_shared: bool,
+    ) -> Vec<(GatewayId, Incarnation)> {
+        let beside = volume.holders.iter().filter(|(_, holder)| holder.is_beside);
+        match (volume.is_shared(), is_shared) {
+            (false, true) => beside.map(|(lane, holder)| (*lane, holder.incarnation)).collect(),
+            (true, false) => self.ended_holders(volume).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// The holders that may still have a client, or a write, that has lost its door.
     pub fn behind_on_doors(&self, volume: &Volume) -> Vec<(GatewayId, Incarnation)> {
-        let holders = self.users_of(volume).map(|lane| (lane, volume.holders[&lane]));
+        let holders = self.live_holders(volume);
         let behind = holders.filter(|(_, holder)| holder.heeded < volume.attachments.changed_at);
         behind.map(|(lane, holder)| (lane, holder.incarnation)).collect()
     }

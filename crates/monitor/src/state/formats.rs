@@ -29,7 +29,9 @@ impl State {
     }
 
     /// Brings what format 8 has left into line with the new rules.
-    fn enter_format_9(&mut self) {}
+    fn enter_format_9(&mut self) {
+        self.review_held_volumes();
+    }
 }
 
 impl Encoded for State {

@@ -39,6 +39,7 @@ mod reinstate;
 mod replay;
 mod reserve;
 mod restore;
+mod review;
 mod saves;
 mod settle;
 mod snapshots;
@@ -55,8 +56,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballast_map::{
-    Change, Delta, Epoch, FailureDomain, Format, GatewayId, GroupId, Incarnation, Map, MonitorId,
-    NodeId, Peer, Settings,
+    Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
+    Peer, Settings,
 };
 use ballast_wire::ChecksumKey;
 use ballast_wire::client::PassKey;
@@ -205,7 +206,7 @@ impl State {
         let mut state = Self { policy, key, checksum_key, map_key, ..Self::default() };
         Arc::make_mut(&mut state.map).public_key = Some(map_key.public());
         state.start_at(Epoch(1), config);
-        Arc::make_mut(&mut state.map).settings.format = Format::NEWEST;
+        Arc::make_mut(&mut state.map).settings.format = config.founding.format;
         state
     }
 
@@ -288,6 +289,7 @@ impl State {
             }
             Command::Deposit(proofs) => self.deposit(proofs),
         }
+        self.review_touched();
     }
 
     /// Greater for a later state of the same cluster, across restores too.

@@ -131,7 +131,10 @@ impl State {
             }
             // Its end would lose its clients afterwards.
             VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
-            VolumeOrder::Share(false) => volume.is_shared() && volume.holders.len() > 1,
+            VolumeOrder::Share(false) if volume.is_shared() && volume.holders.len() > 1 => true,
+            VolumeOrder::Share(is_shared) if self.has_format_9() => {
+                self.in_the_way_of_sharing(volume, *is_shared).contains(&(**id, holder.incarnation))
+            }
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
             _ => false,
         });
@@ -213,7 +216,7 @@ impl State {
         let volume = self.catalogue.get_mut(id).expect("it has just been changed");
         volume.revision += 1;
         if volume.is_shared() {
-            self.level_sides(id);
+            self.level_sides_in_format_8(id);
             self.forest.pause(id);
         }
         self.review_passes(id);

@@ -12,7 +12,7 @@ use crate::seconds;
 
 type Outcome = Option<Result<(), AttachError>>;
 
-fn attachments(quorum: &mut Quorum) -> Vec<String> {
+pub fn attachments(quorum: &mut Quorum) -> Vec<String> {
     let answer = quorum.ask(1, Request::Query(Query::Volume { name: "v".into() }));
     let Ok(Reply::Volume(volume)) = answer else { panic!("{answer:?}") };
     assert!(!volume.shared);
@@ -21,11 +21,11 @@ fn attachments(quorum: &mut Quorum) -> Vec<String> {
 }
 
 impl Gateway {
-    fn tell(self, quorum: &mut Quorum, request: DoorRequest) {
+    pub fn tell(self, quorum: &mut Quorum, request: DoorRequest) {
         self.say(quorum, FromGateway::Doors { incarnation: self.1, request });
     }
 
-    fn step(self, quorum: &mut Quorum, token: u64, step: DomainStep) -> Outcome {
+    pub fn step(self, quorum: &mut Quorum, token: u64, step: DomainStep) -> Outcome {
         self.tell(
             quorum,
             DoorRequest::Domain { token, name: "v".into(), holder: "vm".into(), step },
@@ -33,7 +33,7 @@ impl Gateway {
         self.stepped(quorum, token)
     }
 
-    fn stepped(self, quorum: &Quorum, asked: u64) -> Outcome {
+    pub fn stepped(self, quorum: &Quorum, asked: u64) -> Outcome {
         self.heard(quorum).find_map(|message| match message {
             ToGateway::Stepped { token, result, .. } if token == asked => Some(result.map(drop)),
             _ => None,
@@ -41,7 +41,7 @@ impl Gateway {
     }
 
     /// Acts on the last change that it has been told of.
-    fn heed(self, quorum: &mut Quorum) -> Grant {
+    pub fn heed(self, quorum: &mut Quorum) -> Grant {
         let changed = self.heard(quorum).find_map(|message| match message {
             ToGateway::Changed { grant, .. } => Some(grant),
             _ => None,
@@ -52,7 +52,7 @@ impl Gateway {
         grant
     }
 
-    fn write(self, quorum: &mut Quorum, token: u64, grant: &Grant, writer: Writer) {
+    pub fn write(self, quorum: &mut Quorum, token: u64, grant: &Grant, writer: Writer) {
         let (volume, door) = (grant.volume, grant.doors[0].id);
         self.tell(
             quorum,
@@ -60,7 +60,7 @@ impl Gateway {
         );
     }
 
-    fn start_domain(quorum: &mut Quorum, number: u32) -> (Self, Grant) {
+    pub fn start_domain(quorum: &mut Quorum, number: u32) -> (Self, Grant) {
         let gateway = Self::boot(quorum, number);
         assert_eq!(gateway.step(quorum, 1, DomainStep::Start), Some(Ok(())));
         (gateway, gateway.attach(quorum, 2).unwrap().unwrap())
@@ -68,7 +68,7 @@ impl Gateway {
 }
 
 /// The source and the target, each with the volume open, and the target's grant.
-fn migration(quorum: &mut Quorum) -> (Gateway, Gateway, Grant) {
+pub fn migration(quorum: &mut Quorum) -> (Gateway, Gateway, Grant) {
     let ((source, _), target) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
     assert_eq!(target.step(quorum, 1, DomainStep::Arrive), None);
     let kept = source.heed(quorum);
@@ -79,7 +79,7 @@ fn migration(quorum: &mut Quorum) -> (Gateway, Gateway, Grant) {
     (source, target, grant)
 }
 
-fn is_attached(outcome: Option<Result<impl Sized, AttachError>>) -> bool {
+pub fn is_attached(outcome: Option<Result<impl Sized, AttachError>>) -> bool {
     matches!(outcome, Some(Err(AttachError::Attached(_))))
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{MonitorId, Peer, Time, mix};
+use ballast_map::{Format, MonitorId, Peer, Time, mix};
 use ballast_monitor::admin::{Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{Config, Founding, Job, Monitor, Save, Stored};
 use ballast_wire::{Machine, Marker, Message};
@@ -63,6 +63,8 @@ pub struct Quorum {
     pub awaits_order: bool,
     /// What each configuration has drawn. The cluster's keys come from one of these.
     pub drawn: Vec<[u8; 32]>,
+    /// The format in which the cluster is founded, if that is not the newest.
+    format: Option<Format>,
     seed: u64,
     messages: u64,
     network: BTreeMap<(Time, u64), (u64, u64, Message)>,
@@ -78,7 +80,11 @@ pub fn info(id: u64) -> MonitorInfo {
 
 impl Quorum {
     pub fn new(founders: u64, seed: u64) -> Self {
-        let mut quorum = Self { founders, seed, ..Self::default() };
+        Self::in_format(Format::NEWEST, founders, seed)
+    }
+
+    pub fn in_format(format: Format, founders: u64, seed: u64) -> Self {
+        let mut quorum = Self { founders, seed, format: Some(format), ..Self::default() };
         (1..=founders).for_each(|id| quorum.start(id));
         quorum.run(Duration::from_secs(2));
         quorum
@@ -100,7 +106,11 @@ impl Quorum {
             seed,
             marker: None,
             unix_ms_at_zero: 0,
-            founding: Founding { awaits_order: self.awaits_order, ..Founding::default() },
+            founding: Founding {
+                awaits_order: self.awaits_order,
+                format: self.format.unwrap_or(Format::NEWEST),
+                ..Founding::default()
+            },
         }
     }
 

@@ -4,6 +4,7 @@ mod attachments;
 mod bars;
 mod consensus;
 mod harness;
+mod holders;
 mod intake;
 mod large_state;
 mod leases;

@@ -73,6 +73,7 @@ impl PreviousMonitor {
                 expected_nodes: founding.expected_nodes,
                 failure_domain: recode(&founding.failure_domain),
                 max_copies_per_node: founding.max_copies_per_node,
+                ..Default::default()
             },
         };
         let stored = old::monitor::Stored { promises, snapshot, log };

@@ -154,6 +154,7 @@ impl Spec {
                 expected_nodes: self.nodes,
                 failure_domain,
                 max_copies_per_node: self.max_copies_per_node,
+                ..Founding::default()
             },
         }
     }
