@@ -3,6 +3,7 @@
 //! That release wrote `tests/format-8/logs.xz`, which is never recorded again. If this fails, keep the
 //! old rule wherever `State::has_format_9` is false. The words of an event or a refusal count too.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use bytes::Bytes;
@@ -41,5 +42,24 @@ fn each_pinned_entry_leads_to_the_state_that_release_0_3_made_of_it() {
             count += 1;
         }
     }
-    assert!(count > 5000);
+    assert!(count > 25_000);
+}
+
+#[test]
+fn the_logs_have_every_kind_of_command() {
+    let entries = recorded_logs().into_iter().flat_map(|log| log.entries);
+    let text =
+        String::from_iter(entries.map(|it| format!("{:?}", decode_record::<Proposal>(&it.0))));
+    let plain = |word: &str| word.to_lowercase().replace(['_', '-'], "");
+    let words = text.split(|it: char| !it.is_alphanumeric());
+    let used =
+        BTreeSet::from_iter(words.filter(|it| it.starts_with(char::is_uppercase)).map(plain));
+    let pin = include_str!("../../shape/pins/8/entry.txt");
+    let paths = Vec::from_iter(pin.lines().filter_map(|line| line.split_once(' ')));
+    let is_enum = |path| paths.iter().any(|it| it.0 == path && it.1.ends_with("enum"));
+    let variants = paths.iter().filter_map(|it| it.0.rsplit_once('/')).filter(|it| is_enum(it.0));
+    // An address does not print its variant.
+    let variants = variants.filter(|it| !["V4", "V6"].contains(&it.1));
+    let unused = Vec::from_iter(variants.filter(|it| !used.contains(&plain(it.1))));
+    assert!(unused.is_empty(), "{unused:?}");
 }
