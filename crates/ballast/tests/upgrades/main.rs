@@ -3,6 +3,8 @@
 #[path = "../common/mod.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]
 mod common;
+#[path = "../common/earlier.rs"]
+mod earlier;
 mod format7;
 #[path = "../common/needs.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]

@@ -2,6 +2,7 @@
 //!
 //! The next release is this tree with `next-release.patch`, which changes a message, the monitors' state
 //! and rules, and the disks once its format is in use. The simulator does the same among faults.
+//! A cluster of the last release, which is built from the history, takes the same steps to this one.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -9,13 +10,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use ballast_map::Format;
 use ballast_verify::check::History;
 use ballast_verify::cluster::{Cluster, Options, output_of};
 use ballast_verify::scenario::{Clients, Tolerance};
 use serde_json::Value;
 
-use crate::REPOSITORY;
-use crate::common::{LIMIT, PROGRAM, eventually, options, refused};
+use crate::common::{LIMIT, PROGRAM, eventually, refused};
+use crate::{REPOSITORY, earlier};
 
 const HOSTS: usize = 4;
 
@@ -137,10 +139,19 @@ fn the_patch_still_applies() {
 
 #[test]
 fn a_cluster_is_upgraded_downgraded_and_upgraded_for_good_under_load() {
-    let (this, next) = (PathBuf::from(PROGRAM), next_release());
-    let (old, new) = (ballast_map::Format::NEWEST.0, ballast_map::Format::NEWEST.0 + 1);
+    roll_forward_back_and_forward(PROGRAM.into(), next_release(), Format::NEWEST);
+}
+
+#[test]
+fn so_is_a_cluster_of_the_last_release() {
+    roll_forward_back_and_forward(earlier::release("0.3"), PROGRAM.into(), Format::OLDEST);
+}
+
+fn roll_forward_back_and_forward(this: PathBuf, next: PathBuf, Format(old): Format) {
+    let new = old + 1;
     let up_args = ["--nodes-per-host", "2"].map(String::from).into();
-    let cluster = Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..options() }.start().unwrap();
+    let cluster =
+        Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..Options::new(&this) }.start().unwrap();
     let hosts: Vec<_> = (0..HOSTS).map(|index| Host { cluster: &cluster, index }).collect();
     hosts.iter().for_each(|host| host.install(&this));
     cluster.names("gateway").iter().for_each(|name| cluster.restart(name).unwrap());
@@ -187,7 +198,7 @@ fn a_cluster_is_upgraded_downgraded_and_upgraded_for_good_under_load() {
     let summary = Tolerance { disconnects: false, error: None }.judge(&history).unwrap();
     println!("{} reads and {} writes were checked", summary.reads, summary.writes);
 
-    the_old_release_is_turned_away(&hosts[1], &this, &next);
+    the_old_release_is_turned_away(&hosts[1], &this, &next, new);
     assert_eq!(cluster.scrub().unwrap().corrupt, 0);
 }
 
@@ -201,13 +212,13 @@ fn print_longest_wait(history: &History, what: &str, window: std::ops::Range<u64
 }
 
 /// Each daemon says why, and leaves its state fit for the new release.
-fn the_old_release_is_turned_away(host: &Host, old: &Path, new: &Path) {
+fn the_old_release_is_turned_away(host: &Host, old: &Path, new: &Path, format: u8) {
     let cluster = host.cluster;
     let daemons = ["node", "monitor", "gateway"].map(|role| host.daemons(role).remove(0));
     host.install(old);
     for name in &daemons {
         cluster.restart(name).unwrap();
-        let complaint = format!("format {}", ballast_map::Format::NEWEST.0 + 1);
+        let complaint = format!("format {format}");
         let before = |log: &str| log.rfind("starting").filter(|at| log[*at..].contains(&complaint));
         eventually(&format!("{name} to say why"), || before(&cluster.log(name)));
     }
