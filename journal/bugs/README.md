@@ -24,6 +24,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools-8](tools-8-a-restore-passed-over-the-best-disk.md): a restore passed over the only disk that had the last writes
 - [tools-7](tools-7-a-restore-that-was-given-up.md): a restore that had been given up could later replace the true state
 - [restores-1, restores-2](restores-1-a-salvage-after-a-restore.md): after a restore, a salvage took the wrong copies
+- [rescue-1](rescue-1-a-restore-from-a-fork.md): a restore from `backup --outdated` missed changes, and gave a volume another's bytes
+- [rescue-2](rescue-2-a-gateway-kept-a-forgotten-history.md): a gateway went on with a history that had been given up
+- [rescue-3](rescue-3-a-restore-panicked-without-a-dead-node.md): `restore --forget-missing` panicked if the missing node was on leave
+- [rescue-9](rescue-9-a-fork-replaced-the-true-backup.md): `monitor backup` replaced a true backup with one of a fork
+- [leads-17, monitor2-4](leads-17-one-blank-node-made-fresh-monitors-sure.md): monitors that had been installed afresh said that there were no volumes
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

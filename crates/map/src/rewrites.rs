@@ -80,6 +80,13 @@ pub enum Rewrite {
     },
 }
 
+impl Rewrite {
+    /// Whether it counts towards [`MAX_ATTACHMENT_CHANGES`].
+    fn is_about_attachments(self) -> bool {
+        matches!(self, Self::Attachment { .. } | Self::Barred { .. })
+    }
+}
+
 /// An attachment, with enough for a restore to make it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Standing {
@@ -132,13 +139,11 @@ impl Rewrites {
         }
         let (mut attachments, mut others, mut forgotten) = (0, 0, None);
         let is_surplus = |&&(epoch, rewrite): &&(Epoch, Rewrite)| match rewrite {
-            Rewrite::Attachment { .. } | Rewrite::Barred { .. }
-                if attachments < MAX_ATTACHMENT_CHANGES =>
-            {
+            _ if rewrite.is_about_attachments() && attachments < MAX_ATTACHMENT_CHANGES => {
                 attachments += 1;
                 false
             }
-            Rewrite::Attachment { .. } | Rewrite::Barred { .. } | Rewrite::AttachmentsForgotten => {
+            _ if rewrite.is_about_attachments() || rewrite == Rewrite::AttachmentsForgotten => {
                 forgotten = forgotten.max(Some(epoch));
                 true
             }
@@ -178,6 +183,36 @@ impl Rewrites {
     pub fn after(&self, epoch: Epoch) -> Self {
         let later = self.recent.iter().rev().take_while(|(at, _)| *at > epoch);
         Self { horizon: self.horizon, recent: later.copied().collect() }
+    }
+
+    /// Those that the history of `other` has had no part in. That leaves out what it may have
+    /// forgotten, and what a restore in both histories has given up.
+    pub fn lacked_by(&self, other: &Self) -> Self {
+        let common = self.recent.intersection(&other.recent);
+        let restores = common.filter(|(_, rewrite)| matches!(rewrite, Rewrite::Restored(_)));
+        let settled = restores.last().map_or(Epoch(0), |(epoch, _)| *epoch);
+        let horizon_of_attachments = other.horizon_of_attachments();
+        let lacked = self.recent.difference(&other.recent).filter(|(epoch, rewrite)| {
+            let horizon =
+                if rewrite.is_about_attachments() { horizon_of_attachments } else { other.horizon };
+            *epoch > horizon.max(settled) && *rewrite != Rewrite::AttachmentsForgotten
+        });
+        Self { horizon: self.horizon, recent: lacked.copied().collect() }
+    }
+
+    /// The epoch of the latest that `other` has too, or zero.
+    pub fn latest_shared_with(&self, other: &Self) -> Epoch {
+        self.recent.intersection(&other.recent).last().map_or(Epoch(0), |(epoch, _)| *epoch)
+    }
+
+    /// Whether one of them is a restore that knew nothing of the state of this epoch.
+    pub fn go_back_before(&self, epoch: Epoch) -> bool {
+        self.iter().any(|it| matches!(it, Rewrite::Restored(from) if from < epoch))
+    }
+
+    /// The epoch of the oldest.
+    pub fn earliest(&self) -> Option<Epoch> {
+        self.recent.first().map(|(epoch, _)| *epoch)
     }
 
     /// Oldest first. Within an epoch, a volume's rollbacks are in order too, as are its sizes.

@@ -2,6 +2,7 @@
 
 use crate::StoredError;
 use crate::applier::decode_backup;
+use crate::state::State;
 
 /// Why a file is worth more than the backup that would replace it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,6 +10,9 @@ pub enum BetterBackup {
     /// The monitors have gone back in time since it was made.
     #[error("it holds a later state than the monitors have now")]
     Later,
+    /// The monitors have gone back in time since it was made, or been restored from an earlier backup.
+    #[error("the monitors' present state does not follow from the one that it holds")]
+    OtherHistory,
     /// Its secret differs.
     #[error("it is a backup of another cluster, or of another founding of this one")]
     Foreign,
@@ -28,6 +32,15 @@ pub fn check_replacement(old: &[u8], new: &[u8]) -> Result<(), BetterBackup> {
         (Err(StoredError::Version(_)), _) | (_, Err(_)) => Err(BetterBackup::OtherFormat),
         (Ok(old), Ok(new)) if old.key != new.key => Err(BetterBackup::Foreign),
         (Ok(old), Ok(new)) if old.progress() > new.progress() => Err(BetterBackup::Later),
+        (Ok(old), Ok(new)) if !follows(&old, &new) => Err(BetterBackup::OtherHistory),
         (Ok(_), Ok(_)) => Ok(()),
     }
+}
+
+/// Whether the history of `new` has passed through `old`. Stamps tell for a recent epoch, and
+/// rewrites for one from long ago or from before a restore.
+fn follows(old: &State, new: &State) -> bool {
+    !new.has_forgotten(old.reach())
+        && old.map.rewrites.lacked_by(&new.map.rewrites).earliest().is_none()
+        && !new.map.rewrites.lacked_by(&old.map.rewrites).go_back_before(old.map.epoch)
 }

@@ -6,11 +6,14 @@ use crate::raw::Raw;
 use crate::reload::reload;
 use crate::{MIB, eventually, noise, options};
 
-fn forget_a_write_and(replace_gateway: fn(&Cluster)) {
-    let cluster = Options { nodes: 3, ..options() }.start().unwrap();
+/// The `bystanders` have no copy of the write's group, and come back before its members do.
+fn forget_a_write_and(replace_gateway: fn(&Cluster), bystanders: usize) {
+    let cluster = Options { nodes: 3 + bystanders, ..options() }.start().unwrap();
     let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
     assert_eq!(client.write(0, &noise(1, 4096)), 0);
     let (monitors, nodes) = (cluster.names("monitor"), cluster.names("node"));
+    let acting = cluster.acting("disk", 0).unwrap();
+    let (members, others): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| acting.contains(it));
     // So that no heartbeat tells of the write.
     monitors.iter().for_each(|name| cluster.power_off(name).unwrap());
     nodes.iter().for_each(|name| cluster.pause(name).unwrap());
@@ -22,21 +25,23 @@ fn forget_a_write_and(replace_gateway: fn(&Cluster)) {
 
     drop(client);
     monitors.iter().for_each(|name| cluster.restart(name).unwrap());
+    others.iter().for_each(|name| cluster.restart(name).unwrap());
     eventually("a quorum", || cluster.status().ok());
     replace_gateway(&cluster);
-    nodes.iter().for_each(|name| cluster.restart(name).unwrap());
+    members.iter().for_each(|name| cluster.restart(name).unwrap());
     let is_noticed = || cluster.status().is_ok_and(|status| !status.salvageable.is_empty());
     eventually("the loss to be noticed", || is_noticed().then_some(()));
 }
 
 #[test]
 fn a_gateways_proofs_outlive_its_process() {
-    forget_a_write_and(|cluster| cluster.restart("gateway-0").unwrap());
+    forget_a_write_and(|cluster| cluster.restart("gateway-0").unwrap(), 0);
 }
 
+/// A gateway reloads only once nodes have vouched for the monitors.
 #[test]
 fn and_its_reload() {
-    forget_a_write_and(reload);
+    forget_a_write_and(reload, 2);
 }
 
 #[test]

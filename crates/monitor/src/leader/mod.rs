@@ -37,8 +37,8 @@ mod strain;
 mod transfers;
 mod twins;
 mod unheard;
-mod unjoined;
 mod upgrade;
+mod vouching;
 mod waits;
 
 #[cfg(test)]
@@ -51,7 +51,7 @@ use ballast_wire::control::{
     Complaint, FromGateway, FromNode, Rejection, ToGateway, ToNode, Trouble,
 };
 use ballast_wire::relay::Carrier;
-use ballast_wire::{Complaints, MapMessage, Message, Outbox, Ring};
+use ballast_wire::{Complaints, MapMessage, Message, Outbox, Ring, Signature};
 
 use crate::admin::{Key, Request};
 use crate::announcement::Audience;
@@ -80,7 +80,7 @@ pub struct World<'a> {
     pub unix_ms: u64,
     pub state: &'a State,
     pub history: &'a Ring,
-    /// See [`unjoined`].
+    /// See [`vouching`].
     pub awaits_node: bool,
     pub consensus: &'a Consensus,
     pub outbox: &'a mut Outbox,
@@ -122,6 +122,7 @@ pub struct Leader {
     next_sweep: Time,
     last_event: u64,
     evidence: outdated::Evidence,
+    vouching: vouching::Vouching,
     barrier: barrier::Barrier<Deferred>,
     boots: boots::Boots,
     carrier: Carrier,
@@ -163,6 +164,7 @@ impl Leader {
             next_sweep: Time(0),
             last_event: state.events.back().map_or(0, |event| event.number),
             evidence: outdated::Evidence::new(state),
+            vouching: Default::default(),
             barrier: barrier::Barrier::new(term),
             boots: Default::default(),
             carrier: Default::default(),
@@ -217,7 +219,8 @@ impl Leader {
         }
         match (from, message) {
             _ if self.evidence.outdated_by().is_some() => {}
-            (_, Message::Map(MapMessage::Subscribe { have, lost, .. })) => {
+            (_, Message::Map(MapMessage::Subscribe { have, lost, seen })) => {
+                self.hear_signature(world.state, from, &seen);
                 let epoch = self.publisher.subscribe(world.real_now, from, have, lost);
                 let leading = MapMessage::Leading { term: self.term, epoch };
                 world.outbox.push_back((from, Message::Map(leading)));
@@ -264,12 +267,33 @@ impl Leader {
                 self.deposits.hear(world, gateway, deposit);
             }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
-                self.gateways.note(world, gateway, &request);
+                if !self.evidence.is_astray(gateway) {
+                    self.gateways.note(world, gateway, &request);
+                }
                 self.unheard.hear(world.state, gateway);
                 let can_wait = matches!(request, FromGateway::Renew { .. });
                 self.barrier.defer(Deferred::Gateway(gateway, request), can_wait);
             }
             _ => {}
+        }
+    }
+
+    fn hear_signature(&mut self, state: &State, from: Peer, seen: &Signature) {
+        match from {
+            Peer::Node(node) => {
+                self.vouching.hear(state, node, seen);
+                self.review_vouching(state);
+            }
+            Peer::Gateway(gateway) => self.evidence.hear_gateway(state, gateway, seen),
+            Peer::Monitor(_) => {}
+        }
+    }
+
+    fn review_vouching(&mut self, state: &State) {
+        if self.vouching.review(state) {
+            let lanes = self.subscribers().filter(|peer| matches!(peer, Peer::Gateway(_)));
+            Vec::from_iter(lanes).into_iter().for_each(|lane| self.publisher.hurry(lane));
+            self.has_news = true;
         }
     }
 
@@ -397,7 +421,16 @@ impl Leader {
             match deferred {
                 Deferred::Gateway(..) | Deferred::Opening(..)
                     if self.evidence.outdated_by().is_some() => {}
-                Deferred::Gateway(_, request) if world.withholds(&request) => {}
+                Deferred::Gateway(gateway, request)
+                    if self.vouching.withholds(world, gateway, &request) => {}
+                Deferred::Gateway(gateway, request) if self.evidence.is_astray(gateway) => {
+                    // Until the nodes have vouched, it may be the gateway that is right.
+                    if let FromGateway::Renew { incarnation, .. } = request
+                        && self.vouching.admits_gateways(world.state)
+                    {
+                        world.tell_gateway(gateway, ToGateway::Ended { incarnation });
+                    }
+                }
                 Deferred::Opening(node, nonce) if world.state.is_removed(node) => {
                     world.tell_node(node, ToNode::Rejected { nonce, reason: Rejection::Removed });
                 }
@@ -448,7 +481,9 @@ impl Leader {
         self.lag.ping(world);
         self.liveness.inquire(world);
         self.health.tick(world.now, world.state, self.lag.round_trip(), world.outbox);
-        self.gateways.remind(world);
+        if self.vouching.admits_gateways(world.state) {
+            self.gateways.remind(world);
+        }
         self.errands.is_due = true;
         self.deposits.tick(world, &self.liveness, &self.gateways);
         self.steps.is_crowded = self.lag.is_crowded();
@@ -500,6 +535,7 @@ impl Leader {
             return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);
+        self.review_vouching(world.state);
         self.boots.welcome(world, &mut self.liveness, &mut self.publisher.transfers);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
@@ -515,7 +551,9 @@ impl Leader {
         }
         self.deposits.decide(&mut commands);
         self.doors.decide(world, &mut self.gateways, &mut commands);
-        self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
+        if self.vouching.admits_gateways(world.state) {
+            self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
+        }
         self.serve_operator(world, &mut commands);
         self.errands.forget_answers();
         self.unheard.remark(world.state, &mut commands);
@@ -555,8 +593,12 @@ impl Leader {
     }
 
     pub fn publish(&mut self, world: &mut World) {
-        let stock =
-            publish::Stock { now: world.real_now, ring: world.history, map: &world.state.map };
+        let stock = publish::Stock {
+            now: world.real_now,
+            ring: world.history,
+            map: &world.state.map,
+            is_for_gateways: self.vouching.admits_gateways(world.state),
+        };
         self.publisher.publish(stock, world.outbox);
     }
 

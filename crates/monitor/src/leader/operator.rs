@@ -7,6 +7,7 @@ use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
+use super::vouching::VOUCHING_WAIT;
 use super::{Leader, World, outdated};
 use crate::admin::{
     Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request, VolumeOrder,
@@ -38,9 +39,7 @@ impl Operator {
             Request::OrderBy(giver, order) => (Request::Order(order), Some(giver)),
             other => (other, None),
         };
-        if let Err(error) = world.check_joined(&request) {
-            world.admin_messages.push((from, AdminMessage::Answer(key, Err(error))));
-        } else if let Some((_, waiting, _)) = self.waiting.get(&(key, from)) {
+        if let Some((_, waiting, _)) = self.waiting.get(&(key, from)) {
             let reply = if *waiting == request {
                 AdminMessage::Working(key)
             } else {
@@ -59,6 +58,11 @@ impl Leader {
             return;
         }
         self.answer_waiting(world, |leader, world, key, since, request| match request {
+            _ if let Err(error) = leader.vouching.check(world, request)
+                && !world.state.answers.has_taken(key) =>
+            {
+                (world.now - since >= VOUCHING_WAIT).then_some(Err(error))
+            }
             Request::Query(Query::Status | Query::OkToStop { .. })
             | Request::Order(Order::Hosts { order: HostOrder::Maintenance(true), .. })
                 if leader.awaits_reports(world, REPORTS_WAIT) =>

@@ -14,13 +14,16 @@
 //! A restore from inventories that are older than their disks has gone back too. It leaps past all that
 //! the nodes have seen, so it remembers for each of them what it has leapt over.
 //!
+//! A gateway stops nobody, since it stores nothing. One that shows a forgotten state is *astray*: its
+//! map and its grants are of another history, so it is made to drop its clients, and is served no more.
+//!
 //! A leader that has been deposed without knowing it sees the same signs, and loses nothing by them.
 
 use std::collections::BTreeSet;
 
-use ballast_map::NodeId;
+use ballast_map::{GatewayId, NodeId};
 use ballast_wire::control::FromNode;
-use ballast_wire::{MapMessage, Message, Reach};
+use ballast_wire::{MapMessage, Message, Reach, Signature};
 
 use super::{Leader, World};
 use crate::admin::Error;
@@ -65,6 +68,7 @@ pub struct Evidence {
     outdated_by: Option<NodeId>,
     /// Those that have claimed to be ahead, and have shown no proof.
     dissenters: BTreeSet<NodeId>,
+    astray: BTreeSet<GatewayId>,
 }
 
 impl Evidence {
@@ -76,6 +80,24 @@ impl Evidence {
     /// The node for whose word the leader has stopped.
     pub fn outdated_by(&self) -> Option<NodeId> {
         self.outdated_by
+    }
+
+    /// A lane has shown the signature of its map.
+    pub fn hear_gateway(&mut self, state: &State, gateway: GatewayId, seen: &Signature) {
+        if !state.has_forgotten(seen.reach()) {
+            self.astray.remove(&gateway);
+        } else if self.astray.insert(gateway) {
+            tracing::error!(
+                "{} has a map that the monitors' history has no part in, and is not served. If \
+                 their state is the right one, restart that gateway",
+                state.name_of(gateway.into())
+            );
+        }
+    }
+
+    /// Whether the last map that the lane has shown is of another history.
+    pub fn is_astray(&self, gateway: GatewayId) -> bool {
+        self.astray.contains(&gateway)
     }
 }
 

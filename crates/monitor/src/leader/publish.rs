@@ -40,6 +40,8 @@ pub struct Stock<'a> {
     pub now: Time,
     pub ring: &'a Ring,
     pub map: &'a Map,
+    /// Not until the nodes have [vouched](super::vouching) for it.
+    pub is_for_gateways: bool,
 }
 
 #[derive(Default)]
@@ -160,7 +162,10 @@ impl Publisher {
     }
 
     fn serve(&mut self, stock: Stock, peer: Peer, has_room: bool, out: &mut Outbox) -> Served {
-        let Stock { now, ring, map } = stock;
+        let Stock { now, ring, map, is_for_gateways } = stock;
+        if matches!(peer, Peer::Gateway(_)) && !is_for_gateways {
+            return Served::Fully;
+        }
         let is_owed = |it: &&mut Subscriber| it.sent < map.epoch && now - it.polled < LAPSE;
         let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_owed) else {
             return Served::Fully;

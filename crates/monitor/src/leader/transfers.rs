@@ -112,7 +112,7 @@ impl Transfers {
     }
 
     /// An earlier map will do for as long as the steps since are kept.
-    pub fn pack_whole(&mut self, Stock { now, ring, map }: Stock) -> &Pack {
+    pub fn pack_whole(&mut self, Stock { now, ring, map, .. }: Stock) -> &Pack {
         self.pack.take_if(|pack| ring.size_after(pack.epoch).is_none());
         self.pack.get_or_insert_with(|| {
             let bytes = Packed::of(map, &ring.latest(Epoch(0), LARGE_NEWS));

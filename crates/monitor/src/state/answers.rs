@@ -92,6 +92,11 @@ impl Answers {
         Fate::Answered(Box::new(Err(Error::Invalid(why.into()))))
     }
 
+    /// Whether an order under this key is known to have been taken.
+    pub fn has_taken(&self, key: Key) -> bool {
+        self.dated.contains_key(&key) || self.undated.contains_key(&key)
+    }
+
     /// A restore by a fast clock must not shut every order out until its date has come.
     fn restored_by(&self, now_ms: u64) -> u64 {
         match self.restored_ms {

@@ -7,9 +7,10 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{Epoch, Rewrite, Rewrites, Standing, VolumeId};
+use ballast_map::{Rewrite, Standing, VolumeId};
 
 use super::attachments::{Attachment, Role};
+use super::replay::Missed;
 use super::restore::SHORT_LEAP;
 use super::saves::Saved;
 use super::{State, short_hash};
@@ -49,17 +50,16 @@ impl State {
         self.note_rewrite(Rewrite::Attachment { volume: id, revision, number, standing });
     }
 
-    /// `missed` are the rewrites since a backup of this epoch, from which the state has made `leaps`.
-    pub(super) fn recall_attachments(&mut self, backup: Epoch, missed: &Rewrites, leaps: u64) {
-        for rewrite in missed.iter() {
+    /// The state has made `leaps` since its backup.
+    pub(super) fn recall_attachments(&mut self, missed: &Missed, leaps: u64) {
+        for rewrite in missed.rewrites.iter() {
             if let Rewrite::Attachment { volume, number, standing, .. } = rewrite
                 && self.catalogue.get(volume).is_some()
             {
                 self.recall_attachment(volume, number, standing);
             }
         }
-        let horizon = missed.horizon_of_attachments();
-        let sure = missed.after(horizon);
+        let sure = missed.rewrites.after(missed.rewrites.horizon_of_attachments());
         let sure = BTreeSet::from_iter(sure.iter().filter_map(|rewrite| match rewrite {
             Rewrite::Attachment { volume, number, .. } => Some((volume, number)),
             _ => None,
@@ -71,8 +71,8 @@ impl State {
             // The nodes do not know who has written under the bare name.
             all.saved.outdate();
             for (&number, it) in &mut all.standing {
-                it.is_suspended =
-                    (it.is_suspended || horizon > backup) && !sure.contains(&(id, number));
+                it.is_suspended = (it.is_suspended || !missed.has_all_attachments())
+                    && !sure.contains(&(id, number));
             }
             // An owner that is sure has taken the place of any other.
             if !is_shared && all.standing.values().any(|it| it.is_owner() && !it.is_suspended) {

@@ -15,15 +15,43 @@ use super::tree::{Snapshot, Tree};
 use super::{RestoreError, State, Volume};
 use crate::admin::MAX_NAME;
 
-/// Whether `rewrites` say all that has happened to the chunks since a backup of this epoch.
-pub(super) fn check_reach(rewrites: &Rewrites, backup: Epoch) -> Result<(), RestoreError> {
-    let is_from_earlier = |it| matches!(it, Rewrite::Restored(from) if from < backup);
-    if !rewrites.reaches(backup) {
-        Err(RestoreError::TooOld)
-    } else if rewrites.after(backup).iter().any(is_from_earlier) {
-        Err(RestoreError::Overtaken)
-    } else {
-        Ok(())
+/// What the nodes have heard of, and a backup has not.
+pub(super) struct Missed {
+    /// The last epoch through which both are known to have passed.
+    pub since: Epoch,
+    /// With [`Rewrite::AttachmentsForgotten`], if some of those are missing.
+    pub rewrites: Rewrites,
+}
+
+impl Missed {
+    /// Monitors that had gone back may have used the backup's last epochs for other changes than the
+    /// nodes have `heard` of. So the rewrites themselves are compared, and not their epochs.
+    pub fn by(backup: &State, heard: &Rewrites) -> Self {
+        let (epoch, known) = (backup.map.epoch, &backup.map.rewrites);
+        let mut rewrites = heard.lacked_by(known);
+        let has_forked =
+            backup.outdated_by.is_some() || rewrites.earliest().is_some_and(|it| it <= epoch);
+        let since = if has_forked { heard.latest_shared_with(known) } else { epoch };
+        if heard.horizon_of_attachments() > since {
+            rewrites.insert(heard.horizon_of_attachments(), Rewrite::AttachmentsForgotten);
+        }
+        Self { since, rewrites }
+    }
+
+    /// Whether it has all that has happened to the chunks.
+    pub fn check_reach(&self) -> Result<(), RestoreError> {
+        if !self.rewrites.reaches(self.since) {
+            Err(RestoreError::TooOld)
+        } else if self.rewrites.go_back_before(self.since) {
+            Err(RestoreError::Overtaken)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether it has every change to attachments and bars.
+    pub fn has_all_attachments(&self) -> bool {
+        self.rewrites.horizon_of_attachments() <= self.since
     }
 }
 
@@ -161,7 +189,13 @@ mod tests {
         for number in (1..).take(MAX_REWRITES + 1) {
             rewrites.insert(Epoch(number + 10), Rewrite::Deleted(VolumeId(number)));
         }
-        assert!(matches!(check_reach(&rewrites, Epoch(10)), Err(RestoreError::TooOld)));
-        assert!(check_reach(&rewrites, Epoch(11)).is_ok());
+        let check_reach = |epoch| {
+            let mut backup = State::default();
+            backup.step.epoch = Epoch(epoch);
+            backup.note_rewrite(Rewrite::Deleted(VolumeId(epoch - 10)));
+            Missed::by(&backup, &rewrites).check_reach()
+        };
+        assert!(matches!(check_reach(10), Err(RestoreError::TooOld)));
+        assert!(check_reach(11).is_ok());
     }
 }

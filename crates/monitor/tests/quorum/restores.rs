@@ -1,11 +1,12 @@
 //! Founding a cluster, backing it up, and what is left when every monitor has lost its state.
 
-use ballast_map::{Epoch, MonitorId, NodeId, Peer};
+use ballast_map::{DiskId, Epoch, Lineage, MonitorId, NodeId, Peer, Version};
 use ballast_monitor::admin::{
     Answer, Error, Key, Order, Query, Renewal, Reply, Request, Role, Setting,
 };
 use ballast_monitor::{BetterBackup, Config, Stored, check_replacement};
-use ballast_wire::{MapMessage, Message};
+use ballast_wire::control::{Boot, FromNode, ToNode};
+use ballast_wire::{MapKey, MapMessage, Message, Reach, Signer};
 use bytes::Bytes;
 
 use crate::consensus::volumes;
@@ -141,4 +142,52 @@ fn an_order_to_found_a_cluster_is_refused_once_a_node_has_shown_that_there_is_on
     quorum.deliver(1, Peer::Node(NodeId(1)), Message::Map(poll));
     assert_eq!(quorum.ask(1, Request::Found), Err(Error::NoQuorum));
     assert_eq!(volumes(&mut quorum, 1), Err(Error::NoQuorum));
+}
+
+/// A node with a blank disk boots, is sent the map, and shows its signature.
+fn join_blank_node(quorum: &mut Quorum, number: u32) {
+    let (leader, node) = (quorum.leader().unwrap(), Peer::Node(NodeId(number)));
+    for _ in 0..2 {
+        let inquiry = quorum.sent.iter().rev().find_map(|sent| match sent {
+            (to, Message::ToNode(ToNode::Inquire { inquiry })) if *to == node => Some(*inquiry),
+            _ => None,
+        });
+        let boot = Boot {
+            nonce: 1,
+            inquiry: inquiry.unwrap_or(0),
+            name: format!("n{number}"),
+            host: format!("h{number}"),
+            rack: String::new(),
+            address: (std::net::Ipv4Addr::from(number), 1).into(),
+            disk: DiskId(number.into()),
+            capacity_segments: 1000,
+            mark: Default::default(),
+            lineage: Lineage(0),
+            behind_marker: false,
+            was_clean: false,
+            latest_interval: Epoch(0),
+            damaged: false,
+            version: Version::THIS,
+            drive: Default::default(),
+            machine_addresses: Vec::new(),
+        };
+        quorum.deliver(leader, node, Message::FromNode(FromNode::Boot(boot)));
+        quorum.run(seconds(1));
+    }
+    let public_key = quorum.seat(leader).monitor.as_ref().unwrap().map().public_key;
+    let mut keys = quorum.drawn.iter().map(MapKey::from_seed);
+    let signer = Signer::new(keys.find(|key| Some(key.public()) == public_key).unwrap());
+    let have = Epoch(1);
+    let seen = signer.sign(Reach { epoch: have, ..Reach::default() }, Default::default()).into();
+    quorum.deliver(leader, node, Message::Map(MapMessage::Subscribe { have, lost: false, seen }));
+}
+
+#[test]
+fn one_blank_node_does_not_make_fresh_monitors_speak_of_volumes() {
+    let mut quorum = emptied();
+    quorum.ask(1, Request::Found).unwrap();
+    join_blank_node(&mut quorum, 1);
+    assert!(matches!(volumes(&mut quorum, 1), Err(Error::Refused(_))));
+    join_blank_node(&mut quorum, 2);
+    assert!(volumes(&mut quorum, 1).unwrap().is_empty());
 }

@@ -194,6 +194,17 @@ impl History {
         (session.opened, session.asked) = (now, asked);
     }
 
+    /// When one of these connections to a private volume was first fenced on its own gateway.
+    pub(crate) fn first_fence_since<'a>(
+        &self,
+        since: Time,
+        connections: impl Iterator<Item = &'a Connection>,
+    ) -> Time {
+        let sessions = connections.map(|it| &self.sessions[it.0]);
+        let private = sessions.filter(|it| !self.ever_shared.contains(volume_of(&it.volume)));
+        private.map(|it| it.fenced_locally).filter(|at| *at >= since).min().unwrap_or(Time::NEVER)
+    }
+
     pub(crate) fn closed(&mut self, now: Time, connection: Connection) {
         self.sessions[connection.0].closed = Time(now.0 - 1);
     }

@@ -288,7 +288,14 @@ impl Cluster {
         let new = &self.guests.all[connection.0];
         // A gateway that has been ended, and is yet to find out, supersedes nobody.
         if self.is_current(new.gateway) {
-            self.history.opened(self.now, connection, new.asked);
+            // The two sides of a migration are open together, and one makes way only for the writes
+            // that the other had left behind by the time that it was asked.
+            let beside = self.guests.by_volume[&new.volume].iter().filter(|old| {
+                let old = &self.guests.all[old.0];
+                old.gateway != new.gateway && old.token != new.token && !new.supersedes(old)
+            });
+            let opened = self.history.first_fence_since(new.asked, beside).min(self.now);
+            self.history.opened(opened, connection, new.asked);
             let others = self.guests.by_volume[&new.volume].iter();
             for old in others.filter(|old| new.supersedes(&self.guests.all[old.0])) {
                 self.history.fence(self.now, *old, new.gateway);

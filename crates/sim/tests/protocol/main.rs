@@ -39,4 +39,5 @@ mod slow_disks;
 mod stalls;
 mod strays;
 mod tails;
+mod vouching;
 mod waiting;

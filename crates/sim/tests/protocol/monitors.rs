@@ -537,6 +537,10 @@ fn a_leader_that_a_node_has_stopped_goes_on_once_that_is_revoked() {
     s.run_for(seconds(10));
     s.until_active(&[a, b, c]);
     assert_eq!(s.group().interval, interval, "the long silence was held against a node");
+    // The gateway has heard of the volume that was given up, whose number is now another's.
+    assert_eq!(s.live_connections().count(), 0);
+    s.restart(gateway(0));
+    s.guest = s.open(gateway(0), crate::script::VOLUME);
     s.write(block(0, 0));
 }
 
