@@ -335,9 +335,8 @@ impl InFlight {
             lane.counters.bad_answers += 1;
             let salvage = salvage.get_or_insert_with(|| Salvage::new(blocks.span()));
             salvage.add(piece.interval, from, blocks);
-            let has_outsiders = group.informed().any(|node| !group.acting.contains(&node));
-            let is_sought = (!group.acting.is_full() || has_outsiders) && !salvage.is_lost;
-            let has_hope = salvage.answered.len() < group.acting.len() || is_sought;
+            // A read may fail in passing on every member, so only one that has sought the block can tell.
+            let has_hope = salvage.answered.len() < group.acting.len() || !salvage.is_lost;
             if salvage.blocks.is_damaged() && has_hope {
                 self.retry_soon(lane, now, number, from);
                 return None;

@@ -134,9 +134,21 @@ fn a_block_is_unreadable_only_when_every_member_says_so() {
     for _ in 0..3 {
         assert_eq!(rig.results(), []);
         let (node, request) = rig.request();
-        rig.reply(node, &request, answer(&request, &[None]));
+        let Outcome::Read(blocks) = answer(&request, &[None]) else { unreachable!() };
+        rig.reply(node, &request, Outcome::Lost(blocks));
     }
     assert_eq!(rig.results(), [Err(CommandError::Unreadable)]);
+}
+
+#[test]
+fn a_read_that_has_failed_once_on_every_member_is_not_given_up() {
+    let mut rig = Rig::open(grant());
+    rig.submit(read(1));
+    for _ in 0..3 {
+        let (node, request) = rig.request();
+        rig.reply(node, &request, answer(&request, &[None]));
+    }
+    assert_eq!(rig.results(), []);
 }
 
 #[test]

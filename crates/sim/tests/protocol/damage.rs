@@ -286,6 +286,21 @@ fn every_damaged_block_that_a_read_meets_is_mended() {
 }
 
 #[test]
+fn a_read_outlasts_errors_that_pass_on_every_member() {
+    let mut s = Script::exclusive().with_rot_on(0);
+    let [a, b, c, ..] = s.cast;
+    let failing = Some(DiskFault::Errors { reads: 1.0, writes: 0.0 });
+    [a, b, c].into_iter().for_each(|node| s.afflict(node, failing));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(millis(500));
+    assert!(!s.is_answered(read));
+    [a, b, c].into_iter().for_each(|node| s.afflict(node, None));
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.assert_mended();
+}
+
+#[test]
 fn read_errors_that_pass_cost_no_copy() {
     let mut s = Script::exclusive().with_rot_on(0).without_spares();
     let [a, b, c, ..] = s.cast;

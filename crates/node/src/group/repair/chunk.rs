@@ -535,7 +535,10 @@ impl ChunkRepair {
                 let told = self.expected.as_ref().map(known).unwrap_or_default();
                 self.mark(cx, left.blocks.and(self.unsummed()).and(told));
                 // What was written meanwhile has been struck off, or noted anew.
-                damage.end_mend(cx.now, self.key, self.suspects.without(self.fresh), left);
+                let tried = self.suspects.without(self.fresh);
+                if let Some(due) = damage.end_mend(cx.now, self.key, tried, left) {
+                    cx.wakeups.at(due, cx.map().group_of(self.key));
+                }
                 Some(Ending::Done)
             }
         }

@@ -11,13 +11,15 @@ use ballast_wire::{Blocks, Checksum};
 
 use super::block_set::BlockSet;
 
-/// A read error may pass, so every disk is tried this often before a guest gets EIO.
+/// A read error may pass, so every disk is tried this often, with pauses between, before a guest gets EIO.
 const TRIES: u8 = 5;
+/// And for this long, while one of them can read nothing at all.
+const OUTAGE: Duration = Duration::from_secs(1);
 /// And for this long afterwards, before the group counts as clean without the block.
 const PROBATION: Duration = Duration::from_secs(30);
 const PAUSE_ON_PROBATION: Duration = Duration::from_secs(5);
 /// The pause between tries doubles from the first of these to the second.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -36,8 +38,8 @@ struct Damaged {
     lost: BlockSet,
     /// Those that verify, but of which another member has other bytes that verify too.
     disputed: BlockSet,
-    /// How many mends have heard from every holder in vain, and when the last of them ended.
-    misses: Option<(u8, Time)>,
+    /// How many mends have heard from every holder in vain, and when the first and the last of them ended.
+    misses: Option<(u8, Time, Time)>,
     /// For how long they have gone on, not counting the times when some holder could not be asked, or could read nothing.
     sought: Duration,
     /// A mend has failed.
@@ -155,18 +157,25 @@ impl Damage {
         Some(key)
     }
 
-    /// A mend has `tried` some blocks. Others may have been noted meanwhile.
-    pub(super) fn end_mend(&mut self, now: Time, key: ChunkKey, tried: BlockSet, left: Left) {
+    /// A mend has `tried` some blocks. Others may have been noted meanwhile. Returns when the next is due.
+    pub(super) fn end_mend(
+        &mut self,
+        now: Time,
+        key: ChunkKey,
+        tried: BlockSet,
+        left: Left,
+    ) -> Option<Time> {
         let mended = tried.without(left.blocks);
         if self.chunks.get(&key).is_some_and(|chunk| !chunk.lost.and(mended).is_empty()) {
             self.regained.push(key);
         }
         self.forget(key, mended);
-        let Some(chunk) = self.chunks.get_mut(&key) else { return };
+        let chunk = self.chunks.get_mut(&key)?;
         let is_all_tried = chunk.blocks == left.blocks;
         let pause = if is_all_tried { chunk.miss(now, key, left) } else { Duration::ZERO };
         chunk.due = Some(now + pause);
         self.next_due = self.next_due.min(now + pause);
+        chunk.due
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -255,15 +264,16 @@ impl Damaged {
         let Left { is_nowhere, is_unread, .. } = left;
         (self.has_missed, self.is_in_doubt) = (true, !is_nowhere);
         if is_nowhere {
-            let (misses, last) = self.misses.unwrap_or((0, now));
-            self.misses = Some((misses.saturating_add(1), now));
+            let (misses, first, last) = self.misses.unwrap_or((0, now, now));
+            self.misses = Some((misses.saturating_add(1), first, now));
             if !is_unread {
                 self.sought += (now - last).min(PAUSE_ON_PROBATION);
             }
-            if misses < TRIES - 1 {
-                return Duration::ZERO;
+            if misses == 0 {
+                self.pause = Duration::ZERO;
+            } else if misses >= TRIES - 1 && (!is_unread || now - first >= OUTAGE) {
+                self.give_up(key);
             }
-            self.give_up(key);
         }
         let is_on_probation = is_nowhere && !self.is_hopeless();
         let longest = if is_on_probation { PAUSE_ON_PROBATION } else { LONGEST_PAUSE };
