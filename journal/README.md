@@ -14,6 +14,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
 | | [markers](markers.md) | proving that a disk has not gone back | |
 | | [damage](damage.md) | what rot may cost | |
+| | [failed-reads](failed-reads.md) | when a read that has failed may be believed | |
 | | [snapshots](snapshots.md) | snapshots as layers | |
 | | [endless-waits](endless-waits.md) | waits that never ended | |
 | | [long-stalls](long-stalls.md) | stalls of a minute | |

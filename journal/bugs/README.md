@@ -160,6 +160,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [store-5](store-5-trims-filled-the-index.md): trims filled the index, while the disks showed as empty
 - [layers-9](layers-9-a-merge-in-a-full-cluster.md): in a full cluster, deleting overwritten snapshots could free nothing
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
+- [disks-1](disks-1-recovery-believed-a-failed-read.md): recovery believed a failed read, and wrote over its own index
+- [disks-4](disks-4-eio-after-one-error-on-each-member.md): one passing error on each member gave EIO
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged

@@ -1,6 +1,7 @@
 //! The disk as the store sees it. Offsets and lengths are whole sectors.
 
 use std::io;
+use std::time::Duration;
 
 use ballast_map::BLOCK_SIZE;
 use bytes::{Buf, Bytes, BytesMut};
@@ -23,6 +24,10 @@ pub trait Device {
     }
     /// The result is aligned in memory.
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Lets `time` go by, so that a fault may pass, and has later reads come from the disk and no cache.
+    fn pause(&mut self, _time: Duration) -> io::Result<()> {
+        Ok(())
+    }
     /// Writes `data`, which need not be durable before the next flush.
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes every completed write durable.

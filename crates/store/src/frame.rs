@@ -6,6 +6,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
@@ -219,6 +220,12 @@ impl<'a> Reader<'a> {
     pub fn new(device: &'a mut dyn Device, area: Range<u64>, stream: u64, unit: u64) -> Self {
         let (window, read_ahead) = (Bytes::new(), Self::WINDOW_BYTES);
         Self { device, area, stream, unit, window, window_start: 0, read_ahead }
+    }
+
+    /// Has the disk itself asked for whatever is wanted next, and for no more.
+    pub fn forget(&mut self) -> io::Result<()> {
+        (self.window, self.read_ahead) = (Bytes::new(), self.unit);
+        self.device.pause(Duration::ZERO)
     }
 
     /// The header `at` bytes into the area, if there is one and its frame lies within.

@@ -2,13 +2,16 @@
 //!
 //! It has a volatile cache, and completes operations in whatever order the test chooses. A power
 //! cut tears its writes by the sector, and may garble the sectors that were being written. A sector
-//! may become unreadable, and stays so until it is written. It is sparse, and clones share blocks.
+//! may become unreadable, and stays so until it is written. Reads may go wrong in passing. It is sparse,
+//! and clones share blocks.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, mix};
 use bytes::Bytes;
 
@@ -76,6 +79,63 @@ pub enum WriteFault {
     Misdirected(u64),
 }
 
+/// Some reads in a row that go wrong, though all that is stored stays right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outage {
+    /// So many reads go well first.
+    pub after: u64,
+    /// It ends after so many more,
+    pub reads: u64,
+    /// or once its reader has paused for this long.
+    pub lasts: Duration,
+    /// What becomes of each.
+    pub misread: Misread,
+}
+
+/// What becomes of a read in an [`Outage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Misread {
+    /// It gives an error.
+    Fails,
+    /// This bit is wrong, counted round the sectors that are not all zeroes.
+    Flips(u64),
+    /// Every bit is.
+    Garbles,
+    /// It gives zeroes.
+    Blank,
+}
+
+impl Outage {
+    /// One that begins within the reads that open a small store.
+    pub fn draw(seed: u64) -> Self {
+        let mut dice = Dice(seed);
+        let misread =
+            [Misread::Fails, Misread::Flips(dice.roll()), Misread::Garbles, Misread::Blank];
+        let misread = misread[usize::from(dice.byte() % 4)];
+        let most = if misread == Misread::Fails { 200 } else { 3 };
+        let (after, reads) = (dice.roll() % 12, 1 + dice.roll() % most);
+        Self { after, reads, lasts: Duration::from_secs(3), misread }
+    }
+}
+
+impl Misread {
+    fn spoil(self, bytes: &mut [u8]) -> io::Result<()> {
+        match self {
+            Self::Fails => return Err(io::Error::other("a read has failed in passing")),
+            Self::Flips(bit) => {
+                let sectors = bytes.chunks_mut(MIN_SECTOR_SIZE);
+                let mut used: Vec<_> = sectors.filter(|it| **it != ZEROES[..it.len()]).collect();
+                if let Some(sector) = (bit / 8 / SECTOR).checked_rem(used.len() as u64) {
+                    used[sector.exact::<usize>()][(bit / 8 % SECTOR) as usize] ^= 1 << (bit % 8);
+                }
+            }
+            Self::Garbles => bytes.iter_mut().for_each(|byte| *byte = !*byte),
+            Self::Blank => bytes.fill(0),
+        }
+        Ok(())
+    }
+}
+
 /// The disk, with its cache and the operations in flight.
 #[derive(Clone, Debug)]
 pub struct SimDisk {
@@ -89,6 +149,7 @@ pub struct SimDisk {
     in_flight: BTreeMap<IoId, (IoOp, u64)>,
     writes: u64,
     write_fault: Option<WriteFault>,
+    outage: Option<Outage>,
     unreadable: BTreeMap<u64, Sectors>,
     /// The blocks that a fault has ever touched.
     harmed: BTreeSet<u64>,
@@ -120,6 +181,7 @@ impl SimDisk {
             in_flight,
             writes,
             write_fault,
+            outage: None,
             unreadable,
             harmed,
         }
@@ -203,6 +265,11 @@ impl SimDisk {
     /// Takes back [`SimDisk::mishandle_next_write`], if no write has come since.
     pub fn forget_mishap(&mut self) {
         self.write_fault = None;
+    }
+
+    /// Replaces the outage that is to come, or is under way.
+    pub fn set_outage(&mut self, outage: Option<Outage>) {
+        self.outage = outage;
     }
 
     /// `bit` counts from the byte at `offset`.
@@ -348,7 +415,23 @@ impl Device for SimDisk {
             let bytes = self.block(block);
             buffer.extend_from_slice(&bytes[skip..skip + len]);
         }
+        match &mut self.outage {
+            Some(Outage { after: after @ 1.., .. }) => *after -= 1,
+            Some(Outage { reads: reads @ 1.., misread, .. }) => {
+                *reads -= 1;
+                misread.spoil(&mut buffer)?;
+            }
+            _ => {}
+        }
         Ok(buffer.freeze())
+    }
+
+    fn pause(&mut self, time: Duration) -> io::Result<()> {
+        if let Some(outage) = self.outage.as_mut().filter(|it| it.after == 0) {
+            outage.lasts = outage.lasts.saturating_sub(time);
+        }
+        self.outage.take_if(|it| it.lasts.is_zero());
+        Ok(())
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {

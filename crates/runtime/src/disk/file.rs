@@ -162,6 +162,11 @@ impl Device for Disk {
         self.run(IoOp::Read { offset, len })
     }
 
+    fn pause(&mut self, time: Duration) -> io::Result<()> {
+        thread::sleep(time);
+        forget_cached(&self.file)
+    }
+
     fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let parts = vec![Bytes::copy_from_slice(data)];
         self.run(IoOp::Write { offset, parts: parts.into(), durable: false }).map(drop)

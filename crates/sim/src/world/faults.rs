@@ -7,7 +7,7 @@ use ballast_gateway::Gateway;
 use ballast_map::{ClusterId, DiskId, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::Stored;
 use ballast_node::Node;
-use ballast_store::testing::SimDisk;
+use ballast_store::testing::{Outage, SimDisk};
 use ballast_store::{Contents, Label, OpenError, Store};
 
 use super::clock::Clock;
@@ -294,6 +294,10 @@ impl Cluster {
         if Store::inspect(device)? == Contents::Blank {
             Store::format(device, label, &config)?;
         }
-        Store::open(device, &config)
+        // Every opening has some reads go wrong, which must make no difference.
+        device.set_outage(Some(Outage::draw(label.disk.0)));
+        let store = Store::open(device, &config);
+        device.set_outage(None);
+        store
     }
 }

@@ -5,6 +5,7 @@
 
 mod load;
 mod outside;
+mod reading;
 mod replay;
 pub mod salvage;
 mod shed;
@@ -17,7 +18,8 @@ use ballast_map::{BLOCK_SIZE, Epoch, Format};
 use ballast_wire::{Checksum, Mark};
 use bytes::Bytes;
 
-use self::replay::Replay;
+use self::reading::{Missing, confirmed};
+use self::replay::{End, Replay};
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::image::ImageRoot;
@@ -120,16 +122,20 @@ impl Store {
     /// A disk is blank if its first and last megabytes are zeroes: that is where partition tables,
     /// file systems and RAID members leave their marks.
     pub fn inspect(device: &mut dyn Device) -> Result<Contents, OpenError> {
+        confirmed(device, Self::inspect_once)
+    }
+
+    fn inspect_once(device: &mut dyn Device) -> Result<(Contents, Missing), OpenError> {
         if let Some(root) = Root::newest(&read_roots(device)?)? {
-            return Ok(Contents::Store(root.label));
+            return Ok((Contents::Store(root.label), Missing::Nothing));
         }
         for offset in [0, device.size() / BLOCK * BLOCK - HEAD_BYTES] {
             let bytes = salvage::read(device, offset, HEAD_BYTES.exact::<usize>())?;
             if bytes.chunks(BLOCK_SIZE).any(|block| block != [0; BLOCK_SIZE]) {
-                return Ok(Contents::Foreign);
+                return Ok((Contents::Foreign, Missing::Unwritten));
             }
         }
-        Ok(Contents::Blank)
+        Ok((Contents::Blank, Missing::Unwritten))
     }
 
     /// Writes only the root. The salt makes whatever else is on the disk meaningless.
@@ -155,6 +161,13 @@ impl Store {
     pub fn recover(device: &mut dyn Device, config: &Config) -> Result<Recovered, OpenError> {
         // A process that was killed may have left writes in the disk's cache.
         device.flush()?;
+        confirmed(device, |device| Self::recover_once(device, config))
+    }
+
+    fn recover_once(
+        device: &mut dyn Device,
+        config: &Config,
+    ) -> Result<(Recovered, Missing), OpenError> {
         let copies = read_roots(device)?;
         let newest = newest_root(device, &copies)?;
         let mut root = newest;
@@ -165,15 +178,25 @@ impl Store {
         if is_intact {
             replay.apply(&mut state)?;
         }
-        let (found, is_cut_short) = replay.finish()?;
+        let (found, end) = replay.finish()?;
         // Lost records may have been written to their places already, beneath older checksums.
-        let is_intact = is_intact && !is_cut_short;
+        let is_intact = is_intact && end != End::CutShort;
         if !is_intact {
             state.distrust();
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
-        outside::load_tails(device, &layout, &mut state);
-        findings.extend(outside::check_patches(device, &layout, &state));
+        let are_tails_whole = outside::load_tails(device, &layout, &mut state);
+        let undone = outside::check_patches(device, &layout, &state);
+        // A disk that has begun to garble every read seems to have a journal that ends there.
+        let missing = if !is_intact || !are_tails_whole || read_roots(device)? != copies {
+            Missing::Durable
+        } else if end == End::Torn || !undone.is_empty() || !copies.iter().all(|it| root.fills(it))
+        {
+            Missing::Unwritten
+        } else {
+            Missing::Nothing
+        };
+        findings.extend(undone);
         // They are applied before they are journalled, as a full journal means a checkpoint first.
         findings.iter().for_each(|record| state.apply(record.clone()));
 
@@ -210,13 +233,8 @@ impl Store {
             is_faulty: false,
             lacks_space: false,
         };
-        Ok(Recovered {
-            store,
-            root: newest,
-            copies,
-            is_image_usable: is_intact && !has_grown,
-            findings,
-        })
+        let is_image_usable = is_intact && !has_grown;
+        Ok((Recovered { store, root: newest, copies, is_image_usable, findings }, missing))
     }
 
     /// Replaces an image that cannot be built on, and makes what recovery found durable.

@@ -17,7 +17,9 @@ use crate::state::State;
 
 /// Reads the bytes of the large entries that are still in tails. They were durable before their
 /// records, so a mismatch is rot. That costs the entry its bytes, and the log nothing.
-pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
+/// Says whether they were all there.
+pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) -> bool {
+    let mut are_whole = true;
     for (group, log) in state.logs.iter_mut() {
         for entry in &mut log.tail {
             let (Some(holding), Some((key, blocks))) =
@@ -28,10 +30,11 @@ pub fn load_tails(device: &mut dyn Device, layout: &Layout, state: &mut State) {
             blocks.data = read_extent(device, layout, holding.extent).unwrap_or_default();
             if !blocks.verify(&state.checksum_key, key) {
                 tracing::warn!(%group, "the bytes of a write in the log have rotted");
-                blocks.data = Bytes::new();
+                (blocks.data, are_whole) = (Bytes::new(), false);
             }
         }
     }
+    are_whole
 }
 
 /// Undoes the direct patches that never reached their extents. A complete copy had them all, so a

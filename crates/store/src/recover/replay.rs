@@ -12,12 +12,26 @@ use std::io;
 use ballast_wire::ChecksumKey;
 
 use crate::device::Device;
-use crate::frame::Reader;
+use crate::frame::{Header, Reader};
 use crate::journal::Found;
 use crate::layout::Shape;
 use crate::record::Record;
 use crate::root::Root;
 use crate::state::State;
+
+/// How often the place after the last batch is read again. A header that was misread leaves no trace.
+const LOOKS_AT_END: usize = 8;
+
+/// How the journal ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// No further batch was begun.
+    Clean,
+    /// One was, but it is not whole, and nothing says that it ever was.
+    Torn,
+    /// Records that were durable have been lost.
+    CutShort,
+}
 
 pub struct Replay<'a> {
     reader: Reader<'a>,
@@ -45,31 +59,44 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Searches the rest of the ring, and says whether any record was lost.
-    pub fn finish(mut self) -> io::Result<(Found, bool)> {
+    /// Searches the rest of the ring.
+    pub fn finish(mut self) -> io::Result<(Found, End)> {
         let Found { start, end, life, .. } = self.found;
-        let mut is_cut_short = self.has_refused;
+        let (mut is_cut_short, mut is_torn) = (self.has_refused, false);
         for position in (end..start + self.shape.journal_bytes).step_by(self.shape.sector_size) {
             if let Some(header) = self.reader.header(position % self.shape.journal_bytes)? {
                 let stamp = header.stamp();
                 is_cut_short |= stamp.life >= life && stamp.mark > end;
+                is_torn |= stamp.life >= life && stamp.position >= end;
                 self.found.life = self.found.life.max(stamp.life);
             }
         }
-        Ok((self.found, is_cut_short))
+        for _ in 0..LOOKS_AT_END {
+            self.reader.forget()?;
+            is_torn |= self.next_header()?.is_some();
+        }
+        let end = match (is_cut_short, is_torn) {
+            (true, _) => End::CutShort,
+            (false, true) => End::Torn,
+            (false, false) => End::Clean,
+        };
+        Ok((self.found, end))
     }
 
-    fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Vec<Record>>> {
+    fn next_header(&mut self) -> io::Result<Option<Header>> {
         let Found { start, end, life, .. } = self.found;
         let sector = self.shape.sector_size as u64;
-        let at = end % self.shape.journal_bytes;
-        let header = self.reader.header(at)?.filter(|header| {
+        Ok(self.reader.header(end % self.shape.journal_bytes)?.filter(|header| {
             header.stamp().position == end
                 && header.stamp().life >= life
                 && end + header.bytes(sector) <= start + self.shape.journal_bytes
-        });
-        let Some(header) = header else { return Ok(None) };
-        let records = self.reader.items(secret, at, &header)?;
+        }))
+    }
+
+    fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Vec<Record>>> {
+        let (end, sector) = (self.found.end, self.shape.sector_size as u64);
+        let Some(header) = self.next_header()? else { return Ok(None) };
+        let records = self.reader.items(secret, end % self.shape.journal_bytes, &header)?;
         if records.is_some() {
             (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
         }

@@ -28,7 +28,7 @@ pub fn for_seeds(default: u64, test: impl Fn(u64) + Sync) {
 }
 
 /// It must hold some prefix of the changes, with all that were durable, and report no damage.
-fn check_recovered(run: &Workload, rig: &mut Rig, seed: u64) -> Model {
+pub fn check_recovered(run: &Workload, rig: &mut Rig, seed: u64) -> Model {
     assert!(!rig.store.was_damaged(), "seed {seed}: a torn end is not damage");
     assert!(rig.store.mark() > run.rig.store.mark(), "seed {seed}");
     let found = Model::of(rig);
