@@ -20,6 +20,8 @@
 //! Where no member has even that, the block is marked as damaged. What it held is *kept*, for an
 //! operator to accept.
 
+mod merged;
+
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -29,6 +31,7 @@ use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 use smallvec::SmallVec;
 
+use self::merged::Search;
 use super::block_set::BlockSet;
 use super::damage::{Damage, Left};
 use super::opinion::{self, Opinion};
@@ -100,6 +103,7 @@ pub(super) struct ChunkRepair {
     pub is_unread: bool,
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
+    search: Search,
     pending: Vec<Pending>,
     pub tally: Tally,
 }
@@ -116,6 +120,8 @@ struct Pending {
 #[derive(Clone, Copy)]
 pub(super) enum Step {
     Read(Span, Want),
+    /// The bytes of a higher layer of the chunk.
+    ReadAbove(ChunkKey, Span),
     Ask(NodeId, Question),
 }
 
@@ -150,6 +156,7 @@ impl ChunkRepair {
             is_unsure: false,
             is_unread: false,
             stuck: None,
+            search: Search::default(),
             pending: Vec::new(),
             tally: Tally::default(),
         }
@@ -186,7 +193,8 @@ impl ChunkRepair {
 
     /// No question of the last interval will be answered, and only `members` count in this one.
     pub fn enter_interval(&mut self, members: &Members) {
-        self.pending.retain(|pending| matches!(pending.step, Step::Read(..)));
+        self.pending.retain(|pending| !matches!(pending.step, Step::Ask(..)));
+        self.search.next = None;
         self.lacks.clear();
         if !self.is_compared() {
             self.opinions.retain(|opinion| members.contains(&opinion.from));
@@ -198,7 +206,7 @@ impl ChunkRepair {
     pub fn withdraw_questions(&mut self, cx: &Context, urgency: Urgency) {
         self.pending.retain(|pending| match pending.step {
             Step::Ask(node, _) => cx.map().is_alive(node) && pending.urgency <= urgency,
-            Step::Read(..) => true,
+            Step::Read(..) | Step::ReadAbove(..) => true,
         });
     }
 
@@ -232,6 +240,9 @@ impl ChunkRepair {
     /// What to do next. Only `members` have an opinion, but all the `sources` are asked for blocks.
     pub fn next_step(&self, members: &Members, sources: &Sources, piece: u16) -> Option<Step> {
         let key = self.key;
+        if self.search.next.is_some() {
+            return self.search.next;
+        }
         if self.is_compared() {
             let open = self.needed.without(self.fresh).without(self.in_flight());
             return sources.iter().find_map(|&node| {
@@ -255,12 +266,17 @@ impl ChunkRepair {
     }
 
     pub fn started(&mut self, now: Time, token: u64, step: Step, urgency: Urgency) {
+        self.search.next = None;
         self.pending.push(Pending { token, step, sent: now, urgency });
     }
 
     /// In a copy that `is_suspect`, a checksum that agrees with the source's proves nothing.
-    pub fn handle_read(&mut self, token: u64, blocks: Blocks, is_suspect: bool) {
-        let Some(Pending { step: Step::Read(span, want), .. }) = self.take(token) else { return };
+    pub fn handle_read(&mut self, cx: &mut Context, token: u64, blocks: Blocks, is_suspect: bool) {
+        let (span, want) = match self.take(token).map(|it| it.step) {
+            Some(Step::Read(span, want)) => (span, want),
+            Some(Step::ReadAbove(..)) => return self.handle_read_above(cx, blocks),
+            Some(Step::Ask(..)) | None => return,
+        };
         self.needed = self.needed.with(BlockSet::damaged_in(&blocks));
         if want == Want::Verified {
             self.unverified = self.unverified.without(span.into());
@@ -286,6 +302,11 @@ impl ChunkRepair {
         cx.repairs.patience.answered(cx.now - sent);
         cx.scheduler.note_answer(cx.now, sent, spent);
         match step {
+            Step::Ask(_, Question::Sums { key, .. })
+                if key != self.key && blocks.span() == Span::WHOLE =>
+            {
+                self.handle_sums_above(key, &blocks);
+            }
             Step::Ask(from, Question::Sums { .. }) if blocks.span() == Span::WHOLE => {
                 if version == Position::UNSYNCED && self.purpose == Purpose::CatchUp {
                     self.note_lack(from, Span::WHOLE.into());
@@ -314,10 +335,15 @@ impl ChunkRepair {
             return;
         };
         if blocks.span() == span && blocks.verify(cx.store.checksum_key(), self.key) {
-            let good = self.expected.as_ref().map(|it| opinion::matches(blocks, it));
-            self.install(cx, good.unwrap_or_default(), |run| blocks.slice(run));
+            self.take_proved(cx, blocks);
         }
         self.note_lack(from, span.into());
+    }
+
+    /// Writes those of `blocks` that have the checksum that ours should have.
+    fn take_proved(&mut self, cx: &mut Context, blocks: &Blocks) {
+        let good = self.expected.as_ref().map(|it| opinion::matches(blocks, it));
+        self.install(cx, good.unwrap_or_default(), |run| blocks.slice(run));
     }
 
     fn take_blocks(
@@ -376,8 +402,12 @@ impl ChunkRepair {
         if missing != nowhere || !caught_up {
             return None;
         }
-        if !nowhere.is_empty() && self.awaits_absent(cx, members) {
-            return None;
+        if !nowhere.is_empty() && self.purpose == Purpose::CatchUp {
+            let mut consulted = self.opinions.iter().map(|it| it.from);
+            let member = consulted.find(|it| sources.contains(it)).unwrap_or(sources[0]);
+            if self.searches_own_layers(cx, member, nowhere) || self.awaits_absent(cx, members) {
+                return None;
+            }
         }
         // Only a third member can settle a dispute between two, and a holder outside may yet become it.
         let may_be_settled =
@@ -396,7 +426,7 @@ impl ChunkRepair {
     /// may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
     fn awaits_absent(&mut self, cx: &Context, members: &Members) -> bool {
         let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
-        let must_wait = self.purpose == Purpose::CatchUp && members.iter().any(is_down);
+        let must_wait = members.iter().any(is_down);
         if must_wait {
             self.ask_again_soon(cx.now);
         }
@@ -524,7 +554,10 @@ impl ChunkRepair {
                 done.then_some(Ending::Done)
             }
             Purpose::Scrub => {
-                self.tally.repaired = self.tally.corrupt - left.blocks.len();
+                // What is written to a disk that reads nothing right mends nothing.
+                if !(self.is_unread && cx.store.is_unreadable()) {
+                    self.tally.repaired = self.tally.corrupt - left.blocks.len();
+                }
                 // It may have mended blocks that had been given up.
                 damage.hurry(cx.now, self.key);
                 Some(if self.is_outvoted(cx) { Ending::Stale } else { Ending::Done })

@@ -194,7 +194,7 @@ impl Replica {
     fn begin_chunk(&mut self, cx: &Context) -> bool {
         let (since, has_room) = (self.log(cx).commit, self.work.has_room_for_chunk());
         let Some(survey) = self.work.survey.as_mut().filter(|_| has_room) else { return false };
-        let Some(key) = survey.next_chunk(cx) else { return false };
+        let Some(key) = survey.next_chunk(cx, &self.work.chunks) else { return false };
         self.work.chunks.push(ChunkRepair::new(cx, key, survey.purpose, since));
         true
     }
@@ -226,6 +226,11 @@ impl Replica {
                 let token = cx.token();
                 cx.read(self.id, Reader::Repair { token }, key, span, want);
                 (token, None, if want == Want::Sums { 1 } else { span.count })
+            }
+            Step::ReadAbove(key, span) => {
+                let token = cx.token();
+                cx.read(self.id, Reader::Repair { token }, key, span, Want::Data);
+                (token, None, span.count)
             }
             Step::Ask(node, question) => {
                 let blocks =
@@ -265,7 +270,7 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
     let is_suspect = replica.log(cx).is_suspect;
     if let Some(chunk) = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) {
         chunk.is_unread |= blocks.is_damaged() && cx.store.is_unreadable();
-        chunk.handle_read(token, blocks, is_suspect);
+        chunk.handle_read(cx, token, blocks, is_suspect);
         cx.repairs.wake();
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ballast_map::{ChunkKey, GroupId, Time};
 use ballast_wire::Position;
 
-use super::chunk::Purpose;
+use super::chunk::{ChunkRepair, Purpose};
 use crate::context::Context;
 
 pub(super) struct Survey {
@@ -41,9 +41,16 @@ impl Survey {
         self.page == Page::End && self.todo.is_empty() && self.roomless.is_empty()
     }
 
-    /// Takes the next chunk to look at.
-    pub fn next_chunk(&mut self, cx: &Context) -> Option<ChunkKey> {
-        self.todo.pop_front().or_else(|| {
+    /// Takes the next chunk to look at. A layer that we hold waits while a lower one is being caught up,
+    /// which may need its blocks.
+    pub fn next_chunk(&mut self, cx: &Context, under_way: &[ChunkRepair]) -> Option<ChunkKey> {
+        let must_wait = |key: ChunkKey| {
+            let mut others = under_way.iter().filter(|it| it.purpose == Purpose::CatchUp);
+            others.any(|it| (key.in_layer(0)..key).contains(&it.key))
+                && cx.store.version(key) != Position::ZERO
+        };
+        let next = self.todo.iter().position(|key| !must_wait(*key));
+        next.and_then(|at| self.todo.remove(at)).or_else(|| {
             let key = *self.roomless.first()?;
             let may_go_on = cx.can_repair(key) || cx.map().deleted.contains(key.volume);
             may_go_on.then(|| self.roomless.pop_first())?

@@ -115,13 +115,12 @@ impl Work {
         self.survey.as_ref().is_some_and(|survey| survey.purpose == Purpose::CatchUp)
     }
 
-    /// A member is waiting for this chunk, so a catch-up that has yet to come to it does it next.
+    /// A member is waiting for this chunk, so a catch-up that has yet to come to it does it next,
+    /// after the layers beneath it.
     pub(super) fn hurry(&mut self, key: ChunkKey) {
         let Some(survey) = &mut self.survey else { return };
-        if let Some(at) = survey.todo.iter().position(|other| *other == key) {
-            survey.todo.remove(at);
-            survey.todo.push_front(key);
-        }
+        let is_later = |other: &ChunkKey| !(key.in_layer(0)..=key).contains(other);
+        survey.todo.make_contiguous().sort_by_key(is_later);
     }
 
     /// The furthest that any block fetched so far may be from.

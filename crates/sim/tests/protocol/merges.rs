@@ -1,0 +1,62 @@
+//! A node misses the merge of a deleted snapshot, and has the one good copy of a block a layer up.
+
+use ballast_map::{NodeId, Span};
+use ballast_monitor::admin::{Order, SnapshotOrder};
+use ballast_sim::world::seconds;
+use ballast_wire::{Blocks, Checksum};
+
+use crate::old_copies::outcome;
+use crate::script::{Script, VOLUME, block};
+
+fn snapshot(s: &mut Script, order: SnapshotOrder) {
+    s.order(Order::Snapshot { volume: VOLUME.into(), name: "one".into(), order });
+}
+
+/// Write 2 replaces the snapshot's first block, and write 3 goes where the snapshot has a hole.
+fn merged_without_the_third() -> (Script, [NodeId; 3]) {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    snapshot(&mut s, SnapshotOrder::Create);
+    [0, 1].into_iter().for_each(|at| s.write(block(0, at)));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    snapshot(&mut s, SnapshotOrder::Delete);
+    s.run_for(seconds(10));
+    assert_eq!(s.node(a).expect("it is up").store().used_segments(), 1);
+    (s, [a, b, c])
+}
+
+fn lose_checksums(s: &mut Script, members: [NodeId; 2]) {
+    for node in members {
+        s.patch_disk(node, |_| Blocks::filled(Span { first: 0, count: 2 }, Checksum::DAMAGED));
+        s.until_active(&members);
+    }
+}
+
+fn assert_current(mut s: Script) {
+    [0, 1].into_iter().for_each(|at| s.read(block(0, at)));
+    s.history.check();
+}
+
+#[test]
+fn it_takes_the_block_down_before_it_frees_that_layer() {
+    let (mut s, [a, b, c]) = merged_without_the_third();
+    [a, b].into_iter().for_each(|node| s.rot(node, 2));
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    assert_eq!(s.node(c).expect("it is up").store().used_segments(), 1);
+    assert_current(s);
+}
+
+#[test]
+fn and_keeps_it_for_an_operator_if_no_member_has_its_checksum() {
+    let (mut s, [a, b, c]) = merged_without_the_third();
+    lose_checksums(&mut s, [a, b]);
+    s.start(c);
+    s.until_active(&[a, b, c]);
+    s.run_for(seconds(10));
+    assert_eq!(s.accept(0..2), outcome(2, 0));
+    assert_current(s);
+}

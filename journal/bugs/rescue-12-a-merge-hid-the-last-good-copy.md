@@ -1,0 +1,15 @@
+# rescue-12: a returning node freed the only good copy of a block that had been merged
+
+**Found by** the independent check of the tools for disasters at 62589170.
+
+**How it showed.** A snapshot was deleted while a node was away, and a merged block then rotted on the other two. The node returned, and the block was lost for good.
+Where the two had lost only the checksums, `accept-old` gave the deleted snapshot's bytes, or zeroes.
+
+**Cause.** Repair looked for a block only in the layer that now holds it. The returning node had it a layer up, and its catch-up freed that layer.
+
+**Fix.** A catch-up now takes a chunk's layers in order, and leaves the higher ones alone meanwhile. For a block that nobody can supply, it goes through them (`repair/chunk/merged.rs`). Bytes with the right checksum mend the block.
+If no member has the checksum, the copy merges that block itself, and keeps the result for `accept-old`. To put off merges while a node is away would have been simpler, but a full cluster with a dead node could then free nothing.
+
+**Tests.** The simulator's `merges`.
+
+**Cost.** The layers of one chunk are caught up one after another, if the node holds them already.
