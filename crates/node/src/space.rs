@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GroupId, Map, NodeId, Time};
-use ballast_store::Store;
+use ballast_store::{Segment, Store};
 use ballast_wire::Entry;
 use ballast_wire::control::{HELD_BACK, largest_group_beside};
 
@@ -77,8 +77,18 @@ impl Space {
         std::mem::replace(&mut self.has_given_allowance, is_given) && !is_given
     }
 
-    pub fn reserve(&mut self, now: Time, store: &Store, key: ChunkKey, segment: u8) -> bool {
-        let granted = self.reserved.contains_key(&(key, segment)) || self.for_tenants(store) > 0;
+    /// A merge may borrow from what is held back for repair, since it frees a segment straight afterwards.
+    pub fn reserve(
+        &mut self,
+        now: Time,
+        map: &Map,
+        store: &Store,
+        key: ChunkKey,
+        segment: u8,
+    ) -> bool {
+        let granted = self.reserved.contains_key(&(key, segment))
+            || self.for_tenants(store) > 0
+            || awaits_merge(map, store, key, segment) && self.can_repair(store, map.group_of(key));
         if granted {
             self.reserved.insert((key, segment), now + RESERVATION * 4);
         }
@@ -146,4 +156,13 @@ impl Space {
         let kept = owed.fold(store.capacity_segments() / HELD_BACK, u32::saturating_add);
         self.unreserved(store).saturating_sub(kept.max(self.reserve))
     }
+}
+
+/// Whether a higher layer has this segment, and is to be merged into `key`.
+fn awaits_merge(map: &Map, store: &Store, key: ChunkKey, segment: u8) -> bool {
+    let mut runs = map.reclaim.plans.get(&key.volume).into_iter().flat_map(|plan| &plan.runs);
+    runs.find(|run| run.contains(key.layer)).is_some_and(|run| {
+        let mut above = store.layers(key).filter(|it| it.key > key && run.contains(it.key.layer));
+        above.any(|it| it.segments.get(usize::from(segment)) == Some(&Segment::Stored))
+    })
 }

@@ -63,8 +63,8 @@ pub enum Op {
     /// Changes nothing. It begins an interval, or fences a volume.
     Noop,
     /// Makes blocks [zeroed](crate::Checksum::ZEROED), and allocates the chunk. Whole segments take
-    /// no space. A chunk that is given these is given [`Op::Zero`] only for whole segments: holes never
-    /// take space, so a store may leave a block zeroed that it was told to make a hole.
+    /// no space. Holes never take space, so a store may leave a block zeroed that it was told to make a
+    /// hole. So a part of a segment is given [`Op::Zero`] only where nothing lies beneath it.
     Mask(Span),
 }
 

@@ -138,7 +138,7 @@ impl Follower {
                 replica.tell_primary(cx, Follow::Report(replica.report(cx)));
             }
             Lead::Reserve { key, segment } => {
-                let granted = cx.space.reserve(cx.now, &cx.store, key, segment);
+                let granted = cx.space.reserve(cx.now, cx.feed.map(), &cx.store, key, segment);
                 replica.tell_primary(cx, Follow::Reserved { key, segment, granted });
             }
             // It holds up other groups' writes, so the primary's word alone is not enough.

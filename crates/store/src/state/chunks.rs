@@ -84,7 +84,7 @@ impl State {
         if open.chunk.exists() {
             edit(self, &mut open);
             let is_empty = open.chunk.segments.are_all_absent();
-            if is_empty && key.layer == 0 && self.emptied.len() < MAX_THINNED {
+            if is_empty && self.emptied.len() < MAX_THINNED {
                 self.emptied.insert(key);
             }
         } else if has_existed {

@@ -4,11 +4,13 @@
 //! otherwise starts the lowest such layer. So nothing is ever copied first, and once a deleted
 //! snapshot's layers have been merged, the chunk is overwritten in place again.
 //!
-//! A trim leaves a block absent only where nothing can lie beneath it. Elsewhere it masks.
+//! A trim leaves a block absent only where nothing can lie beneath it. Elsewhere it masks, but not the
+//! parts of segments that read as zeroes already, since to mask those would take space.
 
 use std::sync::Arc;
 
 use ballast_map::{ChunkKey, Span};
+use ballast_store::Segment;
 use ballast_wire::client::Write;
 use ballast_wire::layers::Stack;
 use ballast_wire::{Blocks, Checksum, Op};
@@ -42,6 +44,28 @@ fn layers_after_tail(
     numbers
 }
 
+/// What is left of `span` without the parts of segments at its ends that are known to read as zeroes.
+fn left_to_trim(
+    cx: &Context,
+    replica: &Replica,
+    key: ChunkKey,
+    stack: &Stack,
+    span: Span,
+) -> Option<Span> {
+    let is_blank = |segment: u8| {
+        let all =
+            layers::of(&cx.store, key, &stack.layers).map(|it| it.segments[usize::from(segment)]);
+        let top = all.filter(|it| *it != Segment::Absent).last();
+        let mut tail = replica.log(cx).tail.iter();
+        top.map_or(!stack.has_parent, |top| top == Segment::Zeroed)
+            && !tail.any(|entry| entry.touches_stack(key, stack, Span::segment(segment)))
+    };
+    let mut left = span.segments().filter(|&(at, part)| part == Span::segment(at) || !is_blank(at));
+    let (_, first) = left.next()?;
+    let end = left.last().map_or(first, |(_, last)| last).blocks().end;
+    Some(Span { first: first.first, count: end - first.first })
+}
+
 impl Primary {
     pub(super) fn prepare_layered(
         &mut self,
@@ -61,19 +85,21 @@ impl Primary {
         let numbers = layers_after_tail(cx, replica, key, stack);
         let target = key.in_layer(numbers.first().map_or(floor, |top| floor.max(*top)));
         let is_bare = !stack.has_parent && numbers.iter().all(|layer| *layer == target.layer);
-        // A layer that is ever masked may be given holes only by being freed.
-        let zero = |span| match target.layer == 0
-            || is_bare && (span == Span::WHOLE || numbers.is_empty())
-        {
-            true => Op::Zero(span),
-            false => Op::Mask(span),
+        let is_bottom = target.layer == 0 || is_bare;
+        let zero = |cx: &Context, replica: &Replica, span| match left_to_trim(
+            cx, replica, key, stack, span,
+        ) {
+            _ if is_bottom && numbers.is_empty() => Op::Zero(span),
+            Some(span) if is_bottom => Op::Zero(span),
+            Some(span) => Op::Mask(span),
+            None => Op::Noop,
         };
         let merges = &mut self.admission.stack_merges;
         let op = match write {
             Write::Fence => Op::Noop,
             // A block that a clone has must never become absent: an overlay may have been made from it.
             Write::Erase(span) if numbers.is_empty() => Op::Zero(*span),
-            Write::Zero(span) | Write::Erase(span) => zero(*span),
+            Write::Zero(span) | Write::Erase(span) => zero(cx, replica, *span),
             // Another gateway may have copied the block since, if a disk has read it after all.
             Write::Damage(block) => {
                 match merges.base(cx, replica, (key, stack), &numbers, *block) {
@@ -88,7 +114,7 @@ impl Primary {
             Write::Partial { block, offset, is_trim, data, .. } => {
                 let base = merges.base(cx, replica, (key, stack), &numbers, *block)?;
                 if *is_trim && !base.sums[0].has_bytes() {
-                    zero(Span::block(*block))
+                    zero(cx, replica, Span::block(*block))
                 } else {
                     Op::Write(overwrite(cx, key, &base, (*offset).into(), data))
                 }

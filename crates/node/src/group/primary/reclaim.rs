@@ -55,6 +55,8 @@ type Skipped = BTreeSet<(u32, u8)>;
 struct Step {
     upper: ChunkKey,
     lower: ChunkKey,
+    /// Nothing can lie beneath `lower`, so it needs no masks.
+    is_bottom: bool,
     segment: u8,
     token: u64,
     /// The entries that are still to be made. Nothing while the segment is being read.
@@ -66,6 +68,7 @@ enum Task {
     Move {
         upper: ChunkKey,
         lower: ChunkKey,
+        is_bottom: bool,
         segment: u8,
     },
     /// Something is left to do here, but not in this pass.
@@ -81,9 +84,12 @@ fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: &Skipped) -> Option<Ta
     // Not only the lowest pair of a run: that one may need the room which the next would free.
     let pairs = plan.runs.iter().flat_map(|run| {
         let own = layers.iter().filter(|layer| run.contains(layer.key.layer));
-        own.clone().zip(own.skip(1))
+        own.clone()
+            .zip(own.skip(1))
+            .enumerate()
+            .map(|(at, pair)| (pair, at == 0 && run.contains(0)))
     });
-    for (lower, upper) in pairs {
+    for ((lower, upper), is_bottom) in pairs {
         let present = (0..).zip(upper.segments).filter(|(_, it)| *it != Segment::Absent);
         let mut present = present.map(|(segment, _): (u8, _)| segment).peekable();
         if present.peek().is_none() {
@@ -91,7 +97,7 @@ fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: &Skipped) -> Option<Ta
         }
         if let Some(segment) = present.find(|segment| !left.contains(&(upper.key.layer, *segment)))
         {
-            return Some(Task::Move { upper: upper.key, lower: lower.key, segment });
+            return Some(Task::Move { upper: upper.key, lower: lower.key, is_bottom, segment });
         }
         task = Some(Task::Later);
     }
@@ -109,7 +115,7 @@ impl Step {
         let copies = slices.filter_map(|(span, class)| match class {
             None => Some(Op::Write(blocks.slice(span))),
             Some(Checksum::HOLE) => None,
-            Some(_) if self.lower.layer == 0 => Some(Op::Zero(span)),
+            Some(_) if self.is_bottom => Some(Op::Zero(span)),
             Some(_) => Some(Op::Mask(span)),
         });
         let free = (self.upper, Op::Zero(Span::segment(self.segment)));
@@ -227,11 +233,11 @@ impl Primary {
         }
         match self.reclaimer.scan(cx, replica) {
             Some(Task::Free(key)) => self.free_layer(cx, replica, key),
-            Some(Task::Move { upper, lower, segment }) => {
+            Some(Task::Move { upper, lower, is_bottom, segment }) => {
                 self.begin_step(
                     cx,
                     replica,
-                    Step { upper, lower, segment, token: 0, entries: None },
+                    Step { upper, lower, is_bottom, segment, token: 0, entries: None },
                 );
             }
             Some(Task::Later) | None => {}

@@ -123,7 +123,7 @@ impl Primary {
         }
         let mut outcome = Ok(());
         for &segment in &segments {
-            if !cx.space.reserve(cx.now, &cx.store, key, segment) {
+            if !cx.space.reserve(cx.now, cx.feed.map(), &cx.store, key, segment) {
                 return Err(Obstacle::NoSpace);
             }
             let reservation = self.admission.rooms.0.entry((key, segment)).or_insert_with(|| {
