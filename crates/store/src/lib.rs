@@ -11,6 +11,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod arena;
+mod blind;
 mod cache;
 mod checkpoint;
 mod claims;

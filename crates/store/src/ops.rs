@@ -28,6 +28,8 @@ pub enum Purpose {
     ReadPage(usize, u64),
     /// A read has found damage, and this one shows whether the disk reads anything right.
     ReadLabel(u64),
+    /// The same again, after the label was wrong.
+    WatchLabel,
     Direct(Place),
     Drain(Place),
     FoldRead(Page),
@@ -47,6 +49,7 @@ impl Purpose {
             Self::ReadData(..)
                 | Self::ReadPage(..)
                 | Self::ReadLabel(_)
+                | Self::WatchLabel
                 | Self::FoldRead(_)
                 | Self::Scrub
                 | Self::Reclaim(..)

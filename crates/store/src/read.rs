@@ -170,8 +170,7 @@ impl Reads {
         });
     }
 
-    pub fn handle_label(&mut self, number: u64, is_sound: bool) {
-        self.is_disk_unreadable = !is_sound;
+    pub fn handle_label(&mut self, number: u64) {
         self.done.extend(self.damaged.remove(&number));
     }
 

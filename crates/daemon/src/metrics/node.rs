@@ -36,7 +36,11 @@ impl Snapshot {
         let (mut page, stats) = (Page::default(), self.stats);
         let bytes = |segments: u32| u64::from(segments) * SEGMENT_SIZE;
         page.single("node_epoch", "The version of the map that this node holds.", self.epoch);
-        page.single("disk_faulty", "Whether the disk has failed a write.", u8::from(self.faulty));
+        page.single(
+            "disk_faulty",
+            "Whether the disk has failed a write, or reads nothing right.",
+            u8::from(self.faulty),
+        );
         page.single("disk_capacity_bytes", "Room for data.", bytes(self.capacity_segments));
         page.single("disk_free_bytes", "Room that is left.", bytes(self.free_segments));
         page.family(

@@ -93,7 +93,8 @@ impl<'a> Claim<'a> {
         self.found.map_or(Ok(()), |found| found.shed(disk, deleted))
     }
 
-    fn take(self, disk: &mut Disk) -> anyhow::Result<Store> {
+    /// Opens the store that was found, or else makes one.
+    pub fn take(self, disk: &mut Disk) -> anyhow::Result<Store> {
         disk.preallocate()?;
         if let Some(found) = self.found {
             return Ok(found.open(disk)?);

@@ -46,6 +46,7 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 const CLEAN_STOP_LIMIT: Duration = Duration::from_secs(1);
 /// How often the node is told how much processor time it has used.
 const CPU_READING: Duration = Duration::from_millis(5);
+const LABEL_WATCH: Duration = Duration::from_secs(1);
 
 /// `path` is the file that `config` was read from.
 pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()> {
@@ -142,6 +143,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         credential: config.credential.clone(),
         revival,
         next_cpu_reading,
+        next_label_watch: Time(0),
         keyring,
         scrapes,
         configurations,
@@ -241,6 +243,7 @@ struct NodeDaemon {
     credential: PathBuf,
     revival: Revival,
     next_cpu_reading: Time,
+    next_label_watch: Time,
     keyring: Keyring,
     scrapes: Scrapes,
     configurations: Mailbox<Monitors>,
@@ -311,6 +314,10 @@ impl NodeDaemon {
         let epoch = self.node.map().epoch;
         let mut now = self.reactor.wait(&mut self.node, deadline.min(self.disk.poll_timeout()))?;
         self.collect(now);
+        if now >= self.next_label_watch {
+            self.next_label_watch = now + LABEL_WATCH;
+            self.node.watch_label();
+        }
         loop {
             self.node.advance(now);
             // A lone write goes to the backups first. Under load that would double the sends.

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use anyhow::ensure;
 use ballast_map::{Time, VolumeSet};
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
 use ballast_store::{Config, Label, OpenError, Store};
 
-use super::claim::{Claim, MayFormat, claim};
+use super::claim::{Claim, MayFormat};
 
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(600);
@@ -127,7 +128,7 @@ impl Revival {
                 if now - since > FORGIVEN_AFTER {
                     self.backoff = Backoff::default();
                 }
-                self.rest(now, "the disk has failed a write");
+                self.rest(now, "the disk has failed");
             }
             Stage::Resting { until } if now < until => {}
             Stage::Resting { .. } | Stage::Draining if is_disk_idle => self.recover(),
@@ -160,7 +161,13 @@ impl Revival {
             {
                 tracing::warn!(%error, "the disk gives no space back");
             }
-            claim(disk, cluster, node, &sizes, format)
+            let claim = Claim::examine(disk, cluster, node, &sizes, format)?;
+            // It held the store a moment ago, so it may only be reading zeroes.
+            ensure!(
+                claim.found.is_some(),
+                "it reads as blank; if it has been replaced, restart the node"
+            );
+            claim.take(disk)
         };
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;

@@ -227,6 +227,7 @@ impl Store {
             placing: Default::default(),
             direct: Default::default(),
             scrub: None,
+            label_watch: Default::default(),
             reclaim: Reclaim::new(device.can_discard()),
             changed: found.last,
             is_stirred: true,

@@ -81,9 +81,7 @@ impl Store {
         match purpose {
             Purpose::ReadData(read, piece) => self.reads.handle_data(read, piece, bytes, core),
             Purpose::ReadPage(read, offset) => self.reads.handle_page(read, offset, &bytes, core),
-            Purpose::ReadLabel(read) => {
-                self.reads.handle_label(read, self.checkpoints.root().fills(&bytes))
-            }
+            Purpose::ReadLabel(_) | Purpose::WatchLabel => self.handle_label(purpose, &bytes),
             // What the disk says of its writes can no longer be believed.
             _ if self.is_faulty => {}
             Purpose::Journal(position) => self.handle_journalled(position),
@@ -131,7 +129,7 @@ impl Store {
         }
     }
 
-    fn fail(&mut self, error: &dyn std::error::Error) {
+    pub(crate) fn fail(&mut self, error: &dyn std::error::Error) {
         if !std::mem::replace(&mut self.is_faulty, true) {
             tracing::error!(%error, "the disk is faulty, and nothing more will be written to it");
         }

@@ -11,6 +11,7 @@ use ballast_cast::Cast;
 use ballast_map::{CHUNK_SEGMENTS, ChunkKey, Epoch, GroupId, Incarnation, VolumeId};
 use ballast_wire::{Blocks, ChecksumKey, Mark, Op, Position, Requests};
 
+use crate::blind::LabelWatch;
 use crate::cache::Cache;
 use crate::checkpoint::Checkpoints;
 use crate::direct::Direct;
@@ -58,6 +59,7 @@ pub struct Store {
     pub(crate) placing: Placing,
     pub(crate) direct: Direct,
     pub(crate) scrub: Option<Scrub>,
+    pub(crate) label_watch: LabelWatch,
     pub(crate) reclaim: Reclaim,
     /// Something has happened since the parts last had nothing for the disk.
     pub(crate) is_stirred: bool,

@@ -61,3 +61,42 @@ fn a_disk_that_reads_as_zeroes_for_a_moment_is_not_blank() {
     disk.set_outage(Some(Outage { after: 0, reads: u64::MAX, lasts, misread: Misread::Blank }));
     assert_eq!(Store::inspect(&mut disk).unwrap(), Contents::Store(LABEL));
 }
+
+/// Whether the store is faulty after a read has met damage, and the label has been watched so often.
+fn is_faulty_after(rig: &mut Rig, watches: usize) -> bool {
+    assert!(
+        rig.read(KEY, Span::block(0), Want::Verified).is_damaged() && rig.store.is_unreadable()
+    );
+    for _ in 0..watches {
+        rig.store.watch_label();
+        rig.settle();
+    }
+    rig.store.is_faulty()
+}
+
+#[test]
+fn a_disk_that_goes_on_reading_nothing_right_is_faulty_and_loses_nothing() {
+    for misread in [Misread::Fails, Misread::Garbles, Misread::Blank] {
+        let mut rig = Rig::tiny();
+        let written = rig.write(KEY, Span::block(0), 1);
+        rig.checkpoint();
+        rig.disk.set_outage(Some(Outage {
+            after: 0,
+            reads: u64::MAX,
+            lasts: Duration::MAX,
+            misread,
+        }));
+        assert!(!is_faulty_after(&mut rig, 5) && is_faulty_after(&mut rig, 10));
+        rig.disk.set_outage(None);
+        assert_eq!(rig.after_power_cut(0).read(KEY, Span::block(0), Want::Data), written);
+    }
+}
+
+#[test]
+fn one_whose_label_has_only_rotted_is_not() {
+    let mut rig = Rig::tiny();
+    let written = rig.write(KEY, Span::block(0), 1);
+    rig.checkpoint();
+    rig.disk.find(&written.data).into_iter().chain([0]).for_each(|at| rig.disk.spoil_sector(at));
+    assert!(!is_faulty_after(&mut rig, 30) && !rig.store.is_unreadable());
+}
