@@ -52,7 +52,9 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         drive: crate::drive::describe(&config.disk).into(),
         machine_addresses: super::machine_addresses(config.listen.ip()),
     };
-    let copies = sound.into_iter().map(|(group, log)| (group, log.last())).collect();
+    // A member that has no log begins with an empty one, which holds nothing until it has been active.
+    let copies = sound.into_iter().map(|(group, log)| (group, log.last()));
+    let copies = copies.filter(|(_, last)| *last > Position::ZERO).collect();
     let (group_bits, rewrites) = (store.group_bits(), store.rewrites().clone());
     let (deleted, recall) = store.deletions();
     let mut top_layers = TopLayers::default();

@@ -44,7 +44,7 @@ impl Groups {
                 status;
             let Some(layout) = led_by(state, from, group, interval) else { continue };
             let doubts = &state.doubts[group.0 as usize];
-            let active = active && stale.is_empty();
+            let active = active && stale.is_empty() && !doubts.is_behind(from);
             if doubts.salvage_in == interval && stale.contains(&from) {
                 world.tell_node(from, ToNode::Salvage { group, interval });
             } else if stale.iter().any(|node| !doubts.is_behind(*node)) {
@@ -100,7 +100,8 @@ impl Groups {
 
     /// Every epoch goes to every one of the `subscribers` in the end. So the more there are, the
     /// longer promotions are gathered. A group takes writes meanwhile, and they wait for the learner.
-    pub fn promote(&mut self, now: Time, subscribers: usize, commands: &mut Vec<Command>) {
+    pub fn promote(&mut self, world: &World, subscribers: usize, commands: &mut Vec<Command>) {
+        let (now, state) = (world.now, world.state);
         if self.promotions.is_empty() && self.spare.is_empty() || now < self.next_promotions {
             return;
         }
@@ -110,9 +111,18 @@ impl Groups {
             commands.push(Command::Group(id, interval, command));
         }
         let promotions = std::mem::take(&mut self.promotions).into_values();
+        let promotions = promotions.filter(|it| self.may_vouch(state, it.group));
         commands.extend(
             promotions.map(|it| Command::Group(it.group, it.interval, GroupCommand::Promote(it))),
         );
+    }
+
+    /// A primary whose own copy is behind vouches for nobody, whatever it thinks of that copy.
+    fn may_vouch(&self, state: &State, id: GroupId) -> bool {
+        let group = &state.map.groups[id.0 as usize];
+        let has_just_said_so = matches!(self.news.get(&id), Some((interval, GroupCommand::Stale(nodes)))
+            if *interval == group.interval && nodes.contains(&group.primary()));
+        !has_just_said_so && !state.doubts[id.0 as usize].is_behind(group.primary())
     }
 
     pub fn is_active(&self, id: GroupId, group: &Group) -> bool {

@@ -541,7 +541,7 @@ impl Leader {
             self.judge(world, has_ticked, &mut commands);
         }
         self.marks.decide(world, &mut commands);
-        self.groups.promote(world.now, self.publisher.subscriber_count(), &mut commands);
+        self.groups.promote(world, self.publisher.subscriber_count(), &mut commands);
         self.health.decide_lagging(world.now, world.state, &mut commands, world.outbox);
         self.gateways.decide(world, &self.boots, &mut commands);
         if world.now >= self.next_sweep {

@@ -288,6 +288,7 @@ impl Group {
 
 impl Role {
     fn new(cx: &mut Context, replica: &Replica) -> Self {
+        replica.repeat_proof(cx);
         if replica.primary() == cx.id {
             Self::Primary(Box::new(Primary::new(cx, replica)))
         } else {

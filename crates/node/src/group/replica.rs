@@ -293,16 +293,32 @@ impl Replica {
     /// Gives the copy up if it has gone on without that write, so that it serves nobody. Until then,
     /// peering may yet take the write back from another's tail.
     pub(super) fn act_on_proof(&mut self, cx: &mut Context) {
+        if self.has_been_active || self.last(cx).interval == self.interval {
+            self.judge_by_proof(cx);
+        }
+    }
+
+    /// The same for a log to which peering will add nothing. The proof is kept until a complete copy is
+    /// found to have the write, since whoever refills this one may lack it too.
+    pub(super) fn judge_by_proof(&mut self, cx: &mut Context) {
         let Some((acknowledged, proof)) = self.log(cx).lacks else { return };
-        if !self.has_been_active && self.last(cx).interval != self.interval {
+        if !self.is_member(cx) || !self.is_complete(cx) {
             return;
         }
-        if self.is_complete(cx) && self.is_proved_to_lack(cx, acknowledged, proof) {
+        if self.is_proved_to_lack(cx, acknowledged, proof) {
             self.distrust(cx);
             self.pass_on_proof(cx, acknowledged, proof);
             cx.wakeups.at(cx.now, self.id);
+        } else {
+            cx.store.set_lacks(self.id, None);
         }
-        cx.store.set_lacks(self.id, None);
+    }
+
+    /// Each interval may have a member that has never been shown the proof that we keep.
+    pub(super) fn repeat_proof(&self, cx: &mut Context) {
+        if let Some((acknowledged, proof)) = self.log(cx).lacks {
+            self.pass_on_proof(cx, acknowledged, proof);
+        }
     }
 
     fn pass_on_proof(&self, cx: &mut Context, acknowledged: Position, proof: Pass) {

@@ -601,3 +601,27 @@ fn no_change_of_members_cuts_the_wait_for_a_writer_short() {
         }
     }
 }
+
+/// The stale member keeps the primary from making a no-op, while a learner is quickly fed.
+#[test]
+fn a_primary_that_is_proved_to_lack_a_write_feeds_no_learner() {
+    let mut s = Script::shared();
+    let [a, b, c, ..] = s.cast;
+    let other = s.open(gateway(1), VOLUME);
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.run_for(seconds(2));
+    let mut images = vec![(b, s.image(b))];
+    (0..3).for_each(|_| s.write(block(0, 1)));
+    images.push((a, s.image(a)));
+    s.write(block(0, 1));
+    [a, b].into_iter().for_each(|node| s.power_off(node));
+    s.give_up_writes();
+    images.into_iter().for_each(|(node, image)| s.replace_disk(node, Some(image)));
+    s.lose(Route::out_of(b).only("AskChunks"));
+    s.lose(Route::default().only("Forgotten"));
+    [c, a, b].into_iter().for_each(|node| s.start(node));
+    let read = s.attempt(other, Intent::Read, block(0, 1));
+    s.run_for(seconds(30));
+    assert!(!s.is_answered(read), "the group has gone on");
+}

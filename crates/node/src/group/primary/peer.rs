@@ -190,6 +190,8 @@ impl Primary {
         }
         if self.peering.stage == Stage::Settled {
             self.check_members(cx, replica);
+            // Beside a stale member no no-op is made, and yet the primary would feed others.
+            replica.judge_by_proof(cx);
         }
         if !replica.is_complete(cx) {
             self.mark_stale(cx.id);
