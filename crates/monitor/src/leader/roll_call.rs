@@ -16,7 +16,7 @@ use ballast_wire::Message;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::World;
-use crate::admin::{NodeOrder, Order};
+use crate::admin::{HostOrder, NodeOrder, Order};
 use crate::consensus::TICK;
 use crate::state::{Command, Doubts, NodeCommand, State};
 
@@ -108,7 +108,7 @@ pub fn hold_back_drops(
     commands: &mut Vec<Command>,
     is_heard: impl Fn(NodeId) -> bool,
 ) {
-    let dropped: FxHashSet<_> = commands.iter().filter_map(|it| dropped_by(state, it)).collect();
+    let dropped: FxHashSet<_> = commands.iter().flat_map(|it| dropped_by(state, it)).collect();
     if dropped.is_empty() {
         return;
     }
@@ -118,19 +118,29 @@ pub fn hold_back_drops(
             |node: &NodeId| !missing(state, group, doubts, |it| it == *node, &is_heard).is_empty();
         needed.extend(group.acting.iter().copied().filter(is_needed));
     }
-    commands
-        .retain(|command| dropped_by(state, command).is_none_or(|node| !needed.contains(&node)));
+    commands.retain(|command| !dropped_by(state, command).iter().any(|node| needed.contains(node)));
 }
 
-/// The live node that `command` takes out of its acting sets for long, if any.
-fn dropped_by(state: &State, command: &Command) -> Option<NodeId> {
+/// The live nodes that `command` takes out of their acting sets for long.
+fn dropped_by(state: &State, command: &Command) -> Vec<NodeId> {
     use NodeCommand::{Faulty, Leaving, Sideline};
     match command {
-        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => Some(*node),
+        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => vec![*node],
         Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }, _) => {
-            state.find_node(name).ok()
+            Vec::from_iter(state.find_node(name))
         }
-        _ => None,
+        Command::Order(_, Order::Hosts { names, order }, _) => match order {
+            HostOrder::Sideline | HostOrder::Maintenance(true) => {
+                let named = state.find_nodes(names).into_iter().flatten();
+                named.filter(|node| state.map.is_alive(*node)).collect()
+            }
+            // A node that drains goes only as a learner takes its place.
+            HostOrder::Drain
+            | HostOrder::Undrain
+            | HostOrder::Readmit
+            | HostOrder::Maintenance(false) => Vec::new(),
+        },
+        _ => Vec::new(),
     }
 }
 

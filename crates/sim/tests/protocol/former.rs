@@ -1,7 +1,7 @@
 //! Two hosts lose power and return with old disks, at about the moment that the third member goes.
 
 use ballast_map::NodeId;
-use ballast_monitor::admin::{NodeOrder, Order, Request};
+use ballast_monitor::admin::{HostOrder, NodeOrder, Order, Request};
 use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{Image, Route, gateway, millis, name_of, seconds};
 
@@ -401,4 +401,17 @@ fn a_gateway_that_remembers_the_write_does_not_keep_it_from_being_taken_back() {
     s.start(c);
     s.await_answer(read);
     s.end();
+}
+
+#[test]
+fn no_order_drops_it_in_favour_of_two_that_have_just_been_killed() {
+    for order in [HostOrder::Sideline, HostOrder::Maintenance(true)] {
+        let mut s = Script::exclusive();
+        let [a, b, c, ..] = s.cast;
+        s.run_for(seconds(2));
+        [a, b].into_iter().for_each(|node| s.kill(node));
+        s.run_for(millis(5));
+        _ = s.ask(Request::Order(Order::Hosts { names: vec![name_of(c)], order }));
+        s.write(block(0, 0));
+    }
 }
