@@ -162,6 +162,14 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [node2-1, node2-2](node2-1-a-disk-that-read-nothing.md): a disk that read nothing for a while, or a restore, lost the last good copy
 - [disks-1](disks-1-recovery-believed-a-failed-read.md): recovery believed a failed read, and wrote over its own index
 - [disks-4](disks-4-eio-after-one-error-on-each-member.md): one passing error on each member gave EIO
+- [rescue-12](rescue-12-a-merge-hid-the-last-good-copy.md): a returning node freed the only good copy of a block that had been merged
+- [leaves-1](leaves-1-a-learner-was-promoted-past-a-proof.md): a learner was promoted past a gateway's proof
+- [leaves-2](leaves-2-a-reused-address-took-a-rack.md): a node at a dead machine's address counted as in its rack
+- [daily-3](daily-3-an-older-token-joined-without-a-rack.md): an older token joined a host in no rack
+- [rescue-13](rescue-13-maintenance-held-no-roll-call.md): `maintenance begin` and `node sideline` dropped a group's last live member
+- [path-2, leads-26](path-2-trims-took-space.md): once a volume had had a snapshot, its trims took space and freed none
+- [path-3](path-3-a-merge-had-no-room.md): a full cluster never merged a deleted snapshot, so overwrites failed
+- [disks-3](disks-3-a-blind-disk-was-healthy.md): a disk that read nothing right was called healthy and repaired
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged

@@ -11,6 +11,7 @@ use std::process::Command;
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use ballast_daemon::api::Application;
 use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
 use ballast_daemon::files::{self, SYSTEM_DIR};
 use ballast_daemon::{MayFormat, drive};
@@ -19,7 +20,7 @@ use ballast_monitor::admin;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
-use super::{Token, certify, open_if_removed};
+use super::{Token, application, certify, open_if_removed};
 use crate::output::note;
 
 const NBD_SOCKET: &str = "nbd.sock";
@@ -198,8 +199,10 @@ impl JoinArgs {
         let saved = fs::read_to_string(&path).ok().and_then(|pem| KeyRequest::from_pem(&pem).ok());
         let key = saved.map_or_else(KeyRequest::generate, Ok)?;
         files::replace_secret(&path, key.to_pem())?;
-        let credential =
-            certify(key, &self.token.client()?, &["join", &self.token.secret], role, name)?;
+        let (route, lacks_rack) =
+            (["join", &self.token.secret], role == Role::Node && self.rack.is_none());
+        let application = Application { lacks_rack, ..application(&key, role, name) };
+        let credential = certify(key, &self.token.client()?, &route, &application)?;
         files::replace_secret(&self.file(name, "pem"), credential.to_pem())?;
         Ok(credential)
     }
@@ -367,7 +370,7 @@ impl JoinArgs {
             never_poll: false,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
-            rack: self.rack.clone().unwrap_or("default".into()),
+            rack: self.rack.clone().unwrap_or(admin::NO_RACK.into()),
             faults: None,
             metrics: Some(ports.metrics()),
             monitors: self.token.monitors.clone(),

@@ -24,19 +24,23 @@ pub fn obtain(
     role: Role,
     name: &str,
 ) -> anyhow::Result<Credential> {
-    certify(KeyRequest::generate()?, client, path, role, name)
+    let key = KeyRequest::generate()?;
+    let application = application(&key, role, name);
+    certify(key, client, path, &application)
+}
+
+fn application(key: &KeyRequest, role: Role, name: &str) -> Application {
+    let (role, name, public_key) = (role.to_string(), name.into(), key.public_key_pem());
+    Application { role, name, public_key, lacks_rack: false }
 }
 
 fn certify(
     key: KeyRequest,
     client: &Client,
     path: &[&str],
-    role: Role,
-    name: &str,
+    application: &Application,
 ) -> anyhow::Result<Credential> {
-    let application =
-        Application { role: role.to_string(), name: name.into(), public_key: key.public_key_pem() };
-    let Certified { certificates } = client.post(path, &application)?;
+    let Certified { certificates } = client.post(path, application)?;
     Ok(key.complete(&certificates)?)
 }
 

@@ -34,9 +34,14 @@ export BALLAST_CLUSTER=cluster
 for n in 1 2 3; do run_monitor m$n monitor-$((n - 1)); done
 eventually voters 3
 
+ballast config set failure-domain host
+older_token=$(ballast token node)
+ballast config set failure-domain rack
 token=$(ballast token node)
 for n in 1 2 3; do for disk in a b; do add_node m$n $disk; done; done
 on m1 ballast join $token --config-dir m1 --disk m1/a 2>&1 | grep -q 'pass --rack'
+truncate -s 256M m1/rackless
+on m1 ballast join $older_token --config-dir m1 --disk m1/rackless --name rackless 2>&1 | grep -q 'pass --rack'
 unset token
 on m4 ballast join "$(ballast token gateway)" --config-dir m4 --name hypervisor
 run m4 gateway hypervisor

@@ -7,7 +7,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
-use ballast_map::MonitorId;
+use ballast_map::{FailureDomain, MonitorId};
 use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
@@ -98,6 +98,9 @@ pub struct Application {
     pub name: String,
     /// As PEM.
     pub public_key: String,
+    /// Whether a node that joins has been given no rack.
+    #[serde(default)]
+    pub lacks_rack: bool,
 }
 
 /// The answer to an application.
@@ -118,9 +121,24 @@ async fn join(
     // In a task of its own, so that a stranger who hangs up does not get another turn any sooner.
     let join = tokio::spawn(async move {
         let _turn = turn;
+        if application.lacks_rack {
+            check_no_rack_is_needed(&api, hash(&secret), &application.name).await?;
+        }
         certify(&api, Some(hash(&secret)), application, Request::Order).await
     });
     join.await.expect("a panic ends the process")
+}
+
+/// A token says what the failure domain was when it was made, which may since have changed.
+async fn check_no_rack_is_needed(api: &Api, token: [u8; 32], name: &str) -> Result<(), ApiError> {
+    let ask = |query| (api.ask)(super::new_key(), Request::Query(query));
+    let settings = ask(Query::Settings).await?;
+    if matches!(settings, Reply::Settings(it) if it.failure_domain != FailureDomain::Rack) {
+        return Ok(());
+    }
+    // A stranger is told only that its token is bad.
+    ask(Query::IsShutOut { name: name.into(), token }).await?;
+    Err(admin::Error::Refused("this cluster keeps copies apart by rack: pass --rack".into()).into())
 }
 
 /// Whether a node has been removed for good, so that its disk may be used again
@@ -162,7 +180,7 @@ async fn certify(
     application: Application,
     request: impl FnOnce(Order) -> Request,
 ) -> Answer {
-    let Application { role, name, public_key } = application;
+    let Application { role, name, public_key, .. } = application;
     let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
     if token.is_some() && member_role(role).is_none() {
         return Err(admin::Error::BadToken.into());

@@ -399,6 +399,9 @@ pub struct Enrolled {
 /// As the older snapshot of a [`Query::Diff`], it stands for a volume that has never been written.
 pub const NO_SNAPSHOT: &str = "-";
 
+/// The rack of a node that has joined without naming one.
+pub const NO_RACK: &str = "default";
+
 /// The name in the admin credential that a cluster is made with.
 pub const FIRST_ADMIN: &str = "admin";
 

@@ -4,7 +4,7 @@
 //! a dead process would end a live incarnation, and its outdated mark would have a good disk called
 //! old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,7 +98,8 @@ impl Boots {
         if self.believed.is_empty() || may_wait && liveness.awaits_many(world) {
             return;
         }
-        for (node, mut boot) in std::mem::take(&mut self.believed) {
+        let waiting = self.arrivals_that_wait(world, liveness);
+        for (node, mut boot) in self.believed.extract_if(.., |node, _| !waiting.contains(node)) {
             // A whole cluster that has been restored from a copy is behind its markers, and must come up.
             boot.behind_marker &=
                 world.consensus.was_vouched_for() || marks.has_heard(world.state, node);
@@ -107,6 +108,26 @@ impl Boots {
             commands.extend(marks.unsaved(world.state, node));
             commands.push(Command::Boot(node, Box::new(boot)));
         }
+    }
+
+    /// A node that arrives at a live node's address is taken to be on that one's machine. So it waits
+    /// while a holder is alive only in the map, until that has been heard or declared down.
+    fn arrivals_that_wait(&self, world: &World, liveness: &Liveness) -> BTreeSet<NodeId> {
+        let state = world.state;
+        let all =
+            self.believed.iter().map(|(id, it)| (*id, state.holders_of_new_addresses(*id, it)));
+        let mut arrivals: Vec<_> = all.filter(|(_, holders)| !holders.is_empty()).collect();
+        let mut waiting = BTreeSet::new();
+        // A holder that waits itself has left that address, though the map does not say so yet.
+        while let Some(at) = arrivals.iter().position(|(_, holders)| {
+            let is_there =
+                |it: &NodeId| liveness.is_heard_lately(world.now, *it) && !waiting.contains(it);
+            let mut alive = holders.iter().filter(|it| state.map.is_alive(**it)).peekable();
+            alive.peek().is_some() && !alive.any(is_there)
+        }) {
+            waiting.insert(arrivals.swap_remove(at).0);
+        }
+        waiting
     }
 
     /// Whether the node may still be waiting for writers. Any may have started just before the election.

@@ -246,6 +246,9 @@ impl Leader {
             Order::RaiseFormat { format, without } => self.check_raise(world, *format, without),
             Order::NoteUse { serial, .. } => world.state.find_unused(*serial).map(drop),
             Order::Renew(renewal) => world.state.check_renewal(world.unix_ms, renewal),
+            Order::Set(crate::admin::Setting::FailureDomain(ballast_map::FailureDomain::Rack)) => {
+                world.state.check_racks().map_err(Error::Refused)
+            }
             Order::Hosts { names, order: HostOrder::Maintenance(true) } => {
                 let objection = self.advise_on_stopping(world, names)?.objection();
                 objection.map_or(Ok(()), |why| Err(Error::Refused(why)))

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Node, State};
-use crate::admin::EventKind;
+use crate::admin::{EventKind, NO_RACK};
 
 /// What a node has said of its machine. [`Node::host`] and [`Node::rack`] are what the cluster makes of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,9 +37,8 @@ enum Clue<'a> {
 impl State {
     /// To be called before the map has the boot's address.
     pub(super) fn note_whereabouts(&mut self, id: NodeId, boot: &Boot) {
-        let addresses: Vec<_> =
-            boot.machine_addresses.iter().copied().take(MAX_MACHINE_ADDRESSES).collect();
-        self.note_arrival(id, boot.address.ip(), &addresses);
+        let addresses = addresses_in(boot).collect();
+        self.note_arrival(id, boot);
         let (host, rack) = (boot.host.clone(), boot.rack.clone());
         let node = self.node_mut(id);
         let is_relabelled = (&node.whereabouts.host, &node.whereabouts.rack) != (&host, &rack);
@@ -61,23 +60,29 @@ impl State {
     }
 
     /// A dead machine's address is often given to its replacement.
-    fn note_arrival(&mut self, newcomer: NodeId, listens: IpAddr, has: &[IpAddr]) {
-        let has_moved = self.map.nodes.get(&newcomer).is_none_or(|it| it.address.ip() != listens);
-        let had = &self.nodes[&newcomer].whereabouts.addresses;
-        let gained: Vec<_> = has.iter().filter(|it| !had.contains(it)).collect();
-        if !has_moved && gained.is_empty() {
-            return;
-        }
-        let is_holder = |id: &NodeId| {
-            let mut addresses = self.addresses_of(*id).peekable();
-            addresses.peek().is_some_and(|its_own| gained.contains(&its_own))
-                || has_moved && addresses.any(|it| it == listens)
-        };
-        let others = self.map.nodes.keys().copied().filter(|id| *id != newcomer);
-        let holders: Vec<_> = others.filter(is_holder).collect();
+    fn note_arrival(&mut self, newcomer: NodeId, boot: &Boot) {
+        let holders = self.holders_of_new_addresses(newcomer, boot);
         if !holders.iter().any(|id| self.map.is_alive(*id)) {
             holders.into_iter().for_each(|id| self.node_mut(id).whereabouts.has_yielded = true);
         }
+    }
+
+    /// The other nodes that are known by an address at which this boot arrives.
+    pub fn holders_of_new_addresses(&self, newcomer: NodeId, boot: &Boot) -> Vec<NodeId> {
+        let listens = boot.address.ip();
+        let has_moved = self.map.nodes.get(&newcomer).is_none_or(|it| it.address.ip() != listens);
+        let had = self.nodes.get(&newcomer).map_or(&[][..], |it| &it.whereabouts.addresses);
+        let gained: Vec<_> = addresses_in(boot).filter(|it| !had.contains(it)).collect();
+        if !has_moved && gained.is_empty() {
+            return Vec::new();
+        }
+        let is_holder = |id: &NodeId| {
+            let mut addresses = self.addresses_of(*id).peekable();
+            addresses.peek().is_some_and(|its_own| gained.contains(its_own))
+                || has_moved && addresses.any(|it| it == listens)
+        };
+        let others = self.map.nodes.keys().copied().filter(|id| *id != newcomer);
+        others.filter(is_holder).collect()
     }
 
     /// Those that the node's machine is known to have, beginning with the one on which it listens.
@@ -115,6 +120,17 @@ impl State {
             self.step.nodes.insert(id);
             self.step.homes_outdated = true;
         }
+    }
+
+    /// Each such node would count as in one more rack, and could share its real one with another copy.
+    pub fn check_racks(&self) -> Result<(), String> {
+        let mut rackless = self.nodes.values().filter(|it| it.rack == NO_RACK && it.takes_data());
+        let Some(Node { name, .. }) = rackless.next() else { return Ok(()) };
+        let count = 1 + rackless.count();
+        Err(format!(
+            "{count} of the nodes, such as {name}, joined with no rack, and so could share their \
+             real one with another copy. Set `rack` in each one's file, and restart it"
+        ))
     }
 
     /// The failure domain that the node's own file names.
@@ -161,7 +177,8 @@ impl State {
         let by_racks = self.policy.failure_domain == FailureDomain::Rack;
         let astray =
             self.nodes.values().filter(move |it| by_racks && it.rack != it.whereabouts.rack);
-        crowding.into_iter().chain(astray.take(8).map(
+        let rackless = self.check_racks().err().filter(|_| by_racks);
+        crowding.into_iter().chain(rackless).chain(astray.take(8).map(
             |Node { name, host, rack, whereabouts, .. }| {
                 format!(
                     "{name} gives its rack as {}, but counts as in {rack}, with the oldest node of \
@@ -171,6 +188,10 @@ impl State {
             },
         ))
     }
+}
+
+fn addresses_in(boot: &Boot) -> impl Iterator<Item = IpAddr> {
+    boot.machine_addresses.iter().copied().take(MAX_MACHINE_ADDRESSES)
 }
 
 /// For each set of clues, the index of the first that a chain of common clues leads to.

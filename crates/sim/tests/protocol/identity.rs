@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, NodeId, Peer};
-use ballast_monitor::admin::{Query, Reply, Request};
+use ballast_map::{CHUNK_SIZE, FailureDomain, NodeId, Peer};
+use ballast_monitor::admin::{NO_RACK, Order, Query, Reply, Request, Setting};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Cluster, Connection, Cut, Route, Spec, gateway, millis, seconds};
 use ballast_wire::Message;
@@ -141,6 +141,19 @@ fn a_whole_cluster_comes_back_from_a_power_cut_at_new_addresses() {
     assert!(cluster.becomes_clean(seconds(15)));
 }
 
+#[test]
+fn a_node_that_takes_a_dead_machine_s_address_in_a_cold_start_is_not_taken_to_be_on_it() {
+    let (mut cluster, _) = with_a_volume(5);
+    let address = cluster.map().nodes[&NodeId(0)].address;
+    let all: Vec<_> = cluster.peers().collect();
+    all.iter().for_each(|peer| cluster.kill(*peer));
+    cluster.seat(NODE).address = (address.ip(), address.port() + 1).into();
+    all.iter().filter(|it| **it != NodeId(0).into()).for_each(|peer| cluster.start(*peer));
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.map().nodes[&NODE].address.ip(), address.ip());
+    assert_eq!(may_stop(&mut cluster, "host-1").1, ["node-1"]);
+}
+
 /// Node 1 turns out to be on the machine of node 0, and keeps its own name for that. The monitors
 /// are down meanwhile, as for a new format, so that it is dropped from no group.
 fn seat_beside_node_0(cluster: &mut Cluster) {
@@ -205,4 +218,17 @@ fn a_cluster_that_turns_out_to_have_two_machines_says_so_and_serves_until_a_thir
     assert!(cluster.run_until(seconds(60), |it| crowded_groups(it) == 0));
     write_all(&mut cluster, guest);
     cluster.history.check();
+}
+
+#[test]
+fn racks_are_not_made_the_failure_domains_while_a_node_has_none() {
+    let mut cluster = Cluster::serving(Spec { nodes: 6, racks: 3, ..Spec::default() });
+    cluster.ignore_racks();
+    cluster.kill(NODE);
+    cluster.seat(NODE).rack = Some(NO_RACK.into());
+    cluster.start(NODE);
+    cluster.run_for(seconds(5));
+    let answer =
+        cluster.ask(Request::Order(Order::Set(Setting::FailureDomain(FailureDomain::Rack))));
+    assert!(answer.is_err_and(|it| it.to_string().contains("such as node-1, joined with no rack")));
 }
