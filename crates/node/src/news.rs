@@ -10,6 +10,8 @@ use ballast_wire::{Allowance, Complaints};
 /// What the monitor is to be told, as soon as the allowance lets it be.
 #[derive(Default)]
 pub(crate) struct News {
+    /// A block has just been given up, which `status` must say by the time that a guest gets EIO.
+    pub has_lost_block: bool,
     pub statuses: Vec<GroupStatus>,
     pub promotions: Vec<Promotion>,
     pub complaints: Complaints,

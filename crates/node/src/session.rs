@@ -23,7 +23,7 @@ use crate::news::News;
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
 const FULL_REPORT: Duration = Duration::from_secs(3);
-/// A heartbeat goes early to ask for quotas, or to say that a block is no longer lost, but no sooner
+/// A heartbeat goes early to ask for quotas, or to say that a block is lost or regained, but no sooner
 /// than this after the last that went early.
 const EARLY_HEARTBEAT: Duration = Duration::from_millis(20);
 const LOST_BLOCKS_REPORTED: usize = 16;
@@ -232,9 +232,12 @@ impl Session {
         }
         let is_regained = |&(key, block): &(ChunkKey, u16)| !groups.is_lost(cx, key, block);
         if cx.now >= self.next_early
-            && (cx.quotas.has_questions() || self.told_lost.iter().any(is_regained))
+            && (cx.news.has_lost_block
+                || cx.quotas.has_questions()
+                || self.told_lost.iter().any(is_regained))
         {
             self.told_lost.clear();
+            cx.news.has_lost_block = false;
             (self.next_heartbeat, self.next_early) = (cx.now, cx.now + EARLY_HEARTBEAT);
         }
         if cx.now >= self.next_report {

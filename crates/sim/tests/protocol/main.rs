@@ -40,6 +40,6 @@ mod slow_disks;
 mod stalls;
 mod strays;
 mod tails;
-mod vouching;
 mod thin;
+mod vouching;
 mod waiting;

@@ -569,9 +569,11 @@ impl ChunkRepair {
                 self.mark(cx, left.blocks.and(self.unsummed()).and(told));
                 // What was written meanwhile has been struck off, or noted anew.
                 let tried = self.suspects.without(self.fresh);
+                let lost_before = damage.lost_of(self.key);
                 if let Some(due) = damage.end_mend(cx.now, self.key, tried, left) {
                     cx.wakeups.at(due, cx.map().group_of(self.key));
                 }
+                cx.news.has_lost_block |= !damage.lost_of(self.key).without(lost_before).is_empty();
                 Some(Ending::Done)
             }
         }

@@ -236,6 +236,10 @@ impl Damage {
         chunks.flat_map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
     }
 
+    pub(super) fn lost_of(&self, key: ChunkKey) -> BlockSet {
+        self.chunks.get(&key).map(|chunk| chunk.lost).unwrap_or_default()
+    }
+
     pub(super) fn blocks_of(&self, key: ChunkKey) -> BlockSet {
         self.chunks.get(&key).map(|chunk| chunk.blocks).unwrap_or_default()
     }
