@@ -242,6 +242,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-19](attach-19-a-targets-write-held-up-its-source.md): a target's waiting write held up its source's reads
 - [fronts-3](fronts-3-a-wait-that-the-test-read-missed.md): an NVMe host got errors from waits that the gateway's test read did not meet
 - [leads-23, clients-1b](leads-23-a-reload-forgot-a-held-host.md): reloads gave a limited NVMe host errors
+- [steps-1](steps-1-a-reload-let-a-late-write-land.md): a reload let a dead client's write land on its successor's
+- [steps-4](steps-4-a-reload-forgot-the-monitors.md): a reload forgot the monitors
+- [steps-5](steps-5-a-reload-barred-a-reader.md): a reload disconnected a reader, and barred its own gateway
+- [steps-10](steps-10-a-reload-failed-those-who-were-opening.md): a reload failed the clients that were opening a volume
+- [snaps-3](snaps-3-a-backup-made-a-reload-drop-guests.md): a reload dropped idle VMs if a backup had many changes open
+- [guards-12](guards-12-an-idle-client-blocked-the-control-socket.md): an idle client blocked the control socket
+- [leads-25](leads-25-a-snapshot-was-a-writable-vhost-disk.md): a snapshot was a writable disk to a vhost guest
+- [disks-5](disks-5-a-courier-ended-its-gateway.md): a gateway with no descriptors left ended when a lane got busy
+- [steps-7](steps-7-a-gateway-swept-the-nodes-markers.md): a gateway deleted the markers of the nodes on its machine
+- [fronts-4](fronts-4-a-replugged-vhost-disk-was-dropped.md): a vhost disk that was plugged in again on its old socket was dropped
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again

@@ -144,6 +144,12 @@ impl Gateway {
         }
     }
 
+    /// Whether the monitors have yet to hear something of the clients of this volume.
+    pub fn is_reporting_clients(&self, name: &str) -> bool {
+        let volume = self.lane.volumes.named(name).filter(|it| it.grant().is_some());
+        volume.is_some_and(|it| it.presence.kept_from.is_some() || it.presence.under_way.is_some())
+    }
+
     /// Tells the monitors that these lost clients of a barred name have ended for good.
     /// [`Event::Described`](crate::Event::Described) answers.
     pub fn report_ended(&mut self, now: Time, name: String, ended: Origins) -> Ticket {

@@ -14,4 +14,4 @@ mod request;
 
 pub use handshake::{Handshake, HandshakeError, Refusal, Step, Tls};
 pub use reply::{Extent, Failure, Piece, Replies};
-pub use request::{Command, MAX_BYTES, Request, Session, StreamError, Ticket};
+pub use request::{Command, MAX_BYTES, Request, Session, StreamError, Ticket, goodbye};

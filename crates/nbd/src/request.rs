@@ -120,6 +120,14 @@ impl Header {
     }
 }
 
+/// The request with which a client disconnects.
+pub fn goodbye() -> [u8; HEADER_LEN] {
+    let mut header = [0; HEADER_LEN];
+    header[..4].copy_from_slice(&MAGIC.to_be_bytes());
+    header[6..8].copy_from_slice(&kind::DISCONNECT.to_be_bytes());
+    header
+}
+
 /// A connection's transmission phase.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Session {
@@ -138,7 +146,13 @@ impl Session {
         Self { size, structured, block_status, changes: None, surplus: 0 }
     }
 
-    pub(crate) fn with_changes(self, changes: Option<Vec<Range<u64>>>) -> Self {
+    /// Takes out where the export may differ from an older snapshot, if the client has named one.
+    pub fn take_changes(&mut self) -> Option<Vec<Range<u64>>> {
+        self.changes.take()
+    }
+
+    /// Puts that in.
+    pub fn with_changes(self, changes: Option<Vec<Range<u64>>>) -> Self {
         Self { changes, ..self }
     }
 

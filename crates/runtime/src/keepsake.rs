@@ -15,7 +15,7 @@ pub struct Keepsake {
 impl Keepsake {
     /// The file of this `kind` for the daemon with this `config`. It is swept away once that is gone.
     pub fn open(owner: &Identity, config: &Path, kind: &str) -> io::Result<Self> {
-        let path = directory()?.join(format!("{}-{}-{kind}", owner.cluster, owner.name));
+        let path = directory(owner)?.join(format!("{}-{}-{kind}", owner.cluster, owner.name));
         Ok(Self { path, header: preamble(config)? })
     }
 

@@ -18,7 +18,7 @@ use ballast_map::{Incarnation, Lineage};
 use ballast_wire::{Mark, Marker};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
-use crate::trust::Identity;
+use crate::trust::{Identity, Role};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Of many processes that start together, only the first sweeps.
@@ -46,7 +46,7 @@ impl MarkerFile {
     /// Opens or makes the marker of this daemon and disk. Failing that it logs why, and keeps none.
     pub fn open(owner: &Identity, disk: &Path) -> Self {
         let name = format!("{}-{}", owner.cluster, owner.name);
-        let mapping = directory().and_then(|dir| Mapping::new(&dir.join(name), disk));
+        let mapping = directory(owner).and_then(|dir| Mapping::new(&dir.join(name), disk));
         let complain = |error: &io::Error| {
             tracing::warn!(%error, "cannot keep a marker, so each restart counts as a power cut");
         };
@@ -128,7 +128,7 @@ fn lock(file: &File) -> io::Result<()> {
 }
 
 /// Anyone can make a directory in shared memory, so it counts only if it is ours alone.
-pub(crate) fn directory() -> io::Result<PathBuf> {
+pub(crate) fn directory(owner: &Identity) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let dir = PathBuf::from(format!("/dev/shm/ballast-{user}"));
     DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
@@ -137,9 +137,21 @@ pub(crate) fn directory() -> io::Result<PathBuf> {
         return Err(io::Error::other(format!("others can write to {}", dir.display())));
     }
     if found.modified()?.elapsed().is_ok_and(|age| age > SWEEP_AFTER) {
-        fs::read_dir(&dir)?.flatten().for_each(|entry| _ = remove_if_orphaned(&entry.path()));
+        sweep(&dir, owner)?;
     }
     Ok(dir)
+}
+
+/// Removes what other clusters have left. A sandbox may hide another daemon's disk from this one, so
+/// it judges no file of its own cluster, and a gateway judges no marker at all.
+fn sweep(dir: &Path, sweeper: &Identity) -> io::Result<()> {
+    let own = format!("{}-", sweeper.cluster);
+    for entry in fs::read_dir(dir)?.flatten() {
+        if !entry.file_name().as_bytes().starts_with(own.as_bytes()) {
+            remove_if_orphaned(&entry.path(), sweeper.role);
+        }
+    }
+    Ok(())
 }
 
 /// How another kind of file must begin, to count in this boot alone and to be swept away with `owner`.
@@ -148,11 +160,15 @@ pub(crate) fn preamble(owner: &Path) -> io::Result<Vec<u8>> {
     Ok([&words[..], &boot, owner.as_os_str().as_bytes(), &[0]].concat())
 }
 
-fn remove_if_orphaned(path: &Path) -> Option<()> {
+fn remove_if_orphaned(path: &Path, sweeper: Role) -> Option<()> {
     let bytes = fs::read(path).ok()?;
     let disk = bytes.get(size_of::<Words>()..)?.splitn(2, |byte| *byte == b'\n').nth(1)?;
+    // Only a gateway's files begin with a preamble, whose path ends in a zero.
+    (disk.contains(&0) == (sweeper == Role::Gateway)).then_some(())?;
     let disk = disk.split(|byte| *byte == 0).next()?;
-    (!Path::new(OsStr::from_bytes(disk)).try_exists().ok()?).then_some(())?;
+    // A link may lead to a drive that is hidden, or has yet to appear.
+    let error = fs::symlink_metadata(OsStr::from_bytes(disk)).err()?;
+    (error.kind() == io::ErrorKind::NotFound).then_some(())?;
     File::open(path).ok()?.try_lock().ok()?;
     fs::remove_file(path).ok()
 }
@@ -202,11 +218,32 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (marker, disk) = (dir.path().join("marker"), dir.path().join("disk"));
         let running = open(dir.path());
-        assert_eq!(remove_if_orphaned(&marker), None);
+        assert_eq!(remove_if_orphaned(&marker, Role::Node), None);
         drop(running);
         fs::write(&disk, "").unwrap();
-        assert_eq!(remove_if_orphaned(&marker), None);
+        assert_eq!(remove_if_orphaned(&marker, Role::Node), None);
         fs::remove_file(&disk).unwrap();
-        assert_eq!(remove_if_orphaned(&marker), Some(()));
+        assert_eq!(remove_if_orphaned(&marker, Role::Node), Some(()));
+    }
+
+    #[test]
+    fn a_marker_is_kept_by_daemons_that_may_merely_be_unable_to_see_its_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let (ours, other) = (ballast_map::ClusterId(1), ballast_map::ClusterId(2));
+        let (marker, disk) = (dir.path().join(format!("{ours}-node")), dir.path().join("disk"));
+        drop(Mapping::new(&marker, &disk).unwrap());
+        let is_kept_by = |cluster, role| {
+            sweep(
+                dir.path(),
+                &Identity { cluster, role, name: "sweeper".into(), number: 0, serial: 0 },
+            )
+            .unwrap();
+            marker.exists()
+        };
+        assert!(is_kept_by(ours, Role::Node) && is_kept_by(other, Role::Gateway));
+        std::os::unix::fs::symlink("hidden", &disk).unwrap();
+        assert!(is_kept_by(other, Role::Monitor));
+        fs::remove_file(&disk).unwrap();
+        assert!(!is_kept_by(other, Role::Monitor));
     }
 }

@@ -40,7 +40,7 @@ impl ProofFile {
     /// process have left. A volume may be on another lane now.
     pub fn open(owner: &Identity, config: &Path, lanes: u8) -> io::Result<Vec<(Self, KeptProofs)>> {
         let place = config.as_os_str().as_bytes().iter().fold(0, |it, b| mix(it ^ u64::from(*b)));
-        let stem = directory()?.join(format!("{}-{}-{place:016x}", owner.cluster, owner.name));
+        let stem = directory(owner)?.join(format!("{}-{}-{place:016x}", owner.cluster, owner.name));
         Ok(Self::open_at(&stem, &[&preamble(config)?, VERSION].concat(), lanes))
     }
 

@@ -211,7 +211,8 @@ impl Reactor {
     /// as by a wait. After an error the reactor is useless.
     pub fn use_courier(&mut self, is_wanted: bool, machine: &mut impl Machine) -> io::Result<()> {
         if is_wanted && self.courier.is_none() {
-            self.courier = Some(Box::new(Courier::spawn(self.waker())?));
+            // Without descriptors or a thread to spare, this thread goes on carrying them.
+            self.courier = Courier::spawn(self.waker()).ok().map(Box::new);
         }
         let Some(courier) = &mut self.courier else { return Ok(()) };
         if let Some(port) = self.port.take_if(|_| is_wanted) {

@@ -23,6 +23,9 @@ pub const FEATURES: u64 = {
     segment_bytes | segments | block_size | topology | queues | discard | write_zeroes
 };
 
+/// `VIRTIO_BLK_F_RO`. Without it a guest would take buffered writes, and fail them later.
+pub const READ_ONLY: u64 = 1 << 5;
+
 /// The types of request, as the virtio specification numbers them.
 pub mod kind {
     /// `VIRTIO_BLK_T_IN`: reads sectors.

@@ -232,7 +232,7 @@ impl Device {
         let (body, mut files) = (&mut &message.body[..], message.files.into_iter());
         let mut file = || files.next().ok_or(NoFile);
         match message.kind {
-            kind::GET_FEATURES => return Ok(number(feature::ALL | block::FEATURES)),
+            kind::GET_FEATURES => return Ok(number(self.offered_features())),
             kind::GET_PROTOCOL_FEATURES => return Ok(number(self.protocol_features())),
             kind::GET_QUEUE_NUM => return Ok(number(MAX_QUEUES.into())),
             kind::GET_MAX_MEM_SLOTS => return Ok(number(MAX_REGIONS as u64)),
@@ -244,7 +244,7 @@ impl Device {
                 self.served = body.try_get_u64_ne().ok();
                 self.served_at = body.try_get_u64_ne().ok();
             }
-            kind::SET_OWNER => self.slots = Slots::Offered,
+            kind::SET_OWNER => self.begin_session()?,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,
             kind::SET_VRING_ERR => {}
             kind::SET_FEATURES => self.set_features(body.try_get_u64_ne()?),
@@ -274,6 +274,20 @@ impl Device {
             other => return Err(ControlError::Unsupported(other)),
         }
         Ok(Reply::Done)
+    }
+
+    /// When a disk is plugged in again, QEMU repeats its handshake on the old socket, and then shares
+    /// all its memory afresh.
+    fn begin_session(&mut self) -> io::Result<()> {
+        self.slots = Slots::Offered;
+        if self.queues.iter().all(|queue| queue.kick.is_none()) {
+            self.memory.keep_only(Vec::new())?;
+        }
+        Ok(())
+    }
+
+    fn offered_features(&self) -> u64 {
+        feature::ALL | block::FEATURES | if self.is_read_only { block::READ_ONLY } else { 0 }
     }
 
     fn protocol_features(&self) -> u64 {

@@ -23,7 +23,7 @@ pub struct Device {
     pub(crate) name: String,
     /// The disk's serial number, padded with zeroes.
     pub serial: [u8; 20],
-    is_read_only: bool,
+    pub(crate) is_read_only: bool,
     /// Nothing until the volume is open.
     pub(crate) size: Option<u64>,
     /// A message that cannot be answered without the size.

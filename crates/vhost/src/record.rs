@@ -51,6 +51,10 @@ impl Record {
                     self.keep(kind::ADD_MEM_REG, [&[0; PADDING_LEN], region].concat(), Some(file));
                 }
             }
+            kind::SET_OWNER if self.messages().all(|it| it.kind != kind::SET_VRING_KICK) => {
+                self.0.retain(|_, old| old.kind != kind::ADD_MEM_REG);
+                self.keep(kind, body, None);
+            }
             kind::REM_MEM_REG => self.forget(kind::ADD_MEM_REG, &body),
             kind::GET_VRING_BASE => self.forget(kind::SET_VRING_KICK, &body),
             _ => self.keep(kind, body, files.into_iter().next()),

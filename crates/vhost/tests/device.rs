@@ -210,3 +210,27 @@ fn every_page_that_the_device_changes_is_logged_for_a_migration() {
     // The rings and statuses are in page 0, and the read straddles pages 9 and 10.
     assert_eq!(log.read(0, 4), [0b1, 0b110, 0, 0]);
 }
+
+#[test]
+fn a_snapshot_is_offered_as_a_read_only_disk() {
+    for (name, is_read_only) in [("disk", false), ("disk@1", true)] {
+        let (mut socket, mut device) = connect_to(name, &FrontEnd::default());
+        tell(&socket, message::GET_FEATURES, &[], None);
+        while device.handle_message().unwrap() {}
+        let mut reply = [0; 20];
+        std::io::Read::read_exact(&mut socket, &mut reply).unwrap();
+        assert_eq!(reply[12] & 1 << 5 != 0, is_read_only);
+    }
+}
+
+#[test]
+fn a_disk_that_is_plugged_in_again_on_its_old_socket_is_served() {
+    let guest = FrontEnd::default();
+    let (socket, mut device) = connect(&guest);
+    tell(&socket, message::GET_VRING_BASE, &[0; 8], None);
+    tell(&socket, message::SET_OWNER, &[], None);
+    guest.introduce(&socket);
+    while device.handle_message().unwrap() {}
+    offer(&guest, 0, request::READ, 2);
+    assert_eq!(take(&mut device).1, Command::Read { offset: 1024, len: 512 });
+}

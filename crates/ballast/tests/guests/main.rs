@@ -35,6 +35,7 @@ mod qemu;
 mod raw;
 mod reconnect;
 mod reload;
+mod reload_phases;
 mod restart;
 mod rings;
 mod serials;

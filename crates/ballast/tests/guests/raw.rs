@@ -65,7 +65,8 @@ impl Raw {
         Self(socket.into()).negotiate(uri)
     }
 
-    fn negotiate(self, uri: &str) -> io::Result<Self> {
+    /// The rest of [`Raw::open`].
+    pub fn negotiate(self, uri: &str) -> io::Result<Self> {
         let mut raw = self;
         let name = uri.rsplit('/').next().unwrap();
         raw.receive(18)?;

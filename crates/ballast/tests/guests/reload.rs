@@ -36,7 +36,7 @@ pub fn configure(cluster: &Cluster, changes: &str) {
 }
 
 /// Restarts the gateway so that [`between_programs`] can hold up its reloads.
-fn install_slow_program(cluster: &Cluster) {
+pub fn install_slow_program(cluster: &Cluster) {
     let program = cluster.scratch("ballast");
     let (hold, held) = (cluster.scratch("hold"), cluster.scratch("held"));
     let script = format!(
@@ -52,13 +52,14 @@ fn install_slow_program(cluster: &Cluster) {
 }
 
 /// Reloads, and acts once the old program has gone and before the new one begins.
-fn between_programs(cluster: &Cluster, act: impl FnOnce()) {
+pub fn between_programs(cluster: &Cluster, act: impl FnOnce()) {
     begin_reload_with(cluster, act);
     cluster.run("vhost list").unwrap();
 }
 
 /// The same, with no wait for the new program.
-fn begin_reload_with(cluster: &Cluster, act: impl FnOnce()) {
+pub fn begin_reload_with(cluster: &Cluster, act: impl FnOnce()) {
+    _ = fs::remove_file(cluster.scratch("held"));
     fs::write(cluster.scratch("hold"), "").unwrap();
     cluster.reload("gateway-0").unwrap();
     eventually("the old program to go", || cluster.scratch("held").exists().then_some(()));

@@ -15,13 +15,15 @@ use anyhow::{Context, anyhow, ensure};
 use ballast_vhost::Slots;
 use ballast_wire::control::DomainStep;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+use super::desk::{Desk, Received};
 use super::domains::{self, Use};
+use super::gate;
 use super::keeper::Keepers;
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
@@ -38,7 +40,6 @@ const MAX_WAITING: usize = 4;
 const STARTING_FOR: Duration = Duration::from_secs(30 * 60);
 const STARTING: &str = "the gateway has yet to reach its cluster";
 const STARTING_POLL: Duration = Duration::from_millis(250);
-const MAX_ORDER_BYTES: u64 = 4096;
 const ORDER_LIMIT: Duration = Duration::from_secs(15);
 
 /// One line of JSON on the control socket. The answer is another: the exports, or an error.
@@ -94,7 +95,7 @@ pub(super) fn control_socket(directory: &Path) -> PathBuf {
 
 pub(super) struct Exports {
     directory: PathBuf,
-    control: UnixListener,
+    control: Desk,
     listening: BTreeMap<String, JoinHandle<()>>,
     slots: Slots,
     began: Instant,
@@ -104,7 +105,7 @@ impl Exports {
     pub fn bind(directory: &Path, config: &GatewayConfig) -> anyhow::Result<Self> {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot make {}", directory.display()))?;
-        let control = listen_unix(&control_socket(directory))?;
+        let control = Desk::new(listen_unix(&control_socket(directory))?);
         let nbd_socket = config.nbd_socket.as_ref().map(std::path::absolute).transpose()?;
         Signpost { nbd_socket, nbd: config.nbd }
             .put_up(directory)
@@ -146,21 +147,21 @@ impl Exports {
         }
         reload::close_unclaimed_listeners();
         loop {
-            let Ok(socket) = timeout(domains::REPEAT_EVERY, accept(&self.control)).await else {
+            let Ok(order) = timeout(domains::REPEAT_EVERY, self.control.next(&lanes.gate)).await
+            else {
                 if let Err(error) = domains::repeat_ends(&self.directory, lanes).await {
                     tracing::warn!("{error:#}");
                 }
                 continue;
             };
-            if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(socket, lanes)).await {
+            if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(order, lanes)).await {
                 tracing::debug!("a vhost order went wrong: {error:#}");
             }
         }
     }
 
-    async fn converse(&mut self, mut socket: UnixStream, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
-        let mut line = String::new();
-        tokio::io::BufReader::new((&mut socket).take(MAX_ORDER_BYTES)).read_line(&mut line).await?;
+    async fn converse(&mut self, order: Received, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
+        let Received { line, mut socket, pass: _pass } = order;
         let result = self.obey(serde_json::from_str(&line)?, lanes).await;
         let export = |volume: &String| Export { volume: volume.clone(), socket: self.path(volume) };
         let exports = result.map(|()| self.listening.keys().map(export).collect::<Vec<_>>());
@@ -209,12 +210,12 @@ async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lane
     let places = Arc::new(Semaphore::new(MAX_WAITING));
     loop {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
-        let (socket, export, lanes) = (accept(&listener).await, export.clone(), lanes.clone());
-        let keepers = keepers.clone();
+        let (socket, pass) = lanes.gate.admit(gate::SHORT, accept(&listener)).await;
+        let (export, keepers, lanes) = (export.clone(), keepers.clone(), lanes.clone());
         while in_lobby.try_join_next().is_some() {}
         in_lobby.spawn(async move {
             let admitted = vhost_lobby::admit(socket, &export, &keepers, slots, &lanes, place);
-            if let Err(error) = admitted.await {
+            if let Err(error) = pass.covering(admitted).await {
                 // The protocol has no way to tell the front end why.
                 tracing::warn!(volume = export.volume, "refused a vhost-user-blk guest: {error}");
             }
@@ -222,7 +223,7 @@ async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lane
     }
 }
 
-async fn accept(listener: &UnixListener) -> UnixStream {
+pub(super) async fn accept(listener: &UnixListener) -> UnixStream {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => return socket,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{process, thread};
 
 use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener};
-use ballast_map::{Time, VolumeId};
+use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing};
@@ -19,6 +19,7 @@ use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
+use super::gate::Gate;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Witnesses};
 use super::latencies::Historian;
@@ -53,6 +54,7 @@ pub enum OpenError {
 
 pub struct Lanes {
     pub identity: Identity,
+    pub gate: Gate,
     pub route: Route,
     pub historian: Historian,
     keyring: Keyring,
@@ -61,8 +63,12 @@ pub struct Lanes {
     choosing: Mutex<()>,
 }
 
+/// With the lane's number.
 #[derive(Clone)]
-struct LaneHandle(Sender<Order>);
+struct LaneHandle(Sender<Order>, u8);
+
+/// A guest, and the open volume that waits for it.
+pub type Unseated = (Claim, Box<dyn Guest>);
 
 /// An open volume that waits for its guest. Dropping it closes the volume.
 pub struct Claim {
@@ -111,6 +117,7 @@ impl Lanes {
         });
         Ok(Self {
             identity: keyring.identity().clone(),
+            gate: Gate::default(),
             keyring: keyring.clone(),
             route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
@@ -180,6 +187,18 @@ impl Lanes {
         }
         claim.standing = Standing { tenure: claim.standing.tenure, ..standing };
         Ok(claim)
+    }
+
+    /// Returns once the monitors know that the volume has every client that it had in the life `from`.
+    pub async fn report_all_kept(&self, volume: String, from: Incarnation) {
+        let reports = self.ask_all(move |lane, now| {
+            let (heard, wait) = oneshot::channel();
+            lane.report_all_kept(now, volume, from, heard);
+            wait
+        });
+        for heard in reports.await {
+            _ = heard.await;
+        }
     }
 
     /// There is no `origin` for a further connection of a client that has the volume open.
@@ -351,7 +370,7 @@ fn spawn(
             process::exit(1);
         }
     })?;
-    Ok(LaneHandle(lane_handle))
+    Ok(LaneHandle(lane_handle, lane))
 }
 
 impl LaneHandle {
@@ -401,11 +420,20 @@ impl Claim {
 
     /// Moves the guest to the volume's lane.
     pub fn seat(self, guest: impl Guest + 'static) {
-        let Self { mut place, standing, .. } = self;
-        if let Some(client) = place.client.take() {
-            place
-                .lane_handle
-                .tell(move |lane, now| lane.seat(now, client, standing, Box::new(guest)));
+        Self::seat_all(vec![(self, Box::new(guest))]);
+    }
+
+    /// The same for several. No lane serves one of them before it has all that are its own.
+    pub fn seat_all(mut guests: Vec<Unseated>) {
+        while let Some(handle) = guests.first().map(|(claim, _)| claim.place.lane_handle.clone()) {
+            let is_own = |(claim, _): &mut Unseated| claim.place.lane_handle.1 == handle.1;
+            let own: Vec<_> = guests.extract_if(.., is_own).collect();
+            handle.tell(move |lane, now| {
+                for (Self { mut place, standing, .. }, guest) in own {
+                    let client = place.client.take().expect("a claim has its reservation");
+                    lane.seat(now, client, standing, guest);
+                }
+            });
         }
     }
 }

@@ -25,6 +25,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::gate::{self, Pass};
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::{Connection, Manner};
 use super::nvme::Target;
@@ -86,8 +87,12 @@ impl Lobby {
         let mut handshakes = VecDeque::new();
         loop {
             let accepted = tokio::select! {
-                socket = self.accept_tcp() => socket.map(|it| greet(it, self.tls.clone(), lanes)),
-                socket = self.accept_unix() => socket.map(|it| greet(it, None, lanes)),
+                (socket, pass) = lanes.gate.admit(gate::LONG, self.accept_tcp()) => {
+                    socket.map(|it| greet(it, pass, self.tls.clone(), lanes))
+                }
+                (socket, pass) = lanes.gate.admit(gate::LONG, self.accept_unix()) => {
+                    socket.map(|it| greet(it, pass, None, lanes))
+                }
                 handshake = self.accept_nvme(lanes) => handshake,
             };
             match accepted {
@@ -114,8 +119,9 @@ impl Lobby {
         let (Some(listener), Some(target)) = (&self.nvme, &self.target) else {
             return future::pending().await;
         };
-        let admission = Arc::clone(target).admit(accept_tcp(listener).await?, Arc::clone(lanes));
-        Ok(spawn_logged("NVMe handshake", admission))
+        let (socket, pass) = lanes.gate.admit(gate::SHORT, accept_tcp(listener)).await;
+        let admission = Arc::clone(target).admit(socket?, Arc::clone(lanes));
+        Ok(spawn_logged("NVMe handshake", pass.covering(admission)))
     }
 
     async fn accept_unix(&self) -> io::Result<UnixStream> {
@@ -194,9 +200,14 @@ fn acceptor(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<TlsAcceptor> {
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 
-fn greet(socket: impl Socket + AsFd, tls: Option<TlsAcceptor>, lanes: &Arc<Lanes>) -> AbortHandle {
+fn greet(
+    socket: impl Socket + AsFd,
+    pass: Pass,
+    tls: Option<TlsAcceptor>,
+    lanes: &Arc<Lanes>,
+) -> AbortHandle {
     let lanes = Arc::clone(lanes);
-    spawn_logged("NBD handshake", async move { admit(socket, tls, &lanes).await })
+    spawn_logged("NBD handshake", pass.covering(async move { admit(socket, tls, &lanes).await }))
 }
 
 /// Runs a conversation with a client, and logs its failure unless the client has simply left.
@@ -257,7 +268,7 @@ async fn admit(
 }
 
 enum Outcome {
-    Opened(Claim, Session, Manner),
+    Opened(Box<Claim>, Session, Manner),
     StartTls,
     Closed,
 }
@@ -318,7 +329,7 @@ async fn negotiate(
                 handshake.handle_volume(size)
             }
             Step::Transmit(session) => match claim {
-                Some(claim) => return Ok(Outcome::Opened(claim, session, manner)),
+                Some(claim) => return Ok(Outcome::Opened(Box::new(claim), session, manner)),
                 None => bail!("no volume is open"),
             },
             Step::StartTls => return Ok(Outcome::StartTls),

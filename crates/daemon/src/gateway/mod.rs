@@ -8,9 +8,11 @@
 mod accounts;
 mod budget;
 mod channel;
+mod desk;
 mod detached;
 pub mod domains;
 pub mod exports;
+mod gate;
 mod guest;
 pub mod handover;
 pub mod keeper;
@@ -24,6 +26,7 @@ mod nvme;
 mod origin;
 mod probe;
 mod reload;
+mod resumption;
 mod setup;
 mod signals;
 pub mod signpost;
@@ -53,6 +56,7 @@ use lanes::Lanes;
 use lobby::Lobby;
 pub use nvme::holder;
 pub(crate) use reload::{Inheritance, Invocation, inherited_listener, take_over};
+use resumption::Resumption;
 pub(crate) use setup::Setup;
 use signals::Signals;
 pub(crate) use signals::unblock_all;
@@ -109,7 +113,10 @@ async fn serve(
     let lobby = Lobby::bind(setup, start)?;
     let mut exports =
         start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
-    let lanes = Arc::new(Lanes::start(&invocation.config, config, keyring, lane_count(config)?)?);
+    let inheritance = guests.unwrap_or_default();
+    let monitors = config.monitors.clone().into_iter().chain(inheritance.monitors.clone());
+    let seeded = GatewayConfig { monitors: monitors.collect(), ..config.clone() };
+    let lanes = Arc::new(Lanes::start(&invocation.config, &seeded, keyring, lane_count(config)?)?);
     lanes.follow_monitors(invocation.config.clone(), config)?;
     let scraped = lanes.clone();
     let metrics = metrics::serve(
@@ -131,8 +138,8 @@ async fn serve(
     _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
     let nvme = lobby.nvme();
     nvme.iter().for_each(|target| target.adopt_stalls(&lanes.identity, &invocation.config));
-    reload::restore(guests.unwrap_or_default(), &lanes, nvme.as_ref(), config.nbd_tls.is_some())
-        .await;
+    let requires_tls = config.nbd_tls.is_some();
+    Resumption { lanes: lanes.clone(), nvme: nvme.clone(), requires_tls }.run(inheritance).await;
     let reload_or_stop = async {
         tokio::select! {
             biased;

@@ -22,7 +22,8 @@ use super::writer::Writer;
 /// Its name in a [`SavedGuest`].
 pub const TRANSPORT: &str = "nbd";
 
-/// Beside it go the socket, and a file of what has been read from that but not yet taken.
+/// Beside it go the socket, a file of what has been read from that but not yet taken, and one of the
+/// session's changes if it has any. Those can be many, and JSON would take long over them.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Saved {
     session: Session,
@@ -83,10 +84,14 @@ impl Connection {
     }
 
     pub fn restore(guest: SavedGuest, requires_tls: bool) -> anyhow::Result<Self> {
-        let Saved { session, manner } = serde_json::from_value(guest.state)?;
-        let Ok([socket, input]) = <[_; 2]>::try_from(guest.files) else {
+        let Saved { mut session, manner } = serde_json::from_value(guest.state)?;
+        let mut files = guest.files.into_iter();
+        let [Some(socket), Some(input), changes] = [(); 3].map(|()| files.next()) else {
             anyhow::bail!("files are missing")
         };
+        if let Some(file) = changes {
+            session = session.with_changes(Some(postcard::from_bytes(&contents_of(file)?)?));
+        }
         let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session, manner);
         anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
         connection.channel.input.extend_from_slice(&contents_of(input)?);
@@ -201,11 +206,16 @@ impl Guest for Connection {
     }
 
     fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
-        let Channel { stream, input, finished, .. } = &self.channel;
+        let Channel { stream, input, .. } = &self.channel;
         // The keys of a TLS session stay in this program.
-        let Some(socket) = stream.share().filter(|_| !finished) else { return Ok(None) };
+        let Some(socket) = stream.share() else { return Ok(None) };
+        // The next program must see a client leave, or it would count as lost.
+        let input = if self.has_said_goodbye { &nbd::goodbye()[..] } else { &input[..] };
+        let mut files = vec![socket.try_clone()?.into(), file_of(input)?];
+        if let Some(changes) = self.session.take_changes() {
+            files.push(file_of(&postcard::to_stdvec(&changes)?)?);
+        }
         let saved = Saved { session: self.session.clone(), manner: self.manner };
-        let files = vec![socket.try_clone()?.into(), file_of(input)?];
         Ok(Some(SavedGuest {
             volume,
             transport: TRANSPORT.into(),

@@ -1,6 +1,13 @@
 //! On SIGUSR2 a gateway becomes the program that is now installed, and keeps its guests.
 //!
-//! It stops taking requests, and answers those that it has. A connection with nothing in flight is only
+//! The old program goes through these phases in order, and can call the reload off until the last.
+//!
+//! 1. It has the next program [try](super::trial) the configuration.
+//! 2. It shuts the [gate](super::gate), once those whom it is admitting are in.
+//! 3. It stops taking requests, and answers those that it has.
+//! 4. It saves every guest, however long that takes, and the next program [resumes](super::resumption) them.
+//!
+//! `docs/internals/reload.md` says what becomes of all that it holds. A connection with nothing in flight is only
 //! its descriptors and a few facts, which pass through `exec` with the listening sockets. To the cluster
 //! this is a crash and a restart: the volumes are never let go, and the new incarnation fences the old.
 //! A guest goes on only if the old incarnation still holds its volume, whatever has that name by then.
@@ -18,38 +25,41 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use ballast_gateway::Rank;
-use ballast_map::Incarnation;
-use ballast_wire::control::{AttachError, Tenure, split_token};
+use ballast_map::{Epoch, Format};
+use ballast_wire::control::{AttachError, Tenure};
 use ballast_wire::origin::Origin;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use socket2::{SockAddr, Socket};
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::gate::{self, Shut};
 use super::lane::Lane;
 use super::lanes::Lanes;
-use super::nvme::{self, Target};
+use super::nvme::Target;
 use super::setup::Setup;
 use super::signals::{self, Signals};
 use super::trial::{self, Abilities, Running};
-use super::{nbd, vhost};
+use crate::config::Monitors;
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
 const MANIFEST: &str = "BALLAST_RELOAD";
 /// How long guests are paused while the slowest is answered, in milliseconds, at each attempt.
-const PAUSES_MS: [u64; 8] = [25, 50, 100, 200, 400, 400, 400, 400];
+const PAUSES_MS: [u64; 8] = [25, 50, 100, 200, 400, 400, 400, 900];
 /// Between attempts they are served for so many times as long.
 const REST: u32 = 10;
-/// How long saving may take, after which those that are left must reconnect.
-const DRAIN_LIMIT: Duration = Duration::from_millis(500);
+/// When no NVMe controller has been saved for so long, the rest have hosts that read no answers.
+const CONTROLLER_LIMIT: Duration = Duration::from_millis(500);
+/// Saving takes at most so many for a guest, unless it is one that a keeper holds anyway.
+const DESCRIPTORS_FOR_A_GUEST: usize = 4;
 
 /// Listening sockets from the last program that nobody has asked for yet.
 static LISTENERS: Mutex<Vec<Socket>> = Mutex::new(Vec::new());
@@ -87,9 +97,11 @@ pub struct Kept<F = OwnedFd> {
 /// The guests that the last program has left.
 #[derive(Default)]
 pub struct Inheritance {
-    guests: Vec<Kept>,
+    pub guests: Vec<Kept>,
     /// How many clients each volume had. If fewer come through, the monitors count some as lost.
-    counts: BTreeMap<String, usize>,
+    pub counts: BTreeMap<String, usize>,
+    /// Those in its map. The configuration may name only some that are down.
+    pub monitors: Monitors,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +112,8 @@ struct Manifest {
     /// The output of the program's trial. It is empty if an earlier release has run that.
     #[serde(default)]
     checked: String,
+    #[serde(default)]
+    monitors: Monitors,
 }
 
 /// A reload that is about to happen.
@@ -107,6 +121,8 @@ pub struct Prepared {
     listeners: Vec<OwnedFd>,
     /// The output of the next program's trial.
     checked: String,
+    monitors: Monitors,
+    _shut: Shut,
 }
 
 impl<F> Kept<F> {
@@ -153,29 +169,31 @@ impl Invocation {
 
     /// Succeeds with every guest paused and answered, unless that has failed too often.
     async fn prepare(&self, lanes: &Lanes) -> anyhow::Result<Prepared> {
+        lanes.gate.await_admissions(gate::LONG).await;
         let mut limits = PAUSES_MS.map(Duration::from_millis).into_iter().peekable();
         loop {
             // The files may have changed since the last attempt.
+            let checked = self.check(lanes).await?;
+            let (_, _, monitors) = newest_map(lanes).await;
+            let shut = lanes.gate.shut().await;
             let listeners = listening_sockets()?;
-            let checked = self.check(lanes, &listeners).await?;
+            check_descriptors(lanes).await?;
             let limit = limits.next().expect("the last attempt goes ahead");
             if timeout(limit, pause(lanes)).await.is_ok() || limits.peek().is_none() {
-                return Ok(Prepared { listeners, checked });
+                return Ok(Prepared { listeners, checked, monitors, _shut: shut });
             }
             lanes.ask_all(|lane, _| lane.resume()).await;
+            drop((shut, listeners));
             tracing::info!(?limit, "a guest's requests are slow, so the reload is put off");
             tokio::time::sleep(REST * limit).await;
         }
     }
 
     /// Returns what the next program has found that it can start with.
-    async fn check(&self, lanes: &Lanes, listeners: &[OwnedFd]) -> anyhow::Result<String> {
-        let maps = lanes.ask_all(|lane, _| {
-            let map = lane.gateway.map();
-            (map.epoch, map.settings.format, map.monitors.values().copied().collect())
-        });
-        let (_, format, monitors) = maps.await.into_iter().max().unwrap_or_default();
-        let running = Running::new(&lanes.identity, monitors, listeners);
+    async fn check(&self, lanes: &Lanes) -> anyhow::Result<String> {
+        let (_, format, monitors) = newest_map(lanes).await;
+        let running =
+            Running::new(&lanes.identity, monitors.into_values().collect(), &listening_sockets()?);
         let mut trial = self.command();
         trial.arg("--check").arg(format.to_string());
         trial.env(trial::RUNNING, "1").stdin(file_of(&serde_json::to_vec(&running)?)?);
@@ -195,25 +213,20 @@ impl Invocation {
     /// Returns only if it fails.
     pub async fn reload(
         &self,
-        Prepared { listeners, checked }: Prepared,
+        Prepared { listeners, checked, monitors, _shut }: Prepared,
         lanes: &Lanes,
         nvme: Option<&Target>,
     ) -> anyhow::Result<()> {
         let (sender, mut saved) = tokio::sync::mpsc::unbounded_channel();
         nvme.into_iter().for_each(|target| target.save(&sender));
-        let counts = lanes.ask_all(move |lane, _| {
-            lane.save_guests(sender);
-            lane.gateway.count_clients()
-        });
-        let counts = counts.await.into_iter().flatten().collect();
-        let mut guests = Vec::new();
-        let gather = async {
-            while let Some(guest) = saved.recv().await {
-                guests.push(guest);
-            }
-        };
-        if timeout(DRAIN_LIMIT, gather).await.is_err() {
-            tracing::warn!("some guests still have requests in flight, and will have to reconnect");
+        drop(sender);
+        let (mut guests, mut counts) = (Vec::new(), BTreeMap::new());
+        for (kept, clients) in lanes.ask_all(Lane::save_guests).await {
+            guests.extend(kept);
+            counts.extend(clients);
+        }
+        while let Ok(Some(controller)) = timeout(CONTROLLER_LIMIT, saved.recv()).await {
+            guests.push(controller);
         }
         nvme.into_iter().for_each(|target| target.leave_stalls(&lanes.identity, &self.config));
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
@@ -224,6 +237,7 @@ impl Invocation {
             listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,
             guests: guests.collect::<io::Result<_>>()?,
             checked,
+            monitors,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
         if !looks_at_blocked_stops {
@@ -232,6 +246,24 @@ impl Invocation {
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
     }
+}
+
+/// What a reload needs of the newest map that any lane has.
+async fn newest_map(lanes: &Lanes) -> (Epoch, Format, Monitors) {
+    let maps = lanes.ask_all(|lane, _| {
+        let map = lane.gateway.map();
+        (map.epoch, map.settings.format, map.monitors.clone())
+    });
+    maps.await.into_iter().max().unwrap_or_default()
+}
+
+/// Fails if guests would be lost for want of descriptors to save them with.
+async fn check_descriptors(lanes: &Lanes) -> anyhow::Result<()> {
+    let guests: usize = lanes.ask_all(|lane, _| lane.guest_count()).await.into_iter().sum();
+    let needed = fs::read_dir("/proc/self/fd")?.count() + DESCRIPTORS_FOR_A_GUEST * guests;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!((needed as u64) < limit, "it needs {needed} open files, so raise its limit of {limit}");
+    Ok(())
 }
 
 /// Returns once every guest is paused and answered.
@@ -298,14 +330,14 @@ fn inherit(number: RawFd) -> io::Result<OwnedFd> {
 /// What the last program has left, if this one was started by a reload. To be called once.
 pub fn take_over(config: &Path) -> anyhow::Result<Option<(Setup, Inheritance)>> {
     let Some(manifest) = env::var_os(MANIFEST).and_then(number) else { return Ok(None) };
-    let Manifest { counts, listeners, guests, checked } =
+    let Manifest { counts, listeners, guests, checked, monitors } =
         serde_json::from_slice(&contents_of(inherit(manifest)?)?)?;
     let listeners = listeners.into_iter().map(|number| inherit(number).map(Socket::from));
     *unclaimed() = listeners.collect::<io::Result<_>>()?;
     let guests = guests.into_iter().map(|guest| guest.map_files(inherit));
     let setup =
         if checked.is_empty() { Setup::read(config) } else { Setup::from_trial(config, &checked) };
-    Ok(Some((setup?, Inheritance { guests: guests.collect::<io::Result<_>>()?, counts })))
+    Ok(Some((setup?, Inheritance { guests: guests.collect::<io::Result<_>>()?, counts, monitors })))
 }
 
 fn unclaimed() -> std::sync::MutexGuard<'static, Vec<Socket>> {
@@ -328,63 +360,6 @@ pub fn keep_tcp_listeners(addresses: &[SocketAddr]) {
 /// Closes those that the configuration no longer names.
 pub fn close_unclaimed_listeners() {
     unclaimed().clear();
-}
-
-/// Returns once each has its place on a lane, so that a later connection counts as its successor.
-pub async fn restore(
-    Inheritance { guests, counts }: Inheritance,
-    lanes: &Arc<Lanes>,
-    nvme: Option<&Arc<Target>>,
-    requires_tls: bool,
-) {
-    let mut restored = BTreeMap::<(String, Incarnation), usize>::new();
-    // An NVMe I/O queue needs its controller.
-    let (last, first): (Vec<_>, _) =
-        guests.into_iter().partition(|it| it.guest.transport == nvme::IO);
-    for guests in [first, last] {
-        let mut tasks = JoinSet::new();
-        for kept in guests {
-            let (lanes, nvme, volume) = (lanes.clone(), nvme.cloned(), kept.guest.volume.clone());
-            let hold = (split_token(&volume).0.to_owned(), kept.standing.tenure.incarnation);
-            tasks.spawn(async move {
-                let result = restore_one(kept, &lanes, nvme.as_deref(), requires_tls).await;
-                if let Err(error) = &result {
-                    tracing::warn!(volume, "a guest was lost in the reload: {error:#}");
-                }
-                result.ok().map(|()| hold)
-            });
-        }
-        for hold in tasks.join_all().await.into_iter().flatten() {
-            *restored.entry(hold).or_default() += 1;
-        }
-    }
-    restored.retain(|(volume, _), count| counts.get(volume) == Some(count));
-    let note = move |lane: &mut Lane, now| {
-        restored.into_keys().for_each(|(it, from)| lane.gateway.note_all_kept(now, &it, from));
-    };
-    lanes.ask_all(note).await;
-}
-
-async fn restore_one(
-    kept: Kept,
-    lanes: &Lanes,
-    nvme: Option<&Target>,
-    requires_tls: bool,
-) -> anyhow::Result<()> {
-    if let nvme::ADMIN | nvme::IO = kept.guest.transport.as_str() {
-        return nvme.context("NVMe is no longer served")?.restore(kept, lanes).await;
-    }
-    let Kept { standing, guest } = kept;
-    let claim = lanes.resume(guest.volume.clone(), standing).await?;
-    match guest.transport.as_str() {
-        nbd::TRANSPORT => claim.seat(nbd::Connection::restore(guest, requires_tls)?),
-        vhost::TRANSPORT => {
-            let connection = vhost::Connection::restore(guest, claim.size)?;
-            claim.seat(connection);
-        }
-        other => bail!("this program cannot take over a connection of the kind {other:?}"),
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -95,6 +95,20 @@ fn a_courier_that_comes_and_goes_loses_and_reorders_nothing() {
 }
 
 #[test]
+fn a_lane_that_has_no_descriptors_for_a_courier_goes_on_without_one() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let authority = authority();
+    let (mut lane, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+    let outcome = lane.reactor.use_courier(true, &mut lane.notes);
+    setrlimit(Resource::Nofile, limit).unwrap();
+    outcome.unwrap();
+    deliver(&mut lane, &mut node);
+    lane.reactor.use_courier(false, &mut lane.notes).unwrap();
+}
+
+#[test]
 fn a_courier_reports_a_death_and_reads_only_so_far_ahead_of_its_machine() {
     let authority = authority();
     let (mut lane, mut node) = (holder(&authority, Role::Gateway, 0), Host::node(&authority, 1));

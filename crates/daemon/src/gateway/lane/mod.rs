@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod relief;
+mod saving;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -19,13 +20,13 @@ use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
 use ballast_wire::origin::{Origin, Origins};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
 use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 use super::probe::{self, Route};
-use super::reload::{Kept, Standing};
+use super::reload::Standing;
 use super::writer::{Writer, Written};
 use arrivals::Newcomer;
 pub use takeover::Witnesses;
@@ -73,6 +74,8 @@ pub struct Lane {
     lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,
     descriptions: FxHashMap<Ticket, Reply<Listing>>,
     diffs: FxHashMap<Ticket, Reply<Vec<Range<u64>>>>,
+    /// See [`Lane::report_all_kept`].
+    reports: Vec<(String, oneshot::Sender<()>)>,
     to_pull: Vec<ClientId>,
     to_flush: Vec<ClientId>,
     /// Blocked while the lane was behind, so that no completion of their own may come to wake them.
@@ -103,8 +106,8 @@ enum Stage {
     Stopping {
         _stopped: oneshot::Sender<()>,
     },
-    /// It takes no more requests, and sends each guest here once that is drained. Volumes stay attached.
-    Saving(mpsc::UnboundedSender<Kept>),
+    /// Its guests belong to the next program, so it does and says nothing more. Volumes stay attached.
+    Saved,
 }
 
 impl Lane {
@@ -126,6 +129,7 @@ impl Lane {
             lists: FxHashMap::default(),
             descriptions: FxHashMap::default(),
             diffs: FxHashMap::default(),
+            reports: Vec::new(),
             to_pull: Vec::new(),
             to_flush: Vec::new(),
             starved: BTreeSet::new(),
@@ -164,6 +168,11 @@ impl Lane {
             self.take_written(now);
             while let Some(order) = orders.take() {
                 order(&mut self, now);
+                if matches!(self.stage, Stage::Saved) {
+                    loop {
+                        std::thread::park();
+                    }
+                }
             }
             if self.next_probe <= now {
                 self.probe_guests(now);
@@ -190,7 +199,7 @@ impl Lane {
             self.review_pool(now);
             self.accounts.settle(&self.gateway);
             self.wake_waiting(now);
-            self.report_drained();
+            self.report_progress();
             if may_get_help && let Some(is_needed) = relief.review(now, || self.work()) {
                 self.reactor.use_courier(is_needed, &mut self.gateway)?;
                 self.stirred = true;
@@ -207,9 +216,8 @@ impl Lane {
 
     fn is_finished(&self) -> bool {
         match self.stage {
-            Stage::Serving | Stage::Paused(_) => false,
+            Stage::Serving | Stage::Paused(_) | Stage::Saved => false,
             Stage::Stopping { .. } => self.seats.is_empty() && self.gateway.is_idle(),
-            Stage::Saving(_) => self.seats.is_empty(),
         }
     }
 
@@ -313,10 +321,11 @@ impl Lane {
         };
         guest.resize(grant.size);
         // Nobody tells a gateway that is reloading of a shared volume's newcomers.
-        if is_in_doubt || standing.is_in_doubt || is_resumed && !grant.exclusive {
-            if guest.has_hung_up() {
-                return self.release(now, client, guest.has_left());
-            }
+        let is_in_doubt = is_in_doubt || standing.is_in_doubt || is_resumed && !grant.exclusive;
+        if (is_in_doubt || is_resumed) && guest.has_hung_up() {
+            return self.release(now, client, guest.has_left());
+        }
+        if is_in_doubt {
             guest.handle_arrival(self.route);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
@@ -368,53 +377,6 @@ impl Lane {
             self.close(now, client);
         }
         self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
-    }
-
-    /// Takes no requests until [`Lane::resume`]. Every guest stays connected. What has been taken is
-    /// little, and does not wait for its volume's limits.
-    pub fn pause(&mut self, drained: oneshot::Sender<()>) {
-        self.gateway.set_hurried(true);
-        self.stage = Stage::Paused(Some(drained));
-    }
-
-    pub fn resume(&mut self) {
-        self.gateway.set_hurried(false);
-        self.stage = Stage::Serving;
-        self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
-    }
-
-    fn report_drained(&mut self) {
-        if let Stage::Paused(waiting @ Some(_)) = &mut self.stage
-            && self.seats.values().all(|seat| seat.guest.is_drained())
-        {
-            waiting.take().into_iter().for_each(|drained| _ = drained.send(()));
-        }
-    }
-
-    /// Begins a [reload](super::reload). `saved` is dropped after the last guest.
-    pub fn save_guests(&mut self, saved: mpsc::UnboundedSender<Kept>) {
-        self.stage = Stage::Saving(saved);
-        self.clients(|_| true).into_iter().for_each(|client| self.wake(client));
-    }
-
-    /// The guest is drained, and will send this lane no more.
-    fn finish(&mut self, now: Time, client: ClientId) {
-        let (Stage::Saving(saved), Some(seat)) = (&self.stage, self.seats.get_mut(&client)) else {
-            return self.close(now, client);
-        };
-        // It may be shared only until the next program is back, and have a newcomer meanwhile.
-        let is_shared = self.gateway.grant_of(client).is_some_and(|grant| !grant.exclusive);
-        let is_in_doubt = is_shared || seat.guest.is_in_doubt();
-        let standing =
-            Standing { is_in_doubt, rank: self.gateway.rank_of(client), ..seat.standing };
-        match seat.guest.save(seat.volume.clone()) {
-            Ok(guest) => guest
-                .filter(|_| !seat.guest.has_hung_up())
-                .into_iter()
-                .for_each(|guest| _ = saved.send(Kept { standing, guest })),
-            Err(error) => tracing::warn!(volume = seat.volume, "a guest must reconnect: {error:#}"),
-        }
-        self.forget(client);
     }
 
     fn take_readiness(&mut self, now: Time) {
@@ -470,8 +432,7 @@ impl Lane {
             is_behind,
             verdict: Verdict::Admit,
         };
-        let stopping = matches!(self.stage, Stage::Stopping { .. } | Stage::Saving(_));
-        seat.pulled = if stopping {
+        seat.pulled = if matches!(self.stage, Stage::Stopping { .. }) {
             Pulled::Last
         } else if matches!(self.stage, Stage::Paused(_)) || is_new {
             Pulled::All
@@ -514,7 +475,7 @@ impl Lane {
         let before = self.accounts.count(&mut seat.holding, held);
         match seat.pulled {
             Pulled::Blocked if held < before => self.wake(client),
-            Pulled::Last if seat.guest.is_drained() => self.finish(now, client),
+            Pulled::Last if seat.guest.is_drained() => self.close(now, client),
             _ => {}
         }
         Ok(())

@@ -22,11 +22,14 @@ pub struct Witnesses {
 
 impl Lane {
     pub(super) fn find_writer(&mut self, now: Time, client: ClientId) {
-        let Some(seat) = self.seats.get(&client) else { return };
-        if seat.guest.has_only_guests_requests() {
+        let seat = self.seats.get(&client);
+        // An NVMe host that is held back knocks through its reservation.
+        let reserved = self.reservations.get(&client).map(|it| &it.volume);
+        let Some(export) = seat.map(|it| &it.volume).or(reserved) else { return };
+        if seat.is_some_and(|it| it.guest.has_only_guests_requests()) {
             return self.name_writer(now, client, Writer::Guest);
         }
-        let volume = split_token(&seat.volume).0.to_owned();
+        let volume = split_token(export).0.to_owned();
         let asked = self.witnesses.clone().map(|Witnesses { directory, lane }| {
             thread::Builder::new().spawn(move || {
                 let writer = handover::ask(&directory, &volume);

@@ -35,7 +35,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::lanes::{Claim, Lanes, OpenError};
+use super::lanes::{Claim, Lanes, OpenError, Unseated};
 use super::lobby::spawn_logged;
 use super::origin;
 use super::reload::{Kept, Standing};
@@ -120,7 +120,7 @@ impl Target {
         let place = link.check(ticket, self.enter(&connect, &socket, None, lanes).await).await?;
         link.answer(ticket, Ok(reply));
         let tether = self.tethers.tie(socket.clone(), None);
-        place.start(link, connect, socket, tether, None);
+        Claim::seat_all(Vec::from_iter(place.start(link, connect, socket, tether, None)));
         Ok(())
     }
 
@@ -149,12 +149,12 @@ impl Target {
         _ = timeout_at(began + HANG_UP_WAIT, self.tethers.finish()).await;
     }
 
-    /// Takes over a queue that the last program had admitted.
+    /// Takes over a queue that the last program had admitted. An I/O queue is yet to be seated.
     pub async fn restore(
         &self,
         Kept { standing, guest }: Kept,
         lanes: &Lanes,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<Unseated>> {
         let (Saved { connect, queue, controller, is_authenticated }, socket, input, pipe) =
             Saved::unpack(guest)?;
         let mut link = Link::restore(socket, queue, input)?;
@@ -163,8 +163,7 @@ impl Target {
         let tether = self.tethers.tie(socket.clone(), pipe);
         ensure!(is_authenticated || self.secrets.is_none(), "its host must now be authenticated");
         let place = self.enter(&connect, &socket, Some(standing), lanes).await?;
-        place.start(link, connect, socket, tether, controller);
-        Ok(())
+        Ok(place.start(link, connect, socket, tether, controller))
     }
 
     /// The caller starts the queue without yielding, so that its lane has it before any queue that
@@ -264,7 +263,7 @@ impl Place {
         socket: Arc<Socket>,
         tether: Tether,
         saved: Option<Controller>,
-    ) {
+    ) -> Option<Unseated> {
         match self {
             Self::Admin(claim, namespace, registration) => {
                 let size = namespace.size;
@@ -278,8 +277,11 @@ impl Place {
                     "an NVMe controller",
                     admin::serve(link, tether, controller, claim, registration),
                 );
+                None
             }
-            Self::Io(claim, ties) => claim.seat(link.into_io(connect, socket, tether, ties)),
+            Self::Io(claim, ties) => {
+                Some((claim, Box::new(link.into_io(connect, socket, tether, ties))))
+            }
         }
     }
 }

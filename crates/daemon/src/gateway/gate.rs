@@ -1,0 +1,91 @@
+//! Lets a reload wait for the connections that are being admitted, and keeps further ones in the
+//! listening sockets, where the next program finds them.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use slab::Slab;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+
+/// How long after it was accepted a reload may wait for a client that would not try again. Opening
+/// a volume can take five seconds, while a silent gateway's lease runs out.
+pub const LONG: Duration = Duration::from_secs(10);
+/// The same for one that would, and the longest that anyone is waited for while others are kept out.
+pub const SHORT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Gate {
+    is_shut: watch::Sender<bool>,
+    /// When each that has a pass was accepted, and how long it is waited for.
+    passes: watch::Sender<Slab<(Instant, Duration)>>,
+}
+
+/// A connection is being admitted until this is dropped.
+pub struct Pass(watch::Sender<Slab<(Instant, Duration)>>, usize);
+
+/// Nobody is accepted until this is dropped.
+pub struct Shut(watch::Sender<bool>);
+
+impl Gate {
+    /// Runs `accept` only while the gate is open.
+    pub async fn admit<T>(&self, patience: Duration, accept: impl Future<Output = T>) -> (T, Pass) {
+        let (mut is_shut, mut accept) = (self.is_shut.subscribe(), pin!(accept));
+        loop {
+            let is_open = !*is_shut.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = is_shut.changed() => {}
+                accepted = &mut accept, if is_open => return (accepted, self.issue(patience)),
+            }
+        }
+    }
+
+    fn issue(&self, patience: Duration) -> Pass {
+        let mut key = 0;
+        self.passes.send_modify(|all| key = all.insert((Instant::now(), patience)));
+        Pass(self.passes.clone(), key)
+    }
+
+    /// Waits for those that have been accepted so far, but for no longer than `limit`.
+    pub async fn await_admissions(&self, limit: Duration) {
+        let (began, mut passes) = (Instant::now(), self.passes.subscribe());
+        let deadline = |all: &Slab<(Instant, Duration)>| {
+            let earlier = all.iter().filter(|(_, (accepted, _))| *accepted <= began);
+            earlier.map(|(_, &(accepted, patience))| (accepted + patience).min(began + limit)).max()
+        };
+        loop {
+            let Some(deadline) = deadline(&passes.borrow_and_update()) else { return };
+            if timeout_at(deadline, passes.changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Accepts no more, and waits for the last few.
+    pub async fn shut(&self) -> Shut {
+        self.is_shut.send_replace(true);
+        let shut = Shut(self.is_shut.clone());
+        self.await_admissions(SHORT).await;
+        shut
+    }
+}
+
+impl Pass {
+    /// Runs the `admission` that this is for.
+    pub async fn covering<T>(self, admission: impl Future<Output = T>) -> T {
+        admission.await
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.0.send_modify(|all| _ = all.remove(self.1));
+    }
+}
+
+impl Drop for Shut {
+    fn drop(&mut self) {
+        self.0.send_replace(false);
+    }
+}
