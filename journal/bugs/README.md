@@ -63,6 +63,18 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [confirm-1](confirm-1-a-target-waited-for-a-dead-source.md): a rightful domain waited for ever for its dead source
 - [mirror-1](mirror-1-a-source-that-had-reconnected.md): a mirror won against a source that had reconnected
 - [forced-1](forced-1-a-reader-kept-the-volume.md): a reader kept a volume from the holder that had been forced in
+- [fronts-1](fronts-1-a-launchers-end-lifted-a-bar.md): a launcher's end lifted the bar on its VM
+- [attach-13](attach-13-a-containers-boot-id.md): a container's new boot id lifted a bar
+- [fronts-2](fronts-2-another-clusters-volume.md): a vhost guest was given another cluster's volume
+- [k-6](k-6-a-reader-became-a-writer.md): a reader of an attached volume could write after the detach
+- [attach-21](attach-21-two-domains-wrote-one-volume.md): two domains wrote one private volume
+- [attach-18](attach-18-a-neighbour-was-cut-off.md): a domain's end paused its neighbour on a shared volume
+- [attach-2](attach-2-a-memory-snapshot-was-restored.md): a memory snapshot was restored onto a newer disk
+- [attach-23](attach-23-an-image-in-a-pipe.md): an older image was restored through a pipe
+- [attach-4](attach-4-a-start-that-timed-out.md): a start that timed out kept the volume, and let an outdated image in
+- [attach-14](attach-14-a-late-save.md): a save that was reported late vouched for a changed volume
+- [leads-27](leads-27-a-refused-restores-note.md): a restore that libvirt refused made the hook refuse the next start
+- [clients1-2](clients1-2-two-restores-at-once.md): two restores at once let an outdated image in
 - [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
 - [attach-3, steps-3](attach-3-a-dead-lane-was-the-successor.md): a migrated guest never wrote again if its volume had changed lanes
 - [attach-8](attach-8-a-dead-lane-was-asked.md): a target waited for a source that had closed

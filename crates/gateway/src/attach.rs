@@ -297,6 +297,7 @@ impl Gateway {
             self.lane.volumes.clients.insert(client, Client::new(slot, entry));
             self.lane.events.push_back(Event::Opened { client, result: Ok(opened) });
         }
+        self.note_readers(slot);
         self.commands.guard_writes(&mut self.lane, slot);
     }
 

@@ -142,6 +142,7 @@ impl Gateway {
         let is_watched = volume.grant().is_some_and(|it| it.watches_reads);
         volume.doors.reads = is_watched.then(|| volume.doors.reads.take().unwrap_or_default());
         for client in self.lane.volumes[slot].clients.clone() {
+            self.lead_to_plain_door(slot, client, old);
             let Some(may_write) = self.door_of(client).map(|door| door.may_write) else {
                 self.close(now, client);
                 self.lane.events.push_back(Event::Dropped { client });
@@ -149,6 +150,7 @@ impl Gateway {
             };
             self.lane.volumes.clients.entry(client).and_modify(|it| it.entry.may_write = may_write);
         }
+        self.note_readers(slot);
         if old.iter().any(|door| self.lane.volumes[slot].door(door.id).is_none()) {
             let writes = self.commands.writes_of(slot);
             let orphans = writes.filter(|job| !self.lane.volumes.clients.contains_key(&job.client));

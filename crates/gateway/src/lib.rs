@@ -185,8 +185,8 @@ impl Gateway {
     /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open. Returns false if
     /// it is refused, in which case it has been charged to the volume's limits without waiting for them.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) -> bool {
-        if self.is_self_copy(client, &command) {
-            tracing::warn!("refused a write: a migration would copy a volume onto itself");
+        if let Some(why) = self.objection_to(client, &command) {
+            tracing::warn!("refused a write: {why}");
             let result = Err(CommandError::Denied);
             self.lane.events.push_back(Event::Completed { client, tag, result });
             return false;

@@ -7,15 +7,19 @@
 //!
 //! A newer connection is no successor if an older one has since begun to copy the disk of its running
 //! guest. It is then that copy's other end, and may not begin to write.
+//!
+//! A connection that has had the bare name beside an attachment's writer never writes, since what it has
+//! read may be out of date. That lasts beyond the attachment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ballast_map::Time;
-use ballast_wire::control::split_token;
+use ballast_wire::control::{Grant, split_token};
 
 use crate::Gateway;
 use crate::guest::{ClientId, Command, Event};
+use crate::slot::VolumeSlot;
 
 /// How many ranges are remembered for a volume, at about 40 bytes each. Beyond that they are joined.
 const MAX_RANGES: usize = 4096;
@@ -39,6 +43,9 @@ pub struct Rank {
     number: u64,
     /// A newer one has written. The next program does not learn where.
     is_overtaken: bool,
+    /// It may only read. This is set only on the way through a reload.
+    #[serde(default)]
+    is_reader: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +53,8 @@ pub struct Precedence {
     ranks: BTreeMap<ClientId, (Rank, Yields)>,
     /// Of those that have one.
     tokens: BTreeMap<ClientId, String>,
+    /// Those that have stood beside an attachment's writer.
+    readers: BTreeSet<ClientId>,
     last_number: u64,
     /// The numbers of the oldest that yield in each way, so that other writes cost two comparisons.
     oldest_on_overlap: Option<u64>,
@@ -64,13 +73,15 @@ impl Precedence {
 
     pub fn remove(&mut self, client: ClientId) {
         self.tokens.remove(&client);
+        self.readers.remove(&client);
         if self.ranks.remove(&client).is_some() {
             self.review();
         }
     }
 
     fn add(&mut self, client: ClientId, yields: Yields, kept: Option<Rank>) {
-        let rank = kept.unwrap_or(Rank { number: self.last_number + 1, is_overtaken: false });
+        let rank = kept.unwrap_or(Rank { number: self.last_number + 1, ..Rank::default() });
+        self.readers.extend(rank.is_reader.then_some(client));
         self.last_number = self.last_number.max(rank.number);
         self.ranks.insert(client, (rank, yields));
         self.review();
@@ -91,7 +102,7 @@ impl Precedence {
         if self.oldest_on_overlap.is_none() && self.oldest_to_any_writer.is_none() {
             return Vec::new();
         }
-        let Some(&(Rank { number, is_overtaken }, yields)) = self.ranks.get(&client) else {
+        let Some(&(Rank { number, is_overtaken, .. }, yields)) = self.ranks.get(&client) else {
             return Vec::new();
         };
         if yields == Yields::OnOverlap && (is_overtaken || self.written.newest(&range) > number) {
@@ -191,13 +202,39 @@ impl Gateway {
     /// What [`Gateway::rank`] is to be given after a reload.
     pub fn rank_of(&self, client: ClientId) -> Option<Rank> {
         let slot = self.lane.volumes.clients.get(&client)?.volume;
-        let Precedence { ranks, written, .. } = &self.lane.volumes[slot].precedence;
-        let &(Rank { number, is_overtaken }, _) = ranks.get(&client)?;
-        Some(Rank { number, is_overtaken: is_overtaken || written.newest(&(0..u64::MAX)) > number })
+        let Precedence { ranks, written, readers, .. } = &self.lane.volumes[slot].precedence;
+        let &(Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
+        let is_overtaken = is_overtaken || written.newest(&(0..u64::MAX)) > number;
+        Some(Rank { number, is_overtaken, is_reader: readers.contains(&client) })
+    }
+
+    /// To be called whenever the volume has new clients or a new grant.
+    pub(crate) fn note_readers(&mut self, slot: VolumeSlot) {
+        let (volume, clients) = (&mut self.lane.volumes.all[slot.0], &self.lane.volumes.clients);
+        let Some(Grant { doors, exclusive: true, .. }) = volume.grant() else { return };
+        let has_writer = doors.iter().any(|it| it.token.is_some() && it.may_write);
+        let plain = doors.iter().find(|it| has_writer && it.token.is_none());
+        let Some(plain) = plain.map(|it| it.id) else { return };
+        let beside = volume.clients.iter().filter(|it| clients[*it].entry.door == plain);
+        volume.precedence.readers.extend(beside);
+        let parked = volume.doors.parked.iter().filter(|it| it.door == plain);
+        parked.for_each(|it| self.commands.deny(it.job));
+    }
+
+    /// Why this client may not give this command, if it may not.
+    pub(crate) fn objection_to(&self, client: ClientId, command: &Command) -> Option<&'static str> {
+        if !command.is_write() {
+            return None;
+        }
+        let volume = &self.lane.volumes[self.lane.volumes.clients.get(&client)?.volume];
+        if volume.precedence.readers.contains(&client) {
+            return Some("the volume is attached, or has been while this client had its bare name");
+        }
+        self.is_self_copy(client, command).then_some("a migration would copy a volume onto itself")
     }
 
     /// Whether this command would begin to copy a volume onto itself, through its bare name.
-    pub(crate) fn is_self_copy(&self, client: ClientId, command: &Command) -> bool {
+    fn is_self_copy(&self, client: ClientId, command: &Command) -> bool {
         let clients = &self.lane.volumes.clients;
         let Some(own) =
             clients.get(&client).filter(|it| !it.entry.has_written && command.is_write())

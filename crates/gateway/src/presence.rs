@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use ballast_map::{Incarnation, Time};
-use ballast_wire::control::{FromGateway, split_token};
+use ballast_wire::control::{Door, FromGateway, Grant, split_token};
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 
 use crate::Gateway;
@@ -156,6 +156,23 @@ impl Gateway {
         let ticket = Ticket(self.lane.next_number());
         self.catalogue.ask(now, ticket, Topic::ClientsEnded { name, ended });
         ticket
+    }
+
+    /// The bare name leads a domain's neighbours on a shared volume through its door. When that goes,
+    /// they have the same rights at the plain one. A gateway whose domain was shut out has no such door.
+    pub(crate) fn lead_to_plain_door(&mut self, slot: VolumeSlot, client: ClientId, old: &[Door]) {
+        let (volume, clients) = (&self.lane.volumes.all[slot.0], &mut self.lane.volumes.clients);
+        if let Some(Grant { doors, exclusive: false, .. }) = volume.grant()
+            && let Some(plain) = doors.iter().find(|it| it.token.is_none()).map(|it| it.id)
+            && let Some(entry) = clients.get_mut(&client).map(|it| &mut it.entry)
+            && volume.presence.origins.contains_key(&client)
+            && old.iter().any(|it| it.id == entry.door && !it.is_target)
+            && doors.iter().all(|it| it.id != entry.door)
+        {
+            let parked = self.lane.volumes.all[slot.0].doors.parked.iter_mut();
+            entry.door = plain;
+            parked.filter(|it| it.client == client).for_each(|it| it.door = plain);
+        }
     }
 
     pub(crate) fn report_clients(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {

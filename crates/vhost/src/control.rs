@@ -89,6 +89,9 @@ pub(crate) enum Reply {
     Later,
 }
 
+/// Stands where release 0.2 told a keeper its volume's revision. No takeover comes after it.
+const NO_REVISION: u64 = u64::MAX;
+
 fn number(value: u64) -> Reply {
     Reply::Body(value.to_ne_bytes().to_vec())
 }
@@ -110,8 +113,9 @@ impl Device {
     }
 
     /// Has the keeper, if there is one, remember which volume the front end is about to be served.
-    pub fn bind_to(&self, volume: u64) -> io::Result<()> {
-        self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, &volume.to_ne_bytes()))
+    pub fn bind_to(&self, cluster: u64, volume: u64) -> io::Result<()> {
+        let body = [volume, NO_REVISION, cluster].map(u64::to_ne_bytes);
+        self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, body.as_flattened()))
     }
 
     /// The revision of its volume at which release 0.2 first served the front end, if that was the last to.
@@ -122,6 +126,11 @@ impl Device {
     /// The volume to which an earlier device has bound the front end, which must get no other.
     pub fn bound_to(&self) -> Option<u64> {
         self.served
+    }
+
+    /// That volume's cluster. Releases before 0.4 did not name it.
+    pub fn bound_in(&self) -> Option<u64> {
+        self.served_in
     }
 
     /// The front end's own socket, if a keeper stands between.
@@ -242,7 +251,8 @@ impl Device {
             kind::KEEP if self.holder.kept.is_none() && self.queues.is_empty() => {
                 self.holder = Arc::new(Holder::keeping(file()?));
                 self.served = body.try_get_u64_ne().ok();
-                self.served_at = body.try_get_u64_ne().ok();
+                self.served_at = body.try_get_u64_ne().ok().filter(|it| *it != NO_REVISION);
+                self.served_in = body.try_get_u64_ne().ok();
             }
             kind::SET_OWNER => self.begin_session()?,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,

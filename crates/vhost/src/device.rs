@@ -37,6 +37,8 @@ pub struct Device {
     pub(crate) served: Option<u64>,
     /// See [`Device::bound_at`].
     pub(crate) served_at: Option<u64>,
+    /// See [`Device::bound_in`].
+    pub(crate) served_in: Option<u64>,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
     pub(crate) back_channel: Option<OwnedFd>,
@@ -117,6 +119,7 @@ impl Device {
             holder: Arc::default(),
             served: None,
             served_at: None,
+            served_in: None,
             inbox: Inbox::default(),
             back_channel: None,
             features: None,

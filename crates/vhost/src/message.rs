@@ -80,7 +80,7 @@ pub mod kind {
     pub const KEEP: u32 = 0xba11_0001;
     /// Our own, which tells a keeper to drop its front end and not to come back.
     pub const REFUSE: u32 = 0xba11_0002;
-    /// Our own, which gives a keeper the number of the volume that its front end is about to be served.
+    /// Our own, which gives a keeper the volume and cluster that its front end is about to be served.
     pub const SERVE: u32 = 0xba11_0003;
 
     /// The one message that goes the other way, on a socket of its own.

@@ -940,10 +940,11 @@ pub enum AttachError {
     /// A domain's UUID is empty, too long or not printable.
     #[error("no attachment can have such a holder")]
     BadHolder,
-    /// A domain has been saved again since its image was written.
+    /// Nothing shows that the image is of its domain's last save.
     #[error(
-        "this image is older than the domain's last save, and no longer fits the volume; restore the \
-         latest image, or if this is it and its file's time is wrong, run `ballast volume confirm`"
+        "this image may be older than the domain's last save, or another VM's, since its file's time \
+         is not known to be that save's; restore the latest image from its own file, or if this is \
+         it, run `ballast volume confirm`"
     )]
     OldImage,
     /// Both sides of a migration can write a shared volume, so nothing else would stop a copy.

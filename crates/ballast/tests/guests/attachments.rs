@@ -63,6 +63,8 @@ fn a_holder_keeps_one_export_on_one_gateway_until_it_is_detached() {
         cluster.run("volume detach disk --holder vm").unwrap();
     }
     guest.assert_closed();
+    assert_eq!(stranger.write(0, b"not!"), EPERM);
+    let mut stranger = open(cluster, 0, "disk");
     assert_eq!(stranger.write(0, b"free"), 0);
     refused(&mut cluster.command("volume attach disk --holder vm"), "is open on gateway-0");
     assert_ne!(attach(cluster, "vm --force"), export);

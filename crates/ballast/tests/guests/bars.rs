@@ -128,38 +128,77 @@ fn idle_process(cluster: &Cluster) -> Child {
     process
 }
 
+/// It may have been a launcher or a proxy, whose VM lives on.
 #[test]
-fn a_bar_is_lifted_when_the_process_that_was_lost_on_a_unix_socket_has_ended() {
+fn the_end_of_the_process_that_was_lost_on_a_unix_socket_lifts_no_bar() {
     let cluster = with_volume();
     let mut process = idle_process(&cluster);
     restart(&cluster, Cluster::kill);
     roll_back(&cluster);
     assert_barred(&cluster, 0);
     process.kill().unwrap();
-    open(&cluster).assert_holds(0, &[0; 4]);
     process.wait().unwrap();
+    assert_barred(&cluster, 0);
+    cluster.run("volume forget-guests disk").unwrap();
+    open(&cluster).assert_holds(0, &[0; 4]);
+}
+
+/// From its next start on, the gateway finds this file in place of the machine's boot id.
+fn cover_boot_id(cluster: &Cluster, file: &str) {
+    let program = cluster.scratch("rebooted");
+    let script = format!(
+        "#!/bin/sh\nexec unshare -m sh -c 'mount --bind {file} /proc/sys/kernel/random/boot_id && \
+         exec \"$0\" \"$@\"' {} \"$@\"\n",
+        cluster.program().display()
+    );
+    std::fs::write(&program, script).unwrap();
+    sh(cluster, &format!("chmod +x {}", program.display()));
+    cluster.set_program("gateway-0", &program).unwrap();
 }
 
 #[test]
 fn a_new_boot_of_the_machine_lifts_a_bar_unless_a_client_was_on_another_machine() {
     let cluster = with_volume();
-    let (program, boot) = (cluster.scratch("rebooted"), cluster.scratch("boot_id"));
-    let script = format!(
-        "#!/bin/sh\nexec unshare -m sh -c 'mount --bind {} /proc/sys/kernel/random/boot_id && \
-         exec \"$0\" \"$@\"' {} \"$@\"\n",
-        boot.display(),
-        cluster.program().display()
-    );
-    std::fs::write(&program, script).unwrap();
-    sh(&cluster, &format!("chmod +x {}", program.display()));
-    cluster.set_program("gateway-0", &program).unwrap();
-    for (number, connect) in [Raw::open, Raw::open_from_afar].into_iter().enumerate() {
+    // The kernel gives each reader of this file a new id.
+    cover_boot_id(&cluster, "/proc/sys/kernel/random/uuid");
+    for connect in [Raw::open, Raw::open_from_afar] {
         let _guest = connect(&cluster.uri(0, "disk")).unwrap();
-        std::fs::write(&boot, number.to_string()).unwrap();
         restart(&cluster, Cluster::kill);
         roll_back(&cluster);
     }
     assert_barred(&cluster, 0);
+}
+
+#[test]
+fn a_containers_own_boot_id_lifts_no_bar() {
+    let cluster = with_volume();
+    let (_guest, boot) = (open(&cluster), cluster.scratch("boot_id"));
+    cover_boot_id(&cluster, boot.to_str().unwrap());
+    for id in ["first", "second"] {
+        std::fs::write(&boot, id).unwrap();
+        restart(&cluster, Cluster::kill);
+        roll_back(&cluster);
+        assert_barred(&cluster, 0);
+    }
+}
+
+#[test]
+fn a_client_of_the_bare_name_that_has_stood_beside_an_attachments_writer_never_writes() {
+    let cluster = with_volume();
+    let export = cluster.run("volume attach disk --holder one").unwrap();
+    let early = open(&cluster);
+    let mut holder = Raw::open(&cluster.uri(0, export.trim())).unwrap();
+    let mut readers = [early, open(&cluster)];
+    assert_eq!(holder.write(0, b"new"), 0);
+    cluster.run("volume detach disk --holder one").unwrap();
+    for _ in 0..2 {
+        for reader in &mut readers {
+            assert_ne!(reader.write(0, b"old"), 0);
+            reader.assert_holds(0, b"new");
+        }
+        reload(&cluster);
+    }
+    assert_eq!(open(&cluster).write(0, b"next"), 0);
 }
 
 #[test]
@@ -209,7 +248,7 @@ fn a_lost_guest_does_not_get_an_increment_that_was_imported_under_it() {
 }
 
 #[test]
-fn a_vhost_guest_is_kept_from_a_rollback_and_named_until_its_vm_has_ended() {
+fn a_vhost_guest_is_kept_from_a_rollback_and_named_until_it_is_forgotten() {
     let (cluster, mut machine) = boot();
     cluster.run("snapshot create disk@old").unwrap();
     restart(&cluster, Cluster::kill);
@@ -224,5 +263,7 @@ fn a_vhost_guest_is_kept_from_a_rollback_and_named_until_its_vm_has_ended() {
         eventually(words, || shown().contains(words).then_some(()));
     }
     drop(machine);
+    assert_barred(&cluster, 0);
+    cluster.run("volume forget-guests disk").unwrap();
     open(&cluster).assert_holds(0, &[0; 4]);
 }

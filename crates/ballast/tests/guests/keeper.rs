@@ -15,6 +15,7 @@ use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
 use crate::needs;
 use crate::qemu::vhost_device;
 use crate::raw::Raw;
+use crate::reload::configure;
 use crate::restart::{READ, await_log, boot, restart_while_paused};
 use crate::vhost::export;
 use crate::{LIMIT, MIB, PROGRAM, eventually, options, path_of, sh};
@@ -225,6 +226,22 @@ fn a_guest_never_gets_another_volume_that_has_taken_the_name_of_its_own() {
     await_log(&cluster, "another has its name");
     thread::sleep(Duration::from_secs(3));
     eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok()).assert_holds(0, b"new");
+}
+
+#[test]
+fn a_guest_never_gets_another_clusters_volume_of_the_same_name_and_number() {
+    let (cluster, mut machine) = boot();
+    cluster.everyone().iter().for_each(|name| cluster.kill(name).unwrap());
+    machine.run(&format!("{WRITE} & {AWAIT_REQUEST}"));
+    let other = options().start().unwrap();
+    let uri = other.create_volume("disk", 64 * MIB).unwrap();
+    assert_eq!(Raw::open(&uri).unwrap().write(0, b"new"), 0);
+    other.terminate("gateway-0").unwrap();
+    configure(&other, &format!("vhost = {:?}", path_of(&cluster, "gateway-0", "vhost")));
+    other.restart("gateway-0").unwrap();
+    await_log(&other, "is in another cluster");
+    thread::sleep(Duration::from_secs(3));
+    eventually("the volume", || Raw::open(&uri).ok()).assert_holds(0, b"new");
 }
 
 #[test]

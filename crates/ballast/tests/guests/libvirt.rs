@@ -1,15 +1,21 @@
 //! The hook attaches and detaches the disks of domains that start, stop and are saved.
 
+use std::io::Write;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, thread};
 
+use ballast_daemon::gateway::domains::Use;
+use ballast_daemon::gateway::exports::{self, Order};
 use ballast_verify::cluster::{Cluster, Options, output_of};
+use ballast_wire::control::DomainStep;
 use serde_json::Value;
 
 use crate::hypervisor::*;
 use crate::machine::AWAIT_REQUEST;
 use crate::raw::Raw;
-use crate::{LIMIT, MIB, command, eventually, options, refused, sh};
+use crate::{LIMIT, MIB, command, eventually, options, path_of, refused, sh};
 
 const CHANGED: &str = "since this domain was saved";
 
@@ -321,7 +327,7 @@ fn a_domain_that_is_started_before_its_cluster_waits_for_it() {
         cluster.restart("gateway-0").unwrap();
         // systemd starts libvirt once the gateway listens.
         let control = host.dir.join("vhost/control");
-        eventually("the gateway", || std::os::unix::net::UnixStream::connect(&control).ok());
+        eventually("the gateway", || UnixStream::connect(&control).ok());
         let mut create = create.spawn().unwrap();
         // Longer than any order to the gateway may take.
         thread::sleep(Duration::from_secs(17));
@@ -331,4 +337,116 @@ fn a_domain_that_is_started_before_its_cluster_waits_for_it() {
         assert_only_on(&cluster, "gateway-0");
         host.run("destroy vm1");
     }
+}
+
+const NOT_THE_LAST: &str = "older than the domain's last save";
+
+#[test]
+fn neither_a_memory_snapshot_nor_an_image_in_a_pipe_passes_for_the_last_save() {
+    let (cluster, host) = one_hypervisor();
+    let [older, latest, pipe] =
+        ["older", "latest", "pipe"].map(|it| cluster.scratch(it).display().to_string());
+    output_of(&mut host.create(&cluster, example("protocol='nbd'"))).unwrap();
+    host.run("resume vm1");
+    let spec = format!("--memspec file={older} --diskspec vda,snapshot=no");
+    host.run(&format!("snapshot-create-as vm1 one --no-metadata {spec}"));
+    host.run(&format!("save vm1 {latest}"));
+    refused(&mut host.virsh(&format!("restore {older}")), NOT_THE_LAST);
+    sh(&cluster, &format!("mkfifo {pipe}"));
+    let mut feeder = command(&cluster, &format!("cat {older} >{pipe}")).spawn().unwrap();
+    refused(&mut host.virsh(&format!("restore {pipe}")), NOT_THE_LAST);
+    feeder.wait().unwrap();
+    host.run(&format!("restore {latest}"));
+}
+
+#[test]
+fn a_restore_that_libvirt_refuses_does_not_hinder_the_next_start() {
+    let (cluster, host) = one_hypervisor();
+    let (disk, image) = (example("protocol='nbd'"), cluster.scratch("image").display().to_string());
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+    host.run(&format!("save vm1 {image}"));
+    host.run(&format!("restore {image}"));
+    refused(&mut host.virsh(&format!("restore {image}")), "already active");
+    host.run("destroy vm1");
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+}
+
+/// Returns the command line for each of the hook's operations. The domain's XML is in the file `xml`,
+/// and that of a second domain with the same volume in `other`.
+fn without_libvirt() -> (Cluster, impl Fn(&str) -> String) {
+    let cluster = crate::start();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let hook = hook_without_libvirt(&cluster, "gateway-0", example("protocol='nbd'"));
+    sh(&cluster, &format!("sed s/{UUID}/other/ xml >other"));
+    (cluster, hook)
+}
+
+#[test]
+fn the_order_of_a_hook_that_has_given_up_attaches_nothing() {
+    let (cluster, _) = without_libvirt();
+    let directory = PathBuf::from(path_of(&cluster, "gateway-0", "vhost"));
+    let wanted = Use { volume: "vm1".into(), uuid: UUID.into() };
+    let order = serde_json::to_string(&Order::Begin(wanted, DomainStep::Start)).unwrap();
+    cluster.pause("gateway-0").unwrap();
+    writeln!(UnixStream::connect(directory.join("control")).unwrap(), "{order}").unwrap();
+    cluster.resume("gateway-0").unwrap();
+    // Orders are taken in turn.
+    exports::order(&directory, &Order::List).unwrap();
+    assert_eq!(attachments(&cluster), [""; 0]);
+}
+
+#[test]
+fn an_attachment_that_an_earlier_run_has_left_vouches_for_no_image() {
+    let (cluster, hook) = without_libvirt();
+    sh(&cluster, &format!("{} <xml && {} <xml", hook("prepare"), hook("restore")));
+    refused(&mut command(&cluster, &format!("{} <xml", hook("prepare"))), CHANGED);
+}
+
+#[test]
+fn each_of_two_restores_at_once_is_checked() {
+    let (cluster, hook) = without_libvirt();
+    sh(&cluster, &format!("{0} <xml && {0} <xml", hook("restore")));
+    for _ in 0..2 {
+        refused(&mut command(&cluster, &format!("{} <xml", hook("prepare"))), CHANGED);
+        sh(&cluster, &format!("{} <xml", hook("release")));
+    }
+    sh(&cluster, &format!("{} <xml", hook("prepare")));
+}
+
+#[test]
+fn a_write_that_comes_before_a_late_report_of_a_save_outdates_its_image() {
+    let (cluster, host) = one_hypervisor();
+    let image = cluster.scratch("image").display().to_string();
+    output_of(&mut host.create(&cluster, example("vhostuser"))).unwrap();
+    cluster.terminate("gateway-0").unwrap();
+    host.run(&format!("save vm1 {image}"));
+    cluster.restart("gateway-0").unwrap();
+    let mut tool = eventually("the volume", || Raw::open(&cluster.uri(0, "vm1")).ok());
+    assert_eq!(tool.write(0, b"tool"), 0);
+    drop(tool);
+    eventually("the attachment to end", || attachments(&cluster).is_empty().then_some(()));
+    refused(&mut host.virsh(&format!("restore {image}")), CHANGED);
+}
+
+#[test]
+fn no_domain_starts_on_a_private_volume_beside_a_client_of_its_bare_name() {
+    let (cluster, hook) = without_libvirt();
+    let mut first = Raw::open(&cluster.uri(0, "vm1")).unwrap();
+    let start = || command(&cluster, &format!("{} <xml", hook("prepare")));
+    refused(&mut start(), "is open on gateway-0");
+    assert_eq!(first.write(0, b"mine"), 0);
+    drop(first);
+    output_of(&mut start()).unwrap();
+}
+
+#[test]
+fn a_domains_end_leaves_its_neighbour_on_a_shared_volume_connected() {
+    let (cluster, hook) = without_libvirt();
+    sh(&cluster, &format!("{} <xml", hook("prepare")));
+    cluster.run("volume share vm1").unwrap();
+    let mut neighbour = Raw::open(&cluster.uri(0, "vm1")).unwrap();
+    sh(&cluster, &format!("{} <xml", hook("release")));
+    // This returns once the gateway has heeded the release.
+    sh(&cluster, &format!("{} <other", hook("prepare")));
+    assert_eq!(neighbour.write(0, b"mine"), 0);
 }

@@ -2,24 +2,30 @@
 //!
 //! A domain's end must reach the monitors, even if they or this gateway are away just then. So the hook
 //! first leaves a note, `VOLUME~UUID.ended`. The gateway repeats the step for each such note, and removes
-//! the note once it has been heard. That comes before any later step of the domain.
+//! the note once it has been heard. That comes before any later step of the domain, and any new client
+//! of the bare name.
 //!
 //! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
 //! note, `VOLUME~UUID.held`, says what the domain has been given.
 
 use std::fs;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ballast_wire::control::{AttachError, DomainStep, split_token, with_token};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use super::exports::{Order, order};
 use super::lanes::Lanes;
 use super::notes;
+use super::stream::{FarEnd, far_end};
 
 pub(super) const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const HEARD_POLL: Duration = Duration::from_millis(10);
+const HEARD_LIMIT: Duration = Duration::from_secs(8);
 const ENDED: &str = ".ended";
 const HELD: &str = ".held";
 
@@ -69,13 +75,17 @@ impl Use {
         Ok(directory.join(name + suffix))
     }
 
+    /// A hook that has given up is followed by its domain's release, whose note may have been passed on
+    /// already. So its order counts only if the hook still waits once that note has gone.
     pub(super) async fn attach(
         &self,
         directory: &Path,
         lanes: &Lanes,
         step: DomainStep,
+        hook: BorrowedFd<'_>,
     ) -> anyhow::Result<()> {
-        self.detach(directory, lanes).await?;
+        self.detach(directory, lanes, None).await?;
+        ensure!(is_waiting(hook), "the hook has given up");
         let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
         // The monitors may have heard, though no answer has come.
         if step != DomainStep::Copy && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
@@ -84,10 +94,23 @@ impl Use {
         outcome.with_context(|| format!("cannot attach {}", self.volume))
     }
 
-    /// Does nothing unless there is a note of an end.
-    pub(super) async fn detach(&self, directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
+    /// Does nothing unless there is a note of an end. That is late unless the `hook` that left it waits.
+    pub(super) async fn detach(
+        &self,
+        directory: &Path,
+        lanes: &Lanes,
+        hook: Option<BorrowedFd<'_>>,
+    ) -> anyhow::Result<()> {
         let note = self.note(directory, ENDED)?;
-        if let Some(step) = notes::read(&note).and_then(|it| serde_json::from_str(&it).ok()) {
+        let Some(text) = notes::read(&note) else { return Ok(()) };
+        if let Ok(step) = serde_json::from_str(&text) {
+            let step = match step {
+                // No attachment has kept others from writing meanwhile.
+                DomainStep::Save { was_attached: false, .. } if !hook.is_some_and(is_waiting) => {
+                    DomainStep::Release
+                }
+                step => step,
+            };
             let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
             ensure!(
                 outcome != Err(AttachError::NoQuorum),
@@ -101,10 +124,27 @@ impl Use {
     }
 }
 
+fn is_waiting(hook: BorrowedFd) -> bool {
+    far_end(hook) != FarEnd::Gone
+}
+
 /// Stops at the first failure, so that other orders have their turns.
 pub(super) async fn repeat_ends(directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
     for ended in Use::noted(directory, ENDED) {
-        ended.detach(directory, lanes).await?;
+        ended.detach(directory, lanes, None).await?;
     }
     Ok(())
+}
+
+/// Waits until the monitors have heard of every domain that has ended here with this bare name. Until
+/// then the name would lead a newcomer to that domain's attachment.
+pub(super) async fn await_ends(directory: &Path, name: &str) -> Result<(), AttachError> {
+    let ended = Use::noted(directory, ENDED).filter(|it| it.volume == name);
+    let paths = Vec::from_iter(ended.flat_map(|it| it.note(directory, ENDED)));
+    let heard = async {
+        while paths.iter().any(|it| notes::read(it).is_some()) {
+            sleep(HEARD_POLL).await;
+        }
+    };
+    timeout(HEARD_LIMIT, heard).await.map_err(|_| AttachError::NoQuorum)
 }

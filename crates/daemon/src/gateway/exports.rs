@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::desk::{Desk, Received};
 use super::domains::{self, Use};
@@ -146,12 +147,13 @@ impl Exports {
             }
         }
         reload::close_unclaimed_listeners();
+        let mut repeat_at = tokio::time::Instant::now();
         loop {
-            let Ok(order) = timeout(domains::REPEAT_EVERY, self.control.next(&lanes.gate)).await
-            else {
+            let Ok(order) = timeout_at(repeat_at, self.control.next(&lanes.gate)).await else {
                 if let Err(error) = domains::repeat_ends(&self.directory, lanes).await {
                     tracing::warn!("{error:#}");
                 }
+                repeat_at = tokio::time::Instant::now() + domains::REPEAT_EVERY;
                 continue;
             };
             if let Ok(Err(error)) = timeout(ORDER_LIMIT, self.converse(order, lanes)).await {
@@ -162,14 +164,19 @@ impl Exports {
 
     async fn converse(&mut self, order: Received, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
         let Received { line, mut socket, pass: _pass } = order;
-        let result = self.obey(serde_json::from_str(&line)?, lanes).await;
+        let result = self.obey(serde_json::from_str(&line)?, socket.as_fd(), lanes).await;
         let export = |volume: &String| Export { volume: volume.clone(), socket: self.path(volume) };
         let exports = result.map(|()| self.listening.keys().map(export).collect::<Vec<_>>());
         let answer = serde_json::to_string(&exports.map_err(|error| format!("{error:#}")))?;
         Ok(socket.write_all(format!("{answer}\n").as_bytes()).await?)
     }
 
-    async fn obey(&mut self, order: Order, lanes: &Arc<Lanes>) -> anyhow::Result<()> {
+    async fn obey(
+        &mut self,
+        order: Order,
+        sender: BorrowedFd<'_>,
+        lanes: &Arc<Lanes>,
+    ) -> anyhow::Result<()> {
         match order {
             Order::Add(volume) if !self.listening.contains_key(&volume) => {
                 let described = lanes.describe(volume.clone(), None).await;
@@ -181,8 +188,8 @@ impl Exports {
                 task.with_context(|| format!("{volume:?} is not exported"))?.abort();
                 Ok(fs::remove_file(self.path(&volume))?)
             }
-            Order::Begin(wanted, step) => wanted.attach(&self.directory, lanes, step).await,
-            Order::End(ended) => ended.detach(&self.directory, lanes).await,
+            Order::Begin(wanted, step) => wanted.attach(&self.directory, lanes, step, sender).await,
+            Order::End(ended) => ended.detach(&self.directory, lanes, Some(sender)).await,
             Order::CheckStarted => {
                 ensure!(self.began.elapsed() > STARTING_FOR || lanes.are_ready().await, STARTING);
                 Ok(())

@@ -58,6 +58,8 @@ pub struct Lanes {
     pub route: Route,
     pub historian: Historian,
     keyring: Keyring,
+    /// Where libvirt's hook leaves its notes.
+    vhost: Option<PathBuf>,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
@@ -119,6 +121,7 @@ impl Lanes {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
             keyring: keyring.clone(),
+            vhost: config.vhost.clone(),
             route,
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
@@ -208,6 +211,9 @@ impl Lanes {
         opener: Opener,
         origin: Option<Origin>,
     ) -> Result<Claim, OpenError> {
+        if let (Opener::Newcomer, Some(directory)) = (opener, &self.vhost) {
+            super::domains::await_ends(directory, &volume).await?;
+        }
         match self.claim(volume.clone(), opener, origin).await {
             Err(OpenError::Attach(AttachError::Barred(lost)))
                 if lost.iter().all(origin::has_ended) =>

@@ -5,20 +5,19 @@
 use std::fs;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use ballast_wire::origin::{Identity, Origin};
-use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use socket2::SockRef;
 
 use super::probe::Route;
 
 /// Differs after each start of this machine.
-pub static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| hash(&id))
-});
+pub static BOOT: LazyLock<Option<u64>> =
+    LazyLock::new(|| boot_in("/proc/sys/kernel/random/boot_id".as_ref()));
 static PID_NAMESPACE: LazyLock<Option<u64>> =
     LazyLock::new(|| fs::metadata("/proc/self/ns/pid").ok().map(|it| it.ino()));
 
@@ -39,11 +38,17 @@ pub fn of_host(socket: &impl AsFd, route: Route, host: &str) -> Origin {
 }
 
 /// Whether no client of this origin can ever connect again.
+///
+/// A process's end is no proof. It may have been a launcher or a proxy, or have forked.
 pub fn has_ended(origin: &Origin) -> bool {
-    let Some((then, now)) = origin.boot.zip(*BOOT) else { return false };
-    then != now
-        || matches!(origin.identity, Some(Identity::Process { namespace, pid })
-            if Some(namespace) == *PID_NAMESPACE && has_exited(pid))
+    origin.boot.zip(*BOOT).is_some_and(|(then, now)| then != now)
+}
+
+/// Only the kernel is believed. Some runtimes cover its file with a new one at each start of a
+/// container, which the clients outside outlive.
+fn boot_in(path: &Path) -> Option<u64> {
+    let is_kernels = statfs(path).ok()?.f_type == PROC_SUPER_MAGIC;
+    fs::read_to_string(path).ok().filter(|_| is_kernels).map(|id| hash(&id))
 }
 
 /// Nothing if the process is outside the gateway's PID namespace, where the kernel names it zero.
@@ -56,17 +61,6 @@ fn process_at(socket: &impl AsFd) -> Option<Identity> {
     unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, value, &raw mut len) };
     let pid = u32::try_from(peer.pid).ok().filter(|pid| *pid != 0)?;
     Some(Identity::Process { namespace: (*PID_NAMESPACE)?, pid })
-}
-
-/// Another process with its number passes for it, and only keeps the bar up.
-fn has_exited(pid: u32) -> bool {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) else { return false };
-    match pidfd_open(pid, PidfdFlags::empty()) {
-        // It is readable once the process has exited, even if its parent has yet to notice.
-        Ok(it) => poll(&mut [PollFd::new(&it, PollFlags::IN)], Some(&Timespec::default())) == Ok(1),
-        Err(error) => error == Errno::SRCH,
-    }
 }
 
 fn hash(text: &str) -> u64 {

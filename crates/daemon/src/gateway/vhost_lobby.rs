@@ -58,7 +58,7 @@ pub async fn admit(
     }
     let opened = open(&socket, &mut device, volume, lanes, place).await;
     let claim = opened.inspect_err(|_| device.refuse())?;
-    device.bind_to(number(&claim))?;
+    device.bind_to(lanes.identity.cluster.0, number(&claim))?;
     device.resize(claim.size);
     claim.seat(Connection::new(device)?);
     Ok(())
@@ -96,6 +96,9 @@ async fn open(
     let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
     let origin = origin::of(&device.kept_socket().unwrap_or(socket.as_fd()), Route::Direct);
     let loss = loop {
+        if device.bound_in().is_some_and(|it| it != lanes.identity.cluster.0) {
+            break "is in another cluster than this gateway";
+        }
         if is_in_doubt {
             await_life(socket, device, volume).await?;
         }

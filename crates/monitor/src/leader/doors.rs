@@ -18,6 +18,9 @@ use super::{Leader, World};
 use crate::admin::{AttachMode, Error, VolumeOrder, check_holder};
 use crate::state::{Command, DoorCommand, Role, Volume};
 
+/// How long a domain's start waits to hear that the last client on its gateway has left.
+const LEAVING: std::time::Duration = std::time::Duration::from_secs(3);
+
 type Life = (GatewayId, Incarnation);
 
 #[derive(Default)]
@@ -173,6 +176,13 @@ impl Turn<'_, '_> {
             return Ok(None);
         }
         let hindrances = state.hindrances(volume, lane.number, holder, step)?;
+        if state.has_client_in_the_way(id, lane.number, step) {
+            let refusal = match hindrances.attachments.first() {
+                Some(number) => state.refusal_for(&volume.attachments.standing[number]),
+                None => AttachError::InUse(state.name_of(Peer::Gateway(lane))),
+            };
+            return if now - since < LEAVING { Ok(None) } else { Err(refusal) };
+        }
         self.abandon(id, volume, &hindrances.attachments, since)?;
         if let Some(user) = self.gateways.contend(now, &hindrances.holders, since, self.commands) {
             return Err(AttachError::InUse(state.name_of(Peer::Gateway(user))));

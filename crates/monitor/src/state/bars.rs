@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Incarnation, Rewrite, Rewrites, VolumeId};
-use ballast_wire::control::AttachError;
+use ballast_wire::control::{AttachError, DomainStep};
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,11 @@ impl Bars {
         lost.into_iter().flat_map(|it| it.origins.keys().copied()).chain(unknown).collect()
     }
 
+    fn present_on(&self, id: VolumeId, gateway: u32) -> impl Iterator<Item = Origin> {
+        let lane = |lane| (id, GatewayId { number: gateway, lane });
+        self.present.range(lane(0)..=lane(u8::MAX)).flat_map(|(_, (_, origins))| origins).copied()
+    }
+
     /// Keeps the entry only if `edit` leaves it some lost client.
     fn edit(&mut self, name: &str, gateway: &str, edit: impl FnOnce(&mut Lost)) {
         let gateways = self.lost.entry(name.to_owned()).or_default();
@@ -122,6 +127,14 @@ impl State {
     pub fn check_unbarred(&self, name: &str, gateway: u32) -> Result<(), AttachError> {
         let reasons = self.bars.reasons(name, &self.name_of_gateway(gateway));
         if reasons.is_empty() { Ok(()) } else { Err(AttachError::Barred(reasons)) }
+    }
+
+    /// Whether this step would attach a domain beside a client of the bare name. That client would come
+    /// back by the domain's door, and both would write.
+    pub fn has_client_in_the_way(&self, id: VolumeId, gateway: u32, step: DomainStep) -> bool {
+        matches!(step, DomainStep::Start | DomainStep::Restore { .. })
+            && self.catalogue.get(id).is_some_and(|it| !it.is_shared())
+            && self.bars.present_on(id, gateway).next().is_some()
     }
 
     /// Whether a write must wait for [`State::bar_losers`].
@@ -175,9 +188,7 @@ impl State {
     /// The gateway's clients of the bare name have had the volume taken from them, and may still run.
     pub(super) fn shut_out(&mut self, id: VolumeId, gateway: u32, domain: Option<&str>) {
         let name = self.catalogue.get(id).expect("it is in the catalogue").name.clone();
-        let lane = |lane| (id, GatewayId { number: gateway, lane });
-        let present = self.bars.present.range(lane(0)..=lane(u8::MAX));
-        let present = present.flat_map(|(_, (_, origins))| origins).copied();
+        let present = self.bars.present_on(id, gateway);
         // A domain may have old memory, and be yet to connect.
         let boot = self.lanes_of(gateway).find_map(|(lane, _)| self.gateways[&lane].machine_boot);
         let present: Origins =

@@ -1,10 +1,8 @@
 //! The files of the libvirt daemon that has called the hook. A hook must not call libvirt back.
 
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use ballast_daemon::gateway::handover::Stage;
 use roxmltree::{Document, Node};
@@ -12,37 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::disks::child;
 
-/// How a saved image begins. The domain's XML follows a short header, with its UUID near the top.
-const IMAGE_MAGIC: &str = "LibvirtQemudSave";
-const IMAGE_HEAD: u64 = 4096;
 /// The flags of a migration with `--copy-storage-all` or `--copy-storage-inc`.
 const COPIES_STORAGE: u64 = 0xc0;
-
-/// When the image that libvirt is about to restore was written. It does not name that, but has it open,
-/// or has a child read it past the cache. Of several, the oldest counts.
-pub fn image_written_ms(uuid: &str) -> Option<u64> {
-    let list =
-        |path: String| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
-    let daemon = parent_id().to_string();
-    let threads = list(format!("/proc/{daemon}/task"));
-    let children: String = threads.flat_map(|it| fs::read_to_string(it.join("children"))).collect();
-    let processes = children.split_whitespace().chain([&*daemon]);
-    let is_image = |path: &PathBuf| {
-        let mut head = Vec::new();
-        _ = File::open(path).and_then(|it| it.take(IMAGE_HEAD).read_to_end(&mut head));
-        let head = String::from_utf8_lossy(&head);
-        head.starts_with(IMAGE_MAGIC) && head.contains(&format!("<uuid>{uuid}</uuid>"))
-    };
-    let is_large_file =
-        |path: &PathBuf| path.metadata().is_ok_and(|it| it.is_file() && it.len() > IMAGE_HEAD);
-    let files = processes.flat_map(|it| list(format!("/proc/{it}/fd"))).filter(is_large_file);
-    files.filter(is_image).filter_map(|it| written_ms(&it)).min()
-}
-
-fn written_ms(path: &Path) -> Option<u64> {
-    let time = path.metadata().and_then(|it| it.modified()).ok()?;
-    time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
-}
 
 /// Where the system's libvirt keeps a domain's XML, and where a user's would.
 pub fn definitions(domain: &str) -> Vec<PathBuf> {
@@ -68,7 +37,7 @@ pub struct Record {
 /// Why a domain has stopped.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub enum Ending {
-    /// Its memory is in a file, from which it may go on. Its QEMU had begun at this time.
+    /// Its memory is in a file, from which it may go on. The save began at this time.
     Saved { began_ms: u64 },
     /// Its guest has gone on to another host.
     Migrated,
@@ -89,19 +58,7 @@ impl Record {
 
     /// To be asked as the domain stops. Nothing if it has failed to start.
     pub fn ending(&self) -> Option<Ending> {
-        read(&self.path, |status| {
-            let job = |name| child(status, "job").and_then(|it| it.attribute(name));
-            match (job("async"), job("phase")) {
-                (Some("start"), _) => None,
-                (Some("save" | "snapshot"), _) => Some(Ending::Saved {
-                    began_ms: written_ms(&self.path.with_extension("pid")).unwrap_or(0),
-                }),
-                (Some("migration out"), Some("confirm3" | "confirm_resume")) => {
-                    Some(Ending::Migrated)
-                }
-                _ => Some(Ending::Final),
-            }
-        })
+        read(&self.path, ending)
     }
 
     /// Whether the migration that is under way copies any disks. The record does not say which.
@@ -121,6 +78,21 @@ impl Record {
 
 fn read<T>(path: &Path, take: impl FnOnce(Node) -> Option<T>) -> Option<T> {
     take(Document::parse(&fs::read_to_string(path).ok()?).ok()?.root_element())
+}
+
+fn ending(status: Node) -> Option<Ending> {
+    let job = |name| child(status, "job").and_then(|it| it.attribute(name));
+    let began_ms = job("asyncStarted").and_then(|it| it.parse().ok());
+    // One that dies while it runs on after a live snapshot is newer than that image.
+    let has_halted = status.attribute("state") != Some("running");
+    match (job("async"), job("phase"), began_ms) {
+        (Some("start"), ..) => None,
+        (Some("save" | "snapshot"), _, Some(began_ms)) if has_halted => {
+            Some(Ending::Saved { began_ms })
+        }
+        (Some("migration out"), Some("confirm3" | "confirm_resume"), _) => Some(Ending::Migrated),
+        _ => Some(Ending::Final),
+    }
 }
 
 /// libvirt leaves the phase `prepare` before it lets the guest run, but also before it gives up. Only a

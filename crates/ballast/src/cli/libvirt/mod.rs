@@ -5,6 +5,7 @@
 mod arrival;
 mod daemon;
 mod disks;
+mod image;
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, OwnedFd};
@@ -26,6 +27,7 @@ use arrival::Arrival;
 use daemon::Ending;
 pub use daemon::Record;
 use disks::{Disk, Transport, child};
+use image::Image;
 
 const OPERATIONS: [&str; 7] =
     ["migrate", "restore", "prepare", "start", "started", "stopped", "release"];
@@ -104,27 +106,21 @@ impl Domain<'_> {
         self.disks.iter().filter(|disk| disk.export == disk.volume())
     }
 
-    /// A note that a failed restore has left can only make the next start stricter.
     fn expect_restore(&self) -> anyhow::Result<()> {
         self.arrival().forget();
-        let written_ms = serde_json::to_string(&daemon::image_written_ms(self.uuid))?;
-        notes::write(&self.note("restoring"), &written_ms).context("has its gateway started?")
-    }
-
-    /// Of the image that is being loaded.
-    fn image_written_ms(&self) -> Option<u64> {
-        notes::read(&self.note("loading"))?.parse().ok()
+        Image::expect(self.directory, self.uuid).context("has its gateway started?")
     }
 
     /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
     fn prepare(&self) -> anyhow::Result<()> {
-        _ = fs::remove_file(self.note("stopped"));
-        _ = fs::remove_file(self.note("loading"));
-        let is_restoring = fs::rename(self.note("restoring"), self.note("loading")).is_ok();
-        let step = match self.arrival().is_believed(self.xml)? {
-            true => DomainStep::Arrive,
-            false if is_restoring => DomainStep::Restore { written_ms: self.image_written_ms() },
-            false => DomainStep::Start,
+        let image = Image::expected_ms(self.directory, self.uuid);
+        for kind in ["stopped", "loading"] {
+            _ = fs::remove_file(self.note(kind));
+        }
+        let step = match (self.arrival().is_believed(self.xml)?, image) {
+            (true, _) => DomainStep::Arrive,
+            (false, Some(_)) => DomainStep::Restore { written_ms: image },
+            (false, None) => DomainStep::Start,
         };
         for disk in self.disks {
             disk.check()?;
@@ -133,6 +129,12 @@ impl Domain<'_> {
             if disk.transport == Transport::Vhost {
                 exports::order(&disk.directory, &Order::Add(disk.export.clone()))?;
             }
+        }
+        if let DomainStep::Restore { written_ms: Some(written_ms) } = step {
+            // An attachment that an earlier run has left here must not pass for this restore's own.
+            let mut writable = self.bare_disks().filter(|it| it.is_writable());
+            writable.try_for_each(|it| self.use_of(it).end(&it.directory, DomainStep::Release))?;
+            notes::write(&self.note("loading"), &written_ms.to_string())?;
         }
         // What is only read needs no attachment, except to be open on both sides of a migration.
         let mut attached =
@@ -174,8 +176,9 @@ impl Domain<'_> {
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
         _ = fs::remove_file(note);
-        let loaded_ms = self.image_written_ms().unwrap_or(0);
-        let was_loading = fs::remove_file(self.note("loading")).is_ok();
+        let loaded_ms =
+            notes::read(&self.note("loading")).and_then(|it| it.parse().ok()).unwrap_or(0);
+        _ = fs::remove_file(self.note("loading"));
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
             Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
@@ -189,7 +192,7 @@ impl Domain<'_> {
                 Some(Ending::Migrated) => DomainStep::Depart { was_attached },
                 Some(Ending::Saved { began_ms }) => DomainStep::Save { was_attached, began_ms },
                 // A restore that has failed may be tried again. A boot that has failed vouches for no image.
-                None if was_attached && was_loading => {
+                None if was_attached && loaded_ms != 0 => {
                     DomainStep::Save { was_attached, began_ms: loaded_ms }
                 }
                 None | Some(Ending::Final) => DomainStep::Release,
