@@ -66,6 +66,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |
+| | [repeated-writes](repeated-writes.md) | an owed vhost write that takes effect once, across a crash | |
+| | [reload-in-phases](reload-in-phases.md) | the order of a reload's steps | |
 | | [bare-names](bare-names.md) | a gateway that has lost a client is barred from its name | |
 | | [older-connections](older-connections.md) | an older NBD connection yields to a newer one | |
 | | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |

@@ -264,6 +264,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [disks-5](disks-5-a-courier-ended-its-gateway.md): a gateway with no descriptors left ended when a lane got busy
 - [steps-7](steps-7-a-gateway-swept-the-nodes-markers.md): a gateway deleted the markers of the nodes on its machine
 - [fronts-4](fronts-4-a-replugged-vhost-disk-was-dropped.md): a vhost disk that was plugged in again on its old socket was dropped
+- [record-3](record-3-a-vhost-write-landed-twice.md): after a gateway's crash, a vhost guest's write landed a second time
+- [clients1-9](clients1-9-a-refused-discard-was-half-done.md): an NVMe discard that was refused was half done
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again

@@ -1,15 +1,21 @@
 //! A guest's command while it is under way, and what has been found for it so far.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use ballast_map::Time;
+use ballast_cast::Cast;
+use ballast_map::{ChunkKey, Time};
+use ballast_wire::ChecksumKey;
+use ballast_wire::client::Write;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::blame::Waits;
-use crate::divide::BLOCK;
+use crate::divide::{self, BLOCK};
 use crate::guest::{Answer, ClientId, CommandError, Extent, Segment};
+use crate::piece::Work;
 use crate::slot::VolumeSlot;
+use crate::trail::Trail;
 
 pub struct Job {
     /// Rises in the order of submission.
@@ -35,6 +41,7 @@ pub struct Job {
     pub weight: u64,
     /// The limits have been paid for it already.
     pub is_prepaid: bool,
+    pub trail: Option<Arc<dyn Trail>>,
     pub tag: u64,
     pub submitted: Time,
     pub(crate) waits: Waits,
@@ -92,6 +99,21 @@ impl Job {
         match self.kind {
             Kind::Read(_) | Kind::Write(_) => self.range.end - self.range.start,
             Kind::Status(_) | Kind::Zero | Kind::Damage => 0,
+        }
+    }
+
+    /// What a piece for this `range` of the present part is to do.
+    pub fn work_for(&self, secret: &ChecksumKey, key: ChunkKey, range: &Range<u64>) -> Work {
+        match &self.kind {
+            Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
+            Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
+            Kind::Zero => Work::Write(divide::write_of(secret, key, range, None)),
+            Kind::Damage => Work::Write(Write::Damage(divide::span_of(range).first)),
+            Kind::Write(data) => {
+                let within = |offset: u64| (offset - self.range.start).exact::<usize>();
+                let data = data.slice(within(range.start)..within(range.end));
+                Work::Write(divide::write_of(secret, key, range, Some(data)))
+            }
         }
     }
 

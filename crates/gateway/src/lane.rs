@@ -1,6 +1,7 @@
 //! What every part of a lane works with: the map, the lease, the volumes and the ways out.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ballast_wire::control::FromGateway;
 use ballast_wire::{MapFeed, Message, Outbox};
@@ -9,6 +10,7 @@ use crate::guest::Event;
 use crate::session::Session;
 use crate::stats::Counters;
 use crate::tempo::BatchTimer;
+use crate::trail::Trail;
 use crate::volume::Volumes;
 
 pub struct Lane {
@@ -21,13 +23,25 @@ pub struct Lane {
     pub out: Outbox,
     /// For the guests.
     pub events: VecDeque<Event>,
+    /// See [`Gateway::poll_noted_trail`](crate::Gateway::poll_noted_trail).
+    pub noted_trails: Vec<Arc<dyn Trail>>,
     last_number: u64,
 }
 
 impl Lane {
     pub fn new(feed: MapFeed, session: Session) -> Self {
-        let (volumes, batch_timer, counters, out, events) = Default::default();
-        Self { feed, session, volumes, batch_timer, counters, out, events, last_number: 0 }
+        let (volumes, batch_timer, counters, out, events, noted_trails) = Default::default();
+        Self {
+            feed,
+            session,
+            volumes,
+            batch_timer,
+            counters,
+            out,
+            events,
+            noted_trails,
+            last_number: 0,
+        }
     }
 
     /// One sequence serves requests, tokens, clients and tickets: all need only be unique and rise.

@@ -40,12 +40,14 @@ mod session;
 mod slot;
 mod stats;
 mod tempo;
+mod trail;
 mod view;
 mod volume;
 mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::client::{Outcome, Refusal, Reply};
@@ -72,6 +74,7 @@ pub use precedence::{Rank, Yields};
 pub use savings::Cost;
 use session::Session;
 pub use stats::{Counters, Latencies, LatencyNote, Spell, VolumeStats};
+pub use trail::{Fate, Trail};
 
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
@@ -185,6 +188,18 @@ impl Gateway {
     /// Answered by [`Event::Completed`], in any order. Ignored unless `client` is open. Returns false if
     /// it is refused, in which case it has been charged to the volume's limits without waiting for them.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, command: Command) -> bool {
+        self.submit_with(now, client, tag, command, None)
+    }
+
+    /// The same. A write with a `trail` takes effect once, however often it is submitted with that.
+    pub fn submit_with(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        tag: u64,
+        command: Command,
+        trail: Option<Arc<dyn Trail>>,
+    ) -> bool {
         if let Some(why) = self.objection_to(client, &command) {
             tracing::warn!("refused a write: {why}");
             let result = Err(CommandError::Denied);
@@ -192,7 +207,7 @@ impl Gateway {
             return false;
         }
         self.enforce_precedence(now, client, &command);
-        self.commands.submit(&mut self.lane, now, client, tag, command)
+        self.commands.submit(&mut self.lane, now, client, tag, command, trail)
     }
 
     /// While this is set, commands are charged to their volumes' limits but do not wait for them.
@@ -267,6 +282,7 @@ impl Gateway {
         match in_flight.handle_reply(lane, now, from, reply) {
             None => {}
             Some(Answered::Fenced(piece)) => layering.send(lane, in_flight, now, piece),
+            Some(Answered::NeverWritten(piece)) => self.write_afresh(now, piece),
             // A trim hides a parent's lost blocks as it does any others.
             Some(Answered::Done(piece, Err(CommandError::Unreadable))) if piece.precedes_trim() => {
                 let lost = Blocks::filled(divide::span_of(&piece.range), Checksum::DAMAGED);
@@ -293,7 +309,28 @@ impl Gateway {
         }
     }
 
+    fn write_afresh(&mut self, now: Time, mut piece: Piece) {
+        piece.note(&mut self.lane, Fate::Undone);
+        if self.commands.has_failed(piece.job) {
+            return self.finish(now, piece, Err(CommandError::Denied));
+        }
+        let Self { lane, commands, layering, in_flight, .. } = self;
+        if std::mem::take(&mut piece.is_older) {
+            layering.retire_older(lane, in_flight, now, &piece);
+        }
+        piece.begin_again();
+        let work =
+            commands.job(piece.job).work_for(lane.session.checksum_key(), piece.key, &piece.range);
+        (piece.work, piece.path) = (work, None);
+        layering.send(lane, in_flight, now, piece);
+    }
+
     fn finish(&mut self, now: Time, piece: Piece, result: Result<(), CommandError>) {
+        match result {
+            Ok(()) => piece.note(&mut self.lane, Fate::Done),
+            Err(_) if piece.is_inquiry() => {}
+            Err(_) => piece.note(&mut self.lane, Fate::Undone),
+        }
         if result.is_err() {
             self.layering.handle_failure(&piece);
         }

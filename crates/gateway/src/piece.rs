@@ -13,6 +13,7 @@ use crate::credit::Debit;
 use crate::divide;
 use crate::read::Salvage;
 use crate::slot::{JobSlot, VolumeSlot};
+use crate::trail::Trail;
 use crate::window::Room;
 
 pub struct Piece {
@@ -22,6 +23,8 @@ pub struct Piece {
     /// In bytes of the volume.
     pub range: Range<u64>,
     pub work: Work,
+    /// Its command's.
+    pub trail: Option<Arc<dyn Trail>>,
     /// Nothing if the volume had only its bottom layer when the piece was launched.
     pub path: Option<Path>,
     /// The volume's view has changed since then.
@@ -83,6 +86,7 @@ impl Piece {
             key,
             range,
             work,
+            trail: None,
             path: None,
             is_older: false,
             revision: 0,

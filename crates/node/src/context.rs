@@ -278,7 +278,8 @@ impl Context {
         self.space.review_reserve(self.id, self.feed.map(), &self.store);
         self.repairs.scrub.tick(self.now, &mut self.store);
         let (map, is_repairing) = (self.feed.map(), self.scheduler.is_repairing(self.now));
-        let is_busy = self.upkeep.tick(self.now, map, &mut self.store, is_repairing);
+        let is_busy =
+            self.upkeep.tick(self.now, map, &mut self.store, self.space.groups, is_repairing);
         self.notices.tick(self.now, &mut self.out) || is_busy || self.peers.is_waiting()
     }
 }

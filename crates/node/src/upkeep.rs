@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ballast_map::{Map, Time};
 use ballast_store::Store;
+use ballast_wire::Requests;
 
 /// Chunks of deleted volumes freed in one tick: little enough not to be noticed.
 const PURGE_STEP: usize = 64;
@@ -37,8 +38,15 @@ impl Upkeep {
         self.next_forgetting = self.next_forgetting.min(now + FORGET_GATEWAYS_AFTER);
     }
 
-    /// Returns whether anything is unfinished.
-    pub fn tick(&mut self, now: Time, map: &Map, store: &mut Store, is_repairing: bool) -> bool {
+    /// Returns whether anything is unfinished. The node has so many `groups`.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        map: &Map,
+        store: &mut Store,
+        groups: usize,
+        is_repairing: bool,
+    ) -> bool {
         if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_GATEWAYS_EVERY;
             // Incarnations are issued in order, and our map may not have heard of the latest.
@@ -46,6 +54,7 @@ impl Upkeep {
             store.forget_gateways(|gateway, incarnation| {
                 incarnation <= latest && map.gateways.get(&gateway) != Some(&incarnation)
             });
+            store.trim_ended_gateways(Requests::room_set_aside(store.max_request_ids(groups)));
         }
         if now - self.last_append >= CHECKPOINT_AFTER && !is_repairing {
             store.checkpoint();

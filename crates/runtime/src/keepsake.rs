@@ -1,12 +1,14 @@
 //! Bytes that a daemon leaves in the host's memory for its next process. They are lost with the kernel.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::marker::{directory, preamble};
 use crate::trust::Identity;
 
-/// One file in shared memory, which is always written whole.
+/// One file in shared memory.
 pub struct Keepsake {
     path: PathBuf,
     header: Vec<u8>,
@@ -31,9 +33,26 @@ impl Keepsake {
 
     /// Replaces that in one step.
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        self.begin(bytes).map(drop)
+    }
+
+    /// The same, and returns the file, to which more may be appended.
+    pub fn begin(&self, bytes: &[u8]) -> io::Result<File> {
         let draft = self.path.with_added_extension("new");
-        fs::write(&draft, [&self.header, bytes].concat())
+        let mut file = File::create(&draft)?;
+        file.write_all(&[&self.header, bytes].concat())
             .and_then(|()| fs::rename(&draft, &self.path))
-            .inspect_err(|_| _ = fs::remove_file(&draft))
+            .inspect_err(|_| _ = fs::remove_file(&draft))?;
+        Ok(file)
+    }
+
+    /// Leaves nothing for the next process.
+    pub fn remove(&self) {
+        _ = fs::remove_file(&self.path);
+    }
+
+    /// Another file of the same daemon, whose name goes on with `suffix`.
+    pub fn sibling(&self, suffix: &str) -> Self {
+        Self { path: self.path.with_added_extension(suffix), header: self.header.clone() }
     }
 }

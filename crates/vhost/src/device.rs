@@ -16,6 +16,7 @@ use crate::message::{Inbox, Message};
 use crate::queue::Queue;
 use crate::quota::Share;
 use crate::ring::{Buffers, Chain, Ring, RingError};
+use crate::used::ANSWERED;
 use crate::withheld::{Completion, Withheld};
 
 /// One virtual machine's disk: its control socket, its memory and its queues.
@@ -51,6 +52,8 @@ pub struct Device {
     pub(crate) watches: VecDeque<Watch>,
     pub(crate) withheld: Withheld,
     next_queue: usize,
+    /// Writes are stamped from this on. It should differ from one device of a guest to the next.
+    pub last_stamp: u16,
     pending: Slab<Pending>,
     held: usize,
     descriptors_read: u64,
@@ -83,6 +86,19 @@ pub enum Taken {
     Nothing,
 }
 
+/// Names an owed write, in the same way for every device that takes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteId {
+    /// The number of its queue.
+    pub queue: usize,
+    /// Its first descriptor.
+    pub head: u16,
+    /// Tells it from the last thousands of writes that have had that head.
+    pub stamp: u16,
+    /// An earlier device gave it that stamp, and may have submitted it.
+    pub is_repeated: bool,
+}
+
 struct Pending {
     queue: usize,
     head: u16,
@@ -93,6 +109,7 @@ struct Pending {
     /// A previous life took it, and may have put a status there that the front end has not heard of.
     is_inherited: bool,
     is_write: bool,
+    id: Option<WriteId>,
     room: u64,
     cost: usize,
 }
@@ -129,6 +146,7 @@ impl Device {
             watches: VecDeque::new(),
             withheld: Withheld::default(),
             next_queue: 0,
+            last_stamp: 0,
             pending: Slab::new(),
             held: 0,
             descriptors_read: 0,
@@ -166,8 +184,14 @@ impl Device {
         Taken::Nothing
     }
 
-    /// Answers the request that was taken with this tag.
-    pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
+    /// That of the request that was taken with this tag, if it is a write.
+    pub fn write_id(&self, tag: u64) -> Option<WriteId> {
+        self.pending[tag.exact::<usize>()].id
+    }
+
+    /// Answers the request that was taken with this tag. If it is a write that no successor will
+    /// submit again, returns its id.
+    pub fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) -> Option<WriteId> {
         let mut pending = self.pending.remove(tag.exact::<usize>());
         self.held -= pending.cost;
         self.queues[pending.queue].outstanding -= 1;
@@ -182,7 +206,8 @@ impl Device {
                 Err(_) => Err(Status::Failed),
             };
             self.give_back(&pending, result);
-        });
+        })?;
+        pending.id
     }
 
     /// Whether answers wait for a migrating front end to collect their pages. No event says when it
@@ -275,11 +300,30 @@ impl Device {
         let (inherited, room) = (ring.next_inherited(), writable.len);
         let (is_inherited, is_write) = (inherited.is_some(), request.is_ok_and(Request::is_write));
         ring.take(head, memory)?;
-        let mut pending =
-            Pending { queue: index, head, room, writable, status, is_inherited, is_write, cost };
-        if is_write && inherited.is_some_and(|owed| owed.is_done) {
+        let mut pending = Pending {
+            queue: index,
+            head,
+            room,
+            writable,
+            status,
+            is_inherited,
+            is_write,
+            id: None,
+            cost,
+        };
+        let has_succeeded = || status.is_some_and(|at| holds(memory, at, [Status::Done as u8]));
+        if is_write
+            && inherited.is_some_and(|it| it.is_done || it.stamp == ANSWERED && has_succeeded())
+        {
             self.give_back(&pending, Ok(()));
             return Ok(Taken::Answered);
+        }
+        if is_write {
+            let given = inherited.map(|owed| owed.stamp).filter(|it| (1..ANSWERED).contains(it));
+            self.last_stamp = self.last_stamp % (ANSWERED - 1) + 1;
+            let stamp = given.unwrap_or(self.last_stamp);
+            ring.stamp(head, stamp, memory)?;
+            pending.id = Some(WriteId { queue: index, head, stamp, is_repeated: given.is_some() });
         }
         let result = match request.and_then(|request| request.command(&mut readable, memory)) {
             Ok(Some(command)) => {
@@ -300,12 +344,8 @@ impl Device {
         let status = [result.err().unwrap_or(Status::Done) as u8];
         let is_logging = self.memory.is_logging();
         // Linux leaves the last status in place, so its writes change no page and need not wait.
-        let is_in_place = |&at: &u64| {
-            let mut old = [0];
-            is_logging
-                && !pending.is_inherited
-                && self.memory.read(at, &mut old).is_ok_and(|()| old == status)
-        };
+        let is_in_place =
+            |&at: &u64| is_logging && !pending.is_inherited && holds(&self.memory, at, status);
         let to_write = pending.status.filter(|at| !is_in_place(at));
         let has_status = pending.status.is_some()
             && to_write.is_none_or(|at| self.memory.write(at, &status).is_ok());
@@ -351,6 +391,11 @@ impl Device {
             tracing::warn!(volume = self.name, queue, "halting a guest's queue: {error}");
         }
     }
+}
+
+fn holds(memory: &Memory, at: u64, status: [u8; 1]) -> bool {
+    let mut found = [0];
+    memory.read(at, &mut found).is_ok_and(|()| found == status)
 }
 
 impl AsFd for Device {

@@ -172,6 +172,11 @@ impl Ring {
         Ok(self.used.note_done(head, memory)?)
     }
 
+    /// See [`Owed::stamp`].
+    pub fn stamp(&mut self, head: u16, stamp: u16, memory: &Memory) -> Result<(), RingError> {
+        Ok(self.used.stamp(head, stamp, memory)?)
+    }
+
     /// Hands a chain back, with how many of its bytes were written.
     pub fn give_back(&mut self, head: u16, written: u32, memory: &Memory) -> Result<(), RingError> {
         Ok(self.used.give_back(head, written, memory)?)

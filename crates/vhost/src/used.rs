@@ -12,9 +12,10 @@
 //! 3. The first slot is filled in.
 //! 4. The flags are cleared and the index moves, in one store. The request is the guest's again.
 //!
-//! Owed requests are simply done again. The guest has seen no answer, so their buffers are intact,
-//! and the cluster lets no write of the old life land after one of the new. But a write whose answer
-//! is [withheld](crate::withheld) is listed as done, and a successor only answers it.
+//! A successor takes the owed requests again. The guest has seen no answer, so their buffers are intact,
+//! and the cluster lets no write of the old life land after one of the new. A write is listed with a
+//! *stamp*, by which the successor finds out how much of it has taken effect. One whose answer is
+//! [withheld](crate::withheld) is listed as done, and a successor only answers it.
 
 use std::collections::VecDeque;
 
@@ -22,13 +23,17 @@ use ballast_cast::Cast;
 
 use crate::memory::{BadAddress, Memory};
 
-// A later version of the gateway must understand these three.
+// A later version of the gateway must understand these.
 /// With the slot's index in its low half. No answer is nearly so long.
 const OWED: u32 = 0xba11 << 16;
 /// In the flags, with a head in the bits from 1 up.
 const RETURNING: u16 = 1 << 15;
 /// In a slot, above its head.
 const DONE: u32 = 1 << 16;
+/// The stamp has the bits above that.
+const STAMP_SHIFT: u32 = 17;
+/// The stamp of a request that was half returned, and so has its status. Writes are given lower ones.
+pub const ANSWERED: u16 = (1 << 15) - 1;
 
 /// A request that has been taken, and not yet returned.
 #[derive(Clone, Copy)]
@@ -36,19 +41,27 @@ pub struct Owed {
     pub head: u16,
     /// It is a write that has succeeded.
     pub is_done: bool,
+    /// Tells a write from the others that have had its head. Zero until it has been given one.
+    pub stamp: u16,
 }
 
 impl Owed {
     fn new(head: u16) -> Self {
-        Self { head, is_done: false }
+        Self { head, is_done: false, stamp: 0 }
     }
 
     fn from_word(word: u32) -> Self {
-        Self { head: word.wrapped::<u16>(), is_done: word & DONE != 0 }
+        Self {
+            head: word.wrapped::<u16>(),
+            is_done: word & DONE != 0,
+            stamp: (word >> STAMP_SHIFT).exact(),
+        }
     }
 
     fn word(self) -> u32 {
-        u32::from(self.head) | if self.is_done { DONE } else { 0 }
+        u32::from(self.head)
+            | u32::from(self.stamp) << STAMP_SHIFT
+            | if self.is_done { DONE } else { 0 }
     }
 }
 
@@ -84,8 +97,8 @@ impl UsedRing {
         }
         if is_returning && !ring.owed.is_empty() {
             let head = (flags & !RETURNING) >> 1;
-            if ring.position(head).is_none() {
-                ring.owed[0] = Owed::new(head);
+            if ring.position(head).is_none_or(|ahead| ahead == 0) {
+                ring.owed[0] = Owed { stamp: ANSWERED, ..Owed::new(head) };
             }
             apply(&ring.listing(index, ring.owed[0]), memory)?;
         }
@@ -116,8 +129,22 @@ impl UsedRing {
 
     /// Records that an owed write has succeeded.
     pub fn note_done(&mut self, head: u16, memory: &Memory) -> Result<(), BadAddress> {
+        self.amend(head, |owed| owed.is_done = true, memory)
+    }
+
+    /// Records an owed write's stamp, before any of it is sent.
+    pub fn stamp(&mut self, head: u16, stamp: u16, memory: &Memory) -> Result<(), BadAddress> {
+        self.amend(head, |owed| owed.stamp = stamp, memory)
+    }
+
+    fn amend(
+        &mut self,
+        head: u16,
+        change: impl FnOnce(&mut Owed),
+        memory: &Memory,
+    ) -> Result<(), BadAddress> {
         let ahead = self.position(head).expect("it was taken");
-        self.owed[ahead].is_done = true;
+        change(&mut self.owed[ahead]);
         apply(
             &self.listing(self.index.wrapping_add(ahead.exact::<u16>()), self.owed[ahead]),
             memory,
@@ -222,9 +249,24 @@ mod tests {
                 let (mut ring, memory) = owing(&heads);
                 ring.note_done(done, &memory).unwrap();
                 apply(&ring.returning(returned.into(), 1)[..steps], &memory).unwrap();
-                for Owed { head, is_done } in recover(&memory).owed() {
+                for Owed { head, is_done, .. } in recover(&memory).owed() {
                     let is_half_returned = head == returned && !is_done;
                     assert!(is_done == (head == done) || is_half_returned, "{steps} steps");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_write_keeps_its_stamp_or_is_known_to_have_its_status_whenever_the_gateway_dies() {
+        let heads = [0, 1, 2, 3];
+        for (returned, steps) in heads.into_iter().flat_map(|it| (0..5).map(move |n| (it, n))) {
+            let (mut ring, memory) = owing(&heads);
+            heads.into_iter().for_each(|head| ring.stamp(head, head + 1, &memory).unwrap());
+            apply(&ring.returning(returned.into(), 1)[..steps], &memory).unwrap();
+            for _life in 0..2 {
+                for Owed { head, stamp, .. } in recover(&memory).owed() {
+                    assert!(stamp == head + 1 || stamp == ANSWERED && head == returned);
                 }
             }
         }

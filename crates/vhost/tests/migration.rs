@@ -245,7 +245,7 @@ fn a_write_whose_answer_is_withheld_is_not_done_again() {
     let taken = take_all(&mut source.device);
     source.device.complete(taken[1].1, Err(CommandError::NoSpace));
     // The last is answered at once, which moves the first's place in the used ring.
-    [0, 2].into_iter().for_each(|it| source.device.complete(taken[it].1, Ok(Answer::Done)));
+    [0, 2].into_iter().for_each(|it| _ = source.device.complete(taken[it].1, Ok(Answer::Done)));
     assert_eq!(source.answers(), 1);
 
     let steps = source.device.save().unwrap();

@@ -147,6 +147,18 @@ pub enum Write {
     Damage(u16),
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,
+    /// Changes nothing, and is answered as written only if this request to the key's group took effect.
+    /// It is sent from format 9 on.
+    Inquiry(Earlier),
+}
+
+/// A write that a lane made in a life that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Earlier {
+    /// That life. No other lane ever has the same.
+    pub incarnation: Incarnation,
+    /// The request's number.
+    pub number: u64,
 }
 
 /// A node's answer to a [`Request`].
@@ -213,6 +225,8 @@ pub enum Refusal {
     NoSpace,
     /// A partial write, to a block of which no good copy is left. Final in the same way.
     Unreadable,
+    /// Answers [`Write::Inquiry`]: the group knows of no such write, and can no longer admit it.
+    NeverWritten,
 }
 
 /// Shows a node that the monitor let this gateway use this volume.

@@ -3,12 +3,20 @@
 //! A write that its gateway is done with may as well count as applied. So each write says which of
 //! those before it have their answers, and what is remembered closes up into a watermark for each
 //! lane, with one more run of numbers for each write that others have passed.
+//!
+//! What is known of a life that has ended is *set aside*, since its successor may ask about it. That is
+//! filed under a number that no gateway has, so format 8 can store it, and release 0.3 forgets it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ballast_map::{GatewayId, Incarnation};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::client::Earlier;
+
+/// Lives that have been set aside are numbered from this on, in the order in which they were.
+const SET_ASIDE: u32 = 1 << 31;
 
 /// Makes a retried write take effect once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +78,14 @@ struct Window {
 }
 
 impl Window {
+    fn contains(&self, number: u64) -> bool {
+        number < self.settled || self.runs.iter().any(|run| run.contains(&number))
+    }
+
+    fn items(&self) -> usize {
+        1 + self.runs.len()
+    }
+
     fn add(&mut self, settled: u64, run: Range<u64>) {
         self.settled = self.settled.max(settled);
         if run.start <= self.settled {
@@ -98,6 +114,11 @@ impl Requests {
     /// The most that a lane or a run takes on a disk.
     pub const ITEM_BYTES: usize = 20;
 
+    /// How many of a group's `room` items are for lives that have been set aside.
+    pub fn room_set_aside(room: usize) -> usize {
+        (room / 8).min(512)
+    }
+
     /// Notes a request that has been applied, and forgets those that its gateway has settled.
     pub fn record(&mut self, id: RequestId) {
         let (_, window) = match self.place_of(id.gateway) {
@@ -110,29 +131,63 @@ impl Requests {
                 self.0.insert_mut(at, (id.gateway, Window::default()))
             }
         };
-        if id.incarnation > window.incarnation {
-            *window = Window { incarnation: id.incarnation, ..Window::default() };
-        }
+        let fresh = Window { incarnation: id.incarnation, ..Window::default() };
+        let ended = (id.incarnation > window.incarnation).then(|| std::mem::replace(window, fresh));
         if id.incarnation == window.incarnation {
             window.add(id.settled, id.run());
         }
+        self.set_aside(ended.filter(|window| *window != Window::default()));
     }
 
-    /// Forgets the gateways that `has_ended`. Their requests are refused before anyone looks here.
+    fn set_aside(&mut self, windows: impl IntoIterator<Item = Window>) {
+        for window in windows {
+            let number = self.0.last().map_or(0, |(last, _)| last.number.saturating_add(1));
+            self.0.reserve_exact(1);
+            self.0.push((GatewayId { number: number.max(SET_ASIDE), lane: 0 }, window));
+        }
+    }
+
+    /// Whether a life that has ended is remembered to have had this write applied or answered.
+    pub fn remembers(&self, Earlier { incarnation, number }: Earlier) -> bool {
+        self.0.iter().any(|(_, it)| it.incarnation == incarnation && it.contains(number))
+    }
+
+    /// Forgets the lives that were set aside first, until those that are left take at most `items`.
+    pub fn trim_set_aside(&mut self, items: usize) {
+        let (first, mut taken) = (self.first_set_aside(), 0);
+        let kept = self.0[first..].iter().rev().take_while(|(_, window)| {
+            taken += window.items();
+            taken <= items
+        });
+        let kept = kept.count();
+        self.0.drain(first..self.0.len() - kept);
+    }
+
+    /// How many of the [items](Self::items) are of lives that have been set aside.
+    pub fn items_set_aside(&self) -> usize {
+        self.0[self.first_set_aside()..].iter().map(|(_, window)| window.items()).sum()
+    }
+
+    fn first_set_aside(&self) -> usize {
+        self.0.partition_point(|(lane, _)| lane.number < SET_ASIDE)
+    }
+
+    /// Sets aside the lives that `has_ended`. Their requests are refused before anyone looks here.
     pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
-        self.0.retain(|(gateway, window)| !has_ended(*gateway, window.incarnation));
+        let lanes = ..self.first_set_aside();
+        let ended = self.0.extract_if(lanes, |(lane, window)| has_ended(*lane, window.incarnation));
+        let ended: Vec<_> = ended.map(|(_, window)| window).collect();
+        self.set_aside(ended);
     }
 
     /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
     pub fn contains(&self, id: RequestId) -> bool {
-        self.window(id).is_some_and(|window| {
-            id.number < window.settled || window.runs.iter().any(|run| run.contains(&id.number))
-        })
+        self.window(id).is_some_and(|window| window.contains(id.number))
     }
 
     /// How many lanes and runs are remembered.
     pub fn items(&self) -> usize {
-        self.0.iter().map(|(_, window)| 1 + window.runs.len()).sum()
+        self.0.iter().map(|(_, window)| window.items()).sum()
     }
 
     /// How many runs are remembered for all the lanes of the gateway with this number.
@@ -185,6 +240,25 @@ mod tests {
         requests.record(id(10, 10, 0));
         assert_eq!(requests.items(), 1);
         assert!(requests.contains(id(9990, 0, 0)) && !requests.contains(id(9991, 0, 0)));
+    }
+
+    #[test]
+    fn lives_that_have_ended_are_remembered_until_later_ones_need_their_room() {
+        let mut requests = Requests::default();
+        let remembered = |requests: &Requests, number| {
+            let of = |life| requests.remembers(Earlier { incarnation: Incarnation(life), number });
+            [1, 2, 3].map(of)
+        };
+        requests.record(id(5, 5, 0));
+        let other = RequestId { gateway: GatewayId { number: 2, lane: 0 }, ..id(5, 5, 0) };
+        for life in [2, 3] {
+            requests.record(RequestId { incarnation: Incarnation(life), ..other });
+        }
+        requests.forget(|lane, _| lane.number == 1);
+        let mut requests = postcard::from_bytes(&postcard::to_stdvec(&requests).unwrap()).unwrap();
+        assert_eq!([remembered(&requests, 5), remembered(&requests, 6)], [[true; 3], [false; 3]]);
+        requests.trim_set_aside(1);
+        assert_eq!(remembered(&requests, 5), [true, false, true]);
     }
 
     #[test]

@@ -507,3 +507,14 @@ fn each_event_names_a_log_that_can_be_read_and_a_change_is_listed_only_until_it_
     let pings = next_log(&mut admin);
     assert_eq!(admin.ask(pings, &[]), Ok(vec![0; 512]));
 }
+
+#[test]
+fn a_discard_with_one_range_past_the_end_changes_nothing() {
+    let cluster = start();
+    let (_admin, mut queue) = export(&cluster, MIB).open().unwrap();
+    write(&mut queue, 0, &noise(1, 4096)).unwrap();
+    let ranges = [8 << 32, 0, 8 << 32, MIB / 512].map(u64::to_le_bytes).concat();
+    let discard = Entry::new(0x09, ranges.len()).with(40, &[1]).with(44, &[1 << 2]);
+    assert_eq!(queue.ask(discard, &ranges), Err(0x4080));
+    assert_holds(&mut queue, 0, &noise(1, 4096));
+}

@@ -6,13 +6,13 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use ballast_verify::cluster::{Cluster, Options, has_namespaces};
+use ballast_verify::cluster::{Cluster, Injector, Options, has_namespaces};
 use ballast_vhost::front_end::{AVAILABLE, FrontEnd, USED, request};
 use rustix::process::Signal;
 
 use crate::keeper::{ask_for_size, await_keepers, signal_keepers};
 use crate::needs;
-use crate::raw::Raw;
+use crate::raw::{READ, Raw};
 use crate::restart::await_log;
 use crate::vhost::export;
 use crate::{MIB, eventually, options, path_of};
@@ -123,4 +123,92 @@ fn a_guest_that_may_have_left_is_not_believed_for_want_of_a_note() {
     guest.introduce(&socket);
     await_log(&cluster, "may have migrated");
     open().assert_holds(0, b"new");
+}
+
+/// A vhost guest on the first gateway, its socket, and a client of the same shared volume on the second.
+fn share() -> (Cluster, FrontEnd, UnixStream, Raw) {
+    let cluster =
+        Options { gateways: 2, injector: Injector::BuiltIn, ..options() }.start().unwrap();
+    let (guest, socket, _) = connect(&cluster);
+    cluster.run("volume share disk").unwrap();
+    let other = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    (cluster, guest, socket, other)
+}
+
+/// Kills the first gateway while it owes `guest` a write that `other` has read, and replaced with "new".
+fn crash_with_an_overwritten_write_owed(cluster: &Cluster, guest: &FrontEnd, other: &mut Raw) {
+    let disks =
+        |order| cluster.names("node").iter().for_each(|n| cluster.disk_fault(n, order).unwrap());
+    assert_eq!(other.write(0, b"two"), 0);
+    disks("stall");
+    offer_write(guest, b"old");
+    thread::sleep(Duration::from_secs(1));
+    cluster.pause("gateway-0").unwrap();
+    disks("heal");
+    eventually("the write to take effect", || {
+        assert_eq!(other.ask(READ, 0, 0, 3), 0);
+        (other.receive(3).unwrap() == b"old").then_some(())
+    });
+    assert_eq!(other.write(0, b"new"), 0);
+    cluster.kill("gateway-0").unwrap();
+    assert_ne!(guest.index(USED), guest.index(AVAILABLE));
+}
+
+#[test]
+fn an_owed_write_that_has_taken_effect_is_not_done_again_after_a_crash() {
+    let (cluster, guest, _socket, mut other) = share();
+    // The second time, the volume has layers.
+    for round in 0..2 {
+        crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
+        cluster.restart("gateway-0").unwrap();
+        await_answers(&guest);
+        other.assert_holds(0, b"new");
+        cluster.run(&format!("snapshot create disk@{round}")).unwrap();
+    }
+}
+
+#[test]
+fn nor_if_the_cluster_has_ended_its_gateway_long_before_that_is_back() {
+    let (cluster, guest, _socket, mut other) = share();
+    crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
+    // A newcomer is served only once the silent gateway has been ended.
+    let _newcomer = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    cluster.restart("gateway-0").unwrap();
+    await_answers(&guest);
+    other.assert_holds(0, b"new");
+}
+
+#[test]
+#[should_panic = "known issue record-3b"]
+fn nor_if_its_guest_migrates_while_its_gateway_is_dead() {
+    let (cluster, guest, source, mut other) = share();
+    crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
+    let there = path_of(&cluster, "gateway-1", "vhost");
+    let path = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
+    let target = UnixStream::connect(path.trim()).unwrap();
+    ask_for_size(&target);
+    drop(source);
+    guest.introduce(&target);
+    await_answers(&guest);
+    assert_eq!(other.ask(READ, 0, 0, 3), 0);
+    assert!(other.receive(3).unwrap() == b"new", "known issue record-3b: the write landed twice");
+}
+
+#[test]
+fn an_owed_write_that_was_sent_and_never_arrived_is_done_after_a_crash() {
+    if !has_namespaces() {
+        return needs::skip("it cuts links, which needs a network namespace");
+    }
+    let cluster = options().start().unwrap();
+    let (guest, _socket, _) = connect(&cluster);
+    cluster.cut(&["gateway-0"], &cluster.names("node")).unwrap();
+    offer_write(&guest, b"new");
+    for _crash in 0..2 {
+        thread::sleep(Duration::from_secs(1));
+        cluster.restart("gateway-0").unwrap();
+    }
+    cluster.heal_links().unwrap();
+    await_answers(&guest);
+    Raw::open(&cluster.uri(0, "disk")).unwrap().assert_holds(0, b"new");
 }

@@ -1,8 +1,9 @@
 //! What a lane asks of a guest's connection, whichever transport it speaks.
 
 use std::io;
+use std::sync::Arc;
 
-use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle, Yields};
+use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle, Trail, Yields};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
@@ -196,7 +197,12 @@ impl Intake<'_> {
 
     /// Hands an admitted request to the gateway.
     pub fn submit(&mut self, tag: u64, command: Command) {
-        *self.was_refused |= !self.gateway.submit(self.now, self.client, tag, command);
+        self.submit_with(tag, command, None);
+    }
+
+    /// See [`Gateway::submit_with`].
+    pub fn submit_with(&mut self, tag: u64, command: Command, trail: Option<Arc<dyn Trail>>) {
+        *self.was_refused |= !self.gateway.submit_with(self.now, self.client, tag, command, trail);
     }
 
     /// Charges the volume for a request that was refused, and for `bytes` of data that it cost.

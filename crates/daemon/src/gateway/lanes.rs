@@ -23,6 +23,7 @@ use super::gate::Gate;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Witnesses};
 use super::latencies::Historian;
+use super::ledger::Ledgers;
 use super::origin;
 use super::probe::Route;
 use super::reload::Standing;
@@ -55,6 +56,7 @@ pub enum OpenError {
 pub struct Lanes {
     pub identity: Identity,
     pub gate: Gate,
+    pub ledgers: Ledgers,
     pub route: Route,
     pub historian: Historian,
     keyring: Keyring,
@@ -120,6 +122,7 @@ impl Lanes {
         Ok(Self {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
+            ledgers: Ledgers::new(&keyring.identity(), path),
             keyring: keyring.clone(),
             vhost: config.vhost.clone(),
             route,

@@ -19,6 +19,7 @@ pub mod keeper;
 mod lane;
 mod lanes;
 mod latencies;
+mod ledger;
 mod lobby;
 mod nbd;
 pub mod notes;

@@ -85,7 +85,10 @@ impl Resumption {
             nbd::TRANSPORT => {
                 (claim, Box::new(nbd::Connection::restore(guest, self.requires_tls)?))
             }
-            vhost::TRANSPORT => (claim, Box::new(vhost::Connection::restore(guest, size)?)),
+            vhost::TRANSPORT => (
+                claim,
+                Box::new(vhost::Connection::restore(guest, size, self.lanes.ledgers.clone())?),
+            ),
             other => bail!("this program cannot take over a connection of the kind {other:?}"),
         }))
     }

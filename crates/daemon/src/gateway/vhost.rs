@@ -2,14 +2,16 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, ensure};
-use ballast_gateway::{Answer, CommandError};
+use ballast_gateway::{Answer, Command, CommandError, Trail};
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
 
 use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
+use super::ledger::{Ledger, Ledgers};
 use super::reload::SavedGuest;
 use super::stream::{FarEnd, far_end};
 use super::vhost_note::Note;
@@ -44,6 +46,9 @@ enum Succession {
 pub struct Connection {
     device: Device,
     note: Note,
+    ledgers: Ledgers,
+    /// Nothing until its first write.
+    ledger: Option<Ledger>,
     /// There may be control messages.
     readable: bool,
     succession: Succession,
@@ -51,12 +56,21 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(device: Device) -> io::Result<Self> {
+    pub fn new(mut device: Device, ledgers: Ledgers) -> io::Result<Self> {
+        device.last_stamp = rand::random();
         let (note, succession) = (Note::of(&device)?, Succession::Due);
-        Ok(Self { note, device, readable: true, succession, was_migrating: false })
+        Ok(Self {
+            note,
+            ledgers,
+            ledger: None,
+            device,
+            readable: true,
+            succession,
+            was_migrating: false,
+        })
     }
 
-    pub fn restore(guest: SavedGuest, size: u64) -> anyhow::Result<Self> {
+    pub fn restore(guest: SavedGuest, size: u64, ledgers: Ledgers) -> anyhow::Result<Self> {
         let mut files = guest.files.into_iter();
         let mut device = Device::new(files.next().context("no socket")?, guest.volume, size);
         let steps = serde_json::from_value::<Vec<_>>(guest.state)?.into_iter();
@@ -67,7 +81,17 @@ impl Connection {
         };
         device.restore(steps.map(step).collect())?;
         let succession = if device.is_running() { Succession::Done } else { Succession::Due };
-        Ok(Self { succession, ..Self::new(device)? })
+        Ok(Self { succession, ..Self::new(device, ledgers)? })
+    }
+
+    /// The trail of the request that has just been taken, if it is a write.
+    fn trail(&mut self, intake: &Intake, tag: u64, command: &Command) -> Option<Arc<dyn Trail>> {
+        let id = self.device.write_id(tag)?;
+        if self.ledger.is_none() {
+            let volume = intake.gateway.grant_of(intake.client)?.volume;
+            self.ledger = Some(self.ledgers.open((volume, self.device.memory_identity()?)));
+        }
+        Some(self.ledger.as_ref()?.trail(id, command.range()))
     }
 
     fn is_succeeding(&self) -> bool {
@@ -116,6 +140,7 @@ impl Guest for Connection {
         while let Some(Watch::Add(kick) | Watch::Remove(kick)) = self.device.poll_watch() {
             let _ = reactor.deregister(kick.as_fd());
         }
+        self.ledger = None;
         // Unmapping a large guest's memory takes long, the more so if this was its last user.
         let _ = thread::Builder::new().spawn(move || drop(self));
     }
@@ -151,7 +176,10 @@ impl Guest for Connection {
                 break;
             }
             match self.device.take(|cost| intake.admits(held, cost)) {
-                Taken::Command(tag, command) => intake.submit(tag, command),
+                Taken::Command(tag, command) => {
+                    let trail = self.trail(intake, tag, &command);
+                    intake.submit_with(tag, command, trail);
+                }
                 // Neither has passed through the volume's limits.
                 Taken::Answered | Taken::Refused => intake.refuse(0),
                 _ if self.readable || self.device.has_drained_a_queue() => break,
@@ -164,7 +192,9 @@ impl Guest for Connection {
     }
 
     fn complete(&mut self, tag: u64, result: Result<Answer, CommandError>) {
-        self.device.complete(tag, result);
+        if let (Some(id), Some(ledger)) = (self.device.complete(tag, result), &self.ledger) {
+            ledger.forget(id);
+        }
     }
 
     fn flush(&mut self, reactor: &Reactor, token: u64) -> io::Result<bool> {

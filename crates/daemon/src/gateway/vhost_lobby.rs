@@ -60,7 +60,7 @@ pub async fn admit(
     let claim = opened.inspect_err(|_| device.refuse())?;
     device.bind_to(lanes.identity.cluster.0, number(&claim))?;
     device.resize(claim.size);
-    claim.seat(Connection::new(device)?);
+    claim.seat(Connection::new(device, lanes.ledgers.clone())?);
     Ok(())
 }
 

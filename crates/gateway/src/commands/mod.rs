@@ -8,7 +8,7 @@ mod schedule;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, Time};
@@ -27,6 +27,7 @@ use crate::piece::Piece;
 use crate::savings::Cost;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::stats::{Completion, LATE, Latencies, Meter};
+use crate::trail::Trail;
 
 /// How much one answer to [`Command::Status`] covers.
 pub const MAX_STATUS_BYTES: u64 = 64 * CHUNK_SIZE;
@@ -90,6 +91,7 @@ impl Commands {
         client: ClientId,
         tag: u64,
         command: Command,
+        trail: Option<Arc<dyn Trail>>,
     ) -> bool {
         let serial = lane.next_number();
         let Some(state) = lane.volumes.clients.get_mut(&client) else { return true };
@@ -143,6 +145,7 @@ impl Commands {
             error: None,
             weight: COMMAND_BYTES,
             is_prepaid,
+            trail,
             tag,
             submitted: now,
             waits: Waits::begin(now),

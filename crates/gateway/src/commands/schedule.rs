@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 
-use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_wire::MAX_BLOCKS;
 use ballast_wire::client::Write;
@@ -16,7 +15,7 @@ use crate::backlog::Next;
 use crate::credit::{Flow, Route};
 use crate::divide;
 use crate::in_flight::usual_member;
-use crate::job::{Job, Kind};
+use crate::job::Job;
 use crate::lane::Lane;
 use crate::piece::{Piece, Work};
 use crate::slot::{JobSlot, VolumeSlot};
@@ -283,29 +282,24 @@ impl Commands {
         slot: JobSlot,
         max_blocks: u16,
     ) -> Option<Piece> {
+        let (rest, earlier) = self.jobs[slot.0].follow_trail(lane);
         let flow = self.next_flow(lane, slot);
         let job = &mut self.jobs[slot.0];
         if job.is_divided() || job.error.is_some() {
             job.cursor = job.range.end;
             return None;
         }
-        let range = divide::first_piece(&job.kind, job.cursor..job.range.end, max_blocks);
+        let range =
+            if earlier.is_some() { rest } else { divide::first_piece(&job.kind, rest, max_blocks) };
         let key = lane.volumes[job.volume].key_at(range.start);
-        let secret = lane.session.checksum_key();
-        let work = match &job.kind {
-            Kind::Read(_) => Work::Read { sums_only: false, salvage: None },
-            Kind::Status(_) => Work::Read { sums_only: true, salvage: None },
-            Kind::Zero => Work::Write(divide::write_of(secret, key, &range, None)),
-            Kind::Damage => Work::Write(Write::Damage(divide::span_of(&range).first)),
-            Kind::Write(data) => {
-                let within = |offset: u64| (offset - job.range.start).exact::<usize>();
-                let data = data.slice(within(range.start)..within(range.end));
-                Work::Write(divide::write_of(secret, key, &range, Some(data)))
-            }
+        let work = match earlier {
+            Some(earlier) => Work::Write(Write::Inquiry(earlier)),
+            None => job.work_for(lane.session.checksum_key(), key, &range),
         };
         job.cursor = range.end;
         job.pieces += 1;
         let mut piece = Piece::new(slot, job.volume, key, range, work);
+        piece.trail.clone_from(&job.trail);
         let (backlog, cost) = (&mut lane.volumes[job.volume].backlog, piece.cost());
         backlog.spend(now, cost, !piece.is_read());
         piece.room = backlog.window.take(cost, flow);

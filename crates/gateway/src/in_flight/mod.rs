@@ -25,7 +25,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ballast_map::{Epoch, Map, NodeId, Peer, Time};
-use ballast_wire::client::{Outcome, Pass, Refusal, Reply, Request, Write};
+use ballast_wire::client::{Earlier, Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::{KeptProofs, Proof};
 use ballast_wire::share::SMALL_COST;
@@ -46,6 +46,7 @@ use crate::lane::Lane;
 use crate::piece::{Path, Piece, Work};
 use crate::read::Salvage;
 use crate::slot::{JobSlot, VolumeSlot};
+use crate::trail::Fate;
 
 /// A sweep that is this late means that the lane itself was not running.
 const OWN_PAUSE: Duration = Duration::from_millis(30);
@@ -79,6 +80,8 @@ pub enum Answered {
     Read(Piece, Blocks),
     /// A read whose group has been fenced. It is to be launched again.
     Fenced(Piece),
+    /// An inquiry about a request that never took effect. Its piece is to be written now.
+    NeverWritten(Piece),
     /// A write, or anything that has failed.
     Done(Piece, Result<(), CommandError>),
 }
@@ -105,6 +108,11 @@ impl InFlight {
         }
         if !piece.is_read() {
             self.groups.begin_write(piece.key, number);
+        }
+        if let (Work::Write(_), Some(incarnation)) = (&piece.work, lane.session.incarnation())
+            && !piece.is_inquiry()
+        {
+            piece.note(lane, Fate::Sent(Earlier { incarnation, number }));
         }
         self.retry_budget.earn();
         self.send_try(lane, now, number, &mut piece);
@@ -257,7 +265,7 @@ impl InFlight {
         let mut piece = self.take_piece(number);
         // Zeroing what is not there need not pass through the log, and so fences nothing.
         let is_zero = matches!(piece.work, Work::Write(Write::Zero(_) | Write::Erase(_)));
-        let fenced = if is_zero { Epoch(0) } else { piece.first_epoch };
+        let fenced = if is_zero || piece.is_inquiry() { Epoch(0) } else { piece.first_epoch };
         let proof = Proof { group: map.group_of(piece.key), acknowledged: position, pass: proof };
         self.groups.acknowledge(proof, self.reminders.last_boot.0, fenced);
         if let Work::Fence { sums_only } = piece.work {
@@ -285,7 +293,10 @@ impl InFlight {
                 self.retry_soon(lane, now, number, from);
                 return None;
             }
-            Refusal::Denied | Refusal::Ended => CommandError::Denied,
+            Refusal::NeverWritten if self.pieces[&number].is_inquiry() => {
+                return Some(Answered::NeverWritten(self.take_piece(number)));
+            }
+            Refusal::Denied | Refusal::Ended | Refusal::NeverWritten => CommandError::Denied,
             Refusal::NoSpace => CommandError::NoSpace,
             Refusal::Unreadable => CommandError::Unreadable,
         };

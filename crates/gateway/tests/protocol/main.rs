@@ -2,6 +2,7 @@
 
 mod order;
 mod rig;
+mod trails;
 
 use std::time::{Duration, Instant};
 

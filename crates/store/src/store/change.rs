@@ -285,6 +285,11 @@ impl Store {
         }
     }
 
+    /// See [`Requests::trim_set_aside`]. It is not journalled either.
+    pub fn trim_ended_gateways(&mut self, items: usize) {
+        self.core.state.logs.iter_mut().for_each(|(_, log)| log.requests.trim_set_aside(items));
+    }
+
     /// Journals an empty record, and with it all that came before. Also probes an idle disk.
     pub fn sync(&mut self) -> Ticket {
         self.record(Record::Sync)

@@ -186,6 +186,9 @@ impl Lane {
                 self.gateway.take_new_proofs(|proof| file.add(proof));
                 file.flush(|| self.gateway.kept_proofs());
             }
+            while let Some(trail) = self.gateway.poll_noted_trail() {
+                trail.flush();
+            }
             self.reactor.transmit(&mut self.gateway);
             while let Some(event) = self.gateway.poll_event() {
                 self.handle_event(now, event);

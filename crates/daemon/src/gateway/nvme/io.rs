@@ -147,7 +147,13 @@ impl Connection {
         let price =
             |commands: &[Command]| commands.iter().map(Cost::of).fold(Cost::default(), Add::add);
         self.countable = self.countable.saturating_sub(1);
-        match nvme::io::commands(capsule) {
+        // The gateway checks each part by itself, but a discard that is refused must change nothing.
+        let size = intake.gateway.grant_of(intake.client).map_or(u64::MAX, |grant| grant.size);
+        let commands = nvme::io::commands(capsule).and_then(|commands| {
+            let is_within = commands.iter().all(|it| it.range().end <= size);
+            if is_within { Ok(commands) } else { Err(Status::OutOfRange) }
+        });
+        match commands {
             Ok(commands) if commands.is_empty() => self.answer(ticket, Ok(Reply::default())),
             Ok(commands) if self.is_counting => {
                 self.counted = self.counted + price(&commands);

@@ -13,7 +13,7 @@ use ballast_wire::layers::{Stack, is_barred};
 use ballast_wire::{Checksum, ChecksumKey, Op, Position, RequestId, Requests};
 
 use super::Primary;
-use super::ids::record_failure;
+use super::ids::{answer_inquiry, record_failure};
 use super::merge::{Merges, overwrite};
 use super::replicate::Origin;
 use super::room::Rooms;
@@ -74,7 +74,11 @@ impl Waiting {
         match &self.write {
             Write::Blocks(blocks) => blocks.data.len(),
             Write::Partial { .. } | Write::Overlay { .. } => BLOCK_SIZE,
-            Write::Zero(_) | Write::Erase(_) | Write::Damage(_) | Write::Fence => 0,
+            Write::Zero(_)
+            | Write::Erase(_)
+            | Write::Damage(_)
+            | Write::Fence
+            | Write::Inquiry(_) => 0,
         }
     }
 
@@ -83,7 +87,11 @@ impl Waiting {
             + match &self.write {
                 Write::Blocks(blocks) | Write::Overlay { whole: blocks, .. } => blocks.data.len(),
                 Write::Partial { data, .. } => data.len(),
-                Write::Zero(_) | Write::Erase(_) | Write::Damage(_) | Write::Fence => 0,
+                Write::Zero(_)
+                | Write::Erase(_)
+                | Write::Damage(_)
+                | Write::Fence
+                | Write::Inquiry(_) => 0,
             }
     }
 }
@@ -193,6 +201,9 @@ impl Primary {
             cx.reply(receipt, outcome);
             return true;
         }
+        if let Write::Inquiry(earlier) = waiting.write {
+            return answer_inquiry(cx, replica, earlier).map(|it| cx.reply(receipt, it)).is_some();
+        }
         if let Some(position) = position_in_tail(cx, replica, id) {
             // An inherited entry commits with the no-op, and is then found among the requests.
             if position.interval < replica.interval {
@@ -271,7 +282,7 @@ impl Primary {
             return Err(Obstacle::Wait);
         }
         let blocks = match write {
-            Write::Fence => return Ok(Op::Noop),
+            Write::Fence | Write::Inquiry(_) => return Ok(Op::Noop),
             Write::Zero(span) | Write::Erase(span) => return Ok(Op::Zero(*span)),
             Write::Blocks(blocks) => blocks.clone(),
             Write::Overlay { .. } | Write::Damage(_) => {
@@ -334,7 +345,7 @@ fn check(
         Write::Damage(block) => {
             (stack.is_some_and(|it| it.is_for_flattening()) && Span::block(*block).is_valid(), true)
         }
-        Write::Fence => (true, true),
+        Write::Fence | Write::Inquiry(_) => (true, true),
     };
     match (makes_sense, intact) {
         (false, _) => Err(Refusal::Denied),

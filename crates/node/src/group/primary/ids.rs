@@ -3,6 +3,7 @@
 //! A lane's oldest write never needs a run of its own. So a write that would, and that finds no room,
 //! only has to wait for those before it.
 
+use ballast_wire::client::{Earlier, Outcome, Refusal};
 use ballast_wire::{RequestId, Requests};
 
 use super::Primary;
@@ -22,8 +23,10 @@ impl Primary {
         }
         let theirs = self.backups.iter().map(|backup| backup.stream.max_ids);
         let room = theirs.fold(cx.store.max_request_ids(cx.space.groups), usize::min);
+        // Another member may have set more lives aside than this one has.
+        let spare = Requests::room_set_aside(room).saturating_sub(requests.items_set_aside());
         // Any entry of the tail may be a lane's first.
-        let (items, tail) = (requests.items(), replica.log(cx).tail.len());
+        let (items, tail) = (requests.items() + spare, replica.log(cx).tail.len());
         if is_new_lane && items + tail >= room {
             return false;
         }
@@ -42,6 +45,25 @@ pub(super) fn adds_run(cx: &Context, replica: &Replica, id: RequestId) -> bool {
     let log = replica.log(cx);
     let mut earlier = log.tail.iter().rev().filter_map(|entry| entry.request);
     log.requests.would_add_run(id) && !earlier.any(|other| id.follows(other))
+}
+
+/// Whether an earlier life's write took effect. Nothing while that depends on entries yet to commit.
+///
+/// The asker's map is newer than any that the earlier life had, so no later interval has had the write.
+pub(super) fn answer_inquiry(cx: &Context, replica: &Replica, earlier: Earlier) -> Option<Outcome> {
+    let (log, Earlier { incarnation, number }) = (replica.log(cx), earlier);
+    let mut tail = log.tail.iter().filter_map(|entry| entry.request);
+    if !replica.is_active(cx) || tail.any(|id| (id.incarnation, id.number) == (incarnation, number))
+    {
+        None
+    } else if log.requests.remembers(earlier) {
+        Some(Outcome::Written(log.commit))
+    } else if cx.map().gateways.values().any(|life| *life == incarnation) {
+        // The write may still arrive.
+        Some(Outcome::Refused(Refusal::Busy))
+    } else {
+        Some(Outcome::Refused(Refusal::NeverWritten))
+    }
 }
 
 /// Notes in `failed` that the request has failed for good, unless its gateway has too many there.

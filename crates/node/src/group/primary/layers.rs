@@ -96,7 +96,7 @@ impl Primary {
         };
         let merges = &mut self.admission.stack_merges;
         let op = match write {
-            Write::Fence => Op::Noop,
+            Write::Fence | Write::Inquiry(_) => Op::Noop,
             // A block that a clone has must never become absent: an overlay may have been made from it.
             Write::Erase(span) if numbers.is_empty() => Op::Zero(*span),
             Write::Zero(span) | Write::Erase(span) => zero(cx, replica, *span),
