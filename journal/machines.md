@@ -21,7 +21,7 @@ address are down when a new one arrives, their address counts for nothing until 
 **Whose labels.** The oldest node's. A majority would let two new disks with a mistyped rack outvote the one that was known. Equal names unite hosts, as before, but not racks:
 clones that are all called `localhost` would otherwise end in one rack. The result is stored as the node's `host` and `rack`, so nothing that reads those had to change.
 
-**No group may stall.** Two things would have stalled one, and a test fails for each if its remedy is taken out.
+**No group may stall** (superseded in part by [leads-29](bugs/leads-29-a-write-on-one-machine.md)). Two things would have stalled one, and a test fails for each if its remedy is taken out.
 
 - A group that new labels have crowded keeps its last member of another domain, and waits if that dies. That is right for an operator's order. Here it would have made a cluster
   less available for having been upgraded, and for ever if it has only two machines. So that rule now goes by the nodes' own labels. The price is that such a group can still

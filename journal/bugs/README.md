@@ -182,6 +182,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [path-2, leads-26](path-2-trims-took-space.md): once a volume had had a snapshot, its trims took space and freed none
 - [path-3](path-3-a-merge-had-no-room.md): a full cluster never merged a deleted snapshot, so overwrites failed
 - [disks-3](disks-3-a-blind-disk-was-healthy.md): a disk that read nothing right was called healthy and repaired
+- [leaves-3](leaves-3-a-replaced-member-was-not-heard.md): a member that had just been replaced was not heard
+- [leads-13](leads-13-a-gateways-proof-was-not-waited-for.md): old data was served while a gateway had proof of a later write
+- [rescue-5, k-47](rescue-5-a-stale-member-went-on.md): after a restore, a stale or empty member went on with no salvage
+- [rescue-20](rescue-20-a-restore-believed-old-disks.md): a restore served disks that its own backup proved to be old
+- [leads-29, k-65](leads-29-a-write-on-one-machine.md): a write was acknowledged by two nodes on one machine
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged

@@ -89,6 +89,8 @@ pub struct Config {
     pub nonce: u64,
     /// What the last process on this host has kept, from all of its lanes.
     pub proofs: KeptProofs,
+    /// How many lanes this process has.
+    pub lanes: u8,
 }
 
 /// Every call that takes the time is an input: call [`Machine::advance`] after a batch of them, then
@@ -113,7 +115,7 @@ impl Gateway {
             Session::new(config.name, config.machine_boot, config.nonce),
         );
         let (commands, layering, domains, flattenings) = Default::default();
-        let in_flight = InFlight::new(config.proofs);
+        let in_flight = InFlight::new(config.proofs, config.lanes);
         let catalogue = Catalogue::new(config.nonce);
         Self { lane, commands, layering, in_flight, catalogue, domains, flattenings }
     }

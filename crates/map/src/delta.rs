@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo, Reclaim,
-    Rewrite, Settings, VolumeId, VolumeSet,
+    CautionChange, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo,
+    Reclaim, Rewrite, Settings, VolumeId, VolumeSet,
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
@@ -58,6 +58,8 @@ pub enum Change {
     Bearers(VolumeId, BTreeSet<u32>),
     /// A volume's layers were rewritten in this epoch.
     Rewrite(Epoch, Rewrite),
+    /// Only from format 9 on.
+    Caution(CautionChange),
 }
 
 impl Delta {
@@ -138,7 +140,11 @@ impl Map {
                 group.clone_from(new);
                 group.derive(&self.leaves);
             }
-            Change::Split => self.split(),
+            Change::Split => {
+                self.cautions.split(1 << self.group_bits());
+                self.split();
+            }
+            Change::Caution(change) => self.cautions.change(self.epoch, change.clone()),
             Change::DeleteVolume(volume) => {
                 self.deleted.insert(*volume);
                 self.frozen.remove(volume);
@@ -164,6 +170,9 @@ fn groups_after(groups: usize, change: &Change) -> Option<usize> {
         Change::Found(table) => (groups == 0 && is_table(table)).then_some(table.len()),
         Change::Group(id, group) => {
             ((id.0 as usize) < groups && has_copies(group)).then_some(groups)
+        }
+        Change::Caution(CautionChange::Group(id, _)) => {
+            ((id.0 as usize) < groups).then_some(groups)
         }
         Change::Split => (groups < MAX_GROUPS).then_some(groups * 2),
         _ => Some(groups),

@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod cautions;
 mod chunk;
 mod delta;
 mod id;
@@ -16,6 +17,7 @@ mod time;
 mod version;
 mod volume_set;
 
+pub use cautions::{Caution, CautionChange, Cautions};
 pub use chunk::{
     BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SEGMENTS, CHUNK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE,
     Span, mix,

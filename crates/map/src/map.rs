@@ -8,8 +8,8 @@ use ballast_cast::Cast;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, Index, Leaves, Lineup, MonitorId,
-    NodeId, Reclaim, Rewrites, VolumeId, VolumeSet,
+    Cautions, ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, Index, Leaves, Lineup,
+    MonitorId, NodeId, Reclaim, Rewrites, VolumeId, VolumeSet,
 };
 
 /// How many copies of each group the cluster keeps.
@@ -52,6 +52,9 @@ pub struct Map {
     pub rewrites: Rewrites,
     /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
+    /// It is encoded after the rest, from format 9 on.
+    #[serde(skip)]
+    pub cautions: Cautions,
     /// See [`Map::groups_of`].
     #[serde(skip)]
     pub index: Index,
@@ -188,7 +191,7 @@ pub struct Settings {
     pub reserve_percent: u8,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
-    /// When an operator last gave an order that may have given up acknowledged writes.
+    /// When an operator last gave an order that may have given up writes of any group. See [`Map::given_up_in`].
     pub given_up: Epoch,
     /// The serial numbers of certificates that every daemon refuses.
     pub revoked: BTreeSet<u64>,

@@ -135,7 +135,7 @@ impl Context {
 
     pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
         let map = self.map();
-        self.pass_key.proof_of_commit(map.settings.given_up, group, map.group_bits(), position)
+        self.pass_key.proof_of_commit(map.given_up_in(group), group, map.group_bits(), position)
     }
 
     /// Whether `proof` is from the group, or from one that it has split from.
@@ -168,7 +168,7 @@ impl Context {
             .then(|| Holdup { straggler, crowd: self.scheduler.crowd(self.now) });
         let group = || self.map().group_of(receipt.key);
         let log = (was_served && receipt.is_confirmed_read).then(|| self.store.log(group()));
-        let committed = log.flatten().map(|log| (log.commit, self.map().settings.given_up));
+        let committed = log.flatten().map(|log| (log.commit, self.map().given_up_in(group())));
         let proof = match (&outcome, committed) {
             (&Outcome::Written(at), _) | (_, Some((at, _))) => self.proof_of_commit(group(), at),
             _ => Pass::default(),

@@ -179,7 +179,7 @@ pub struct Reply {
     /// With [`Outcome::Written`] or `committed`, shows the group's members that the position has committed.
     pub proof: Pass,
     /// With the blocks of a confirmed read, which may be another lane's: how far the log had committed,
-    /// and the [`given_up`](ballast_map::Settings::given_up) of the member's map.
+    /// and the [`given_up_in`](ballast_map::Map::given_up_in) of the member's map.
     pub committed: Option<(Position, Epoch)>,
     /// What came of it.
     pub outcome: Outcome,
@@ -292,7 +292,7 @@ impl PassKey {
     pub fn has_made(&self, map: &Map, Proof { group, acknowledged, pass }: Proof) -> bool {
         (0..=map.group_bits()).rev().any(|bits| {
             let ancestor = GroupId(group.0 & ((1 << bits) - 1));
-            pass == self.proof_of_commit(map.settings.given_up, ancestor, bits, acknowledged)
+            pass == self.proof_of_commit(map.given_up_in(group), ancestor, bits, acknowledged)
         })
     }
 

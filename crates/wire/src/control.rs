@@ -608,6 +608,14 @@ pub enum FromGateway {
     Deposit(Deposit),
     /// Its path to this peer silently drops long packets. It is only shown to operators.
     NarrowPath(ballast_map::Peer),
+    /// A member of each group has seen its proof. Repeated while the map has the lane among the
+    /// [unheard](ballast_map::Cautions::unheard), and so only from format 9 on.
+    ProofsShown {
+        /// Echoes the map's.
+        doubted_in: Epoch,
+        /// How many lanes its process has. It has taken over the proofs of any further ones.
+        lanes: u8,
+    },
 }
 
 impl FromGateway {

@@ -11,7 +11,22 @@ use crate::frame::{Encoded, serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Packed(#[serde(skip)] pub(crate) Bytes);
 
-impl Encoded for Map {}
+impl Encoded for Map {
+    fn write(&self, format: Format, out: &mut Vec<u8>) {
+        serialize(self, out);
+        if format >= Format::NINE {
+            serialize(&self.cautions, out);
+        }
+    }
+
+    fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut map, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if format >= Format::NINE {
+            (map.cautions, rest) = postcard::take_from_bytes(rest)?;
+        }
+        Ok((map, rest))
+    }
+}
 
 impl Packed {
     /// Encodes `map` in the format that it names.

@@ -1,4 +1,4 @@
-//! The cluster by rack and host: `tree`, `gateway list` and `maintenance`.
+//! The cluster by rack and host: `tree`, `gateway` and `maintenance`.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use ballast_daemon::units::{count, show_size};
 use ballast_monitor::admin::{GatewayStatus, HostOrder, NodeCondition, NodeStatus, StopAdvice};
 
 use super::node::{self, Wait};
-use super::output::table;
+use super::output::{confirm, table};
 use super::wait::{self, Progress};
 use super::{Options, patiently};
 
@@ -110,10 +110,27 @@ pub enum Gateway {
     /// List every gateway
     #[command(visible_alias = "ls")]
     List,
+    /// Have reads stop waiting for a gateway that has not been heard since a power cut
+    DeclareLost {
+        name: String,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
 }
+
+const RISK_OF_LOSS: &str = "If every disk of a group forgot this gateway's last writes in the power \
+    cut, its volumes will read as they were before those. Nothing is lost if any of them honoured its flushes.";
 
 impl Gateway {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        let Self::DeclareLost { name, yes } = self else { return Self::list(options) };
+        confirm(yes, RISK_OF_LOSS, &name)?;
+        options.client()?.order(&["gateways", &name, "lost"], &())?;
+        options.done(format!("No longer awaited: {name}."))
+    }
+
+    fn list(options: &Options) -> anyhow::Result<()> {
         let row = |it: &GatewayStatus| {
             let state = if it.revoked {
                 "revoked"

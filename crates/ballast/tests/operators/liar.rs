@@ -75,6 +75,7 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
         monitors,
         nonce: 1,
         proofs: Default::default(),
+        lanes: 1,
     });
     let mut liar = Liar { gateway, victim: VolumeId(victim), outcomes: Vec::new() };
 

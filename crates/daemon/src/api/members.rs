@@ -7,7 +7,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
-use ballast_map::{FailureDomain, MonitorId};
+use ballast_map::{FailureDomain, Format, MonitorId};
 use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
@@ -42,6 +42,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
         .routes(routes!(reinstate))
+        .routes(routes!(declare_gateway_lost))
         .routes(routes!(add_monitor))
         .routes(routes!(remove_monitor_leaving_one))
         .routes(routes!(remove_monitor))
@@ -323,6 +324,17 @@ async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
 async fn reinstate(session: Session, Path(name): Path<String>) -> Answer {
     session.as_sponsor().await?;
     session.order(Order::Reinstate { name }).await
+}
+
+/// Have reads stop waiting for a gateway that has not been heard since a power cut
+#[utoipa::path(post, path = "/v1/gateways/{name}/lost", responses((status = OK)))]
+async fn declare_gateway_lost(session: Session, Path(name): Path<String>) -> Answer {
+    // A monitor of the release before could not read the order.
+    if session.status().await?.format < Format::NINE.0 {
+        let why = "nothing waits for a gateway until the upgrade is finished";
+        return Err(admin::Error::Refused(why.into()).into());
+    }
+    session.order(Order::DeclareGatewayLost { name }).await
 }
 
 /// A request to add a monitor whose certificate has been signed.

@@ -112,7 +112,7 @@ impl Lanes {
             spawn(
                 config,
                 keyring,
-                (lane, may_get_help),
+                (lane, count, may_get_help),
                 pool.clone(),
                 route,
                 files.next(),
@@ -346,7 +346,7 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
 fn spawn(
     config: &GatewayConfig,
     keyring: &Keyring,
-    (lane, may_get_help): (u8, bool),
+    (lane, lanes, may_get_help): (u8, u8, bool),
     pool: Pool,
     route: Route,
     proofs: Option<(ProofFile, KeptProofs)>,
@@ -359,6 +359,7 @@ fn spawn(
         machine_boot: *origin::BOOT,
         nonce: rand::random(),
         proofs: proofs.unwrap_or_default(),
+        lanes,
     });
     let (keyring, source) = (keyring.clone(), config.address);
     let mut reactor =

@@ -2,16 +2,15 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{ChunkKey, Epoch, GroupId, Incarnation};
-use ballast_wire::Position;
+use ballast_map::{CautionChange, Change, ChunkKey, Epoch, GroupId, Incarnation, Map};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{KeptProof, Proof};
+use ballast_wire::{MapNews, Position};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Groups {
     bits: u8,
-    given_up: Epoch,
     notes: FxHashMap<GroupId, Notes>,
     /// Those with a proof that [`Groups::take_new_proofs`] has not given out.
     with_news: Vec<GroupId>,
@@ -21,6 +20,8 @@ pub struct Groups {
 struct Notes {
     acknowledged: Position,
     proof: Pass,
+    /// See [`KeptProof::given_up`].
+    given_up: Epoch,
     /// The latest incarnation of any node, when that was acknowledged.
     last_boot: Incarnation,
     has_news: bool,
@@ -44,12 +45,18 @@ impl Groups {
         }
     }
 
-    pub fn acknowledge(&mut self, proof: Proof, last_boot: Incarnation, fenced: Epoch) {
+    pub fn acknowledge(
+        &mut self,
+        proof: Proof,
+        given_up: Epoch,
+        last_boot: Incarnation,
+        fenced: Epoch,
+    ) {
         let notes = self.notes.entry(proof.group).or_default();
         notes.fenced = notes.fenced.max(fenced);
         if proof.acknowledged >= notes.acknowledged {
             (notes.acknowledged, notes.proof) = (proof.acknowledged, proof.pass);
-            notes.last_boot = last_boot;
+            (notes.given_up, notes.last_boot) = (given_up, last_boot);
             if !std::mem::replace(&mut notes.has_news, true) {
                 self.with_news.push(proof.group);
             }
@@ -70,8 +77,9 @@ impl Groups {
     }
 
     pub fn kept_proof(&self, group: GroupId) -> Option<KeptProof> {
-        let &Notes { acknowledged, proof: pass, last_boot, .. } = self.notes.get(&group)?;
-        let (group_bits, given_up) = (self.bits, self.given_up);
+        let &Notes { acknowledged, proof: pass, given_up, last_boot, .. } =
+            self.notes.get(&group)?;
+        let group_bits = self.bits;
         let proof = Proof { group, acknowledged, pass };
         (acknowledged != Position::ZERO).then_some(KeptProof {
             proof,
@@ -105,12 +113,17 @@ impl Groups {
         self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
     }
 
-    /// Whenever this changes, an operator has given up on a node or gone on from a stale copy, and so
+    /// An operator may have given up on a node or gone on from a stale copy, and so
     /// perhaps given up writes. A member that lacks those is no longer to be doubted for it.
-    pub fn follow_given_up(&mut self, epoch: Epoch) {
-        if std::mem::replace(&mut self.given_up, epoch) != epoch {
-            self.notes.values_mut().for_each(|notes| notes.acknowledged = Position::ZERO);
+    pub fn follow_given_up(&mut self, map: &Map, news: &MapNews) {
+        let may_void = |it: &Change| {
+            matches!(it, Change::Settings(_) | Change::Caution(CautionChange::Group(..)))
+        };
+        if matches!(news, MapNews::Delta(delta) if !delta.changes.iter().any(may_void)) {
+            return;
         }
+        let void = self.notes.iter_mut().filter(|(id, it)| it.given_up != map.given_up_in(**id));
+        void.for_each(|(_, notes)| notes.acknowledged = Position::ZERO);
     }
 
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
@@ -154,7 +167,7 @@ mod tests {
         let mut groups = Groups::default();
         writes.iter().for_each(|(number, key)| groups.begin_write(*key, *number));
         let proof = Proof { group: GroupId(0), acknowledged: position, pass: Pass(0) };
-        groups.acknowledge(proof, Incarnation(1), Epoch(3));
+        groups.acknowledge(proof, Epoch(0), Incarnation(1), Epoch(3));
         assert_eq!(groups.progress(key_in(1)), (position, 5));
 
         groups.split(1, writes.into_iter().rev());

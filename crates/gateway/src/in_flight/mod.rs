@@ -87,8 +87,8 @@ pub enum Answered {
 }
 
 impl InFlight {
-    pub fn new(left: KeptProofs) -> Self {
-        Self { reminders: Reminders::new(left), ..Self::default() }
+    pub fn new(left: KeptProofs, lanes: u8) -> Self {
+        Self { reminders: Reminders::new(left, lanes), ..Self::default() }
     }
 
     /// Gives `piece` its number and its first try.
@@ -203,12 +203,12 @@ impl InFlight {
         // What a guest has read must no more be lost unnoticed than what it has written.
         let map = lane.feed.map();
         if let Some((acknowledged, given_up)) = committed
-            && given_up == map.settings.given_up
+            && given_up == map.given_up_in(map.group_of(piece.key))
             && acknowledged.interval <= piece.latest_epoch
             && acknowledged > self.groups.progress(piece.key).0
         {
             let proof = Proof { group: map.group_of(piece.key), acknowledged, pass: proof };
-            self.groups.acknowledge(proof, self.reminders.last_boot.0, Epoch(0));
+            self.groups.acknowledge(proof, given_up, self.reminders.last_boot.0, Epoch(0));
         }
         let (is_read, is_latest) = (piece.is_read(), epoch == piece.latest_epoch);
         match outcome {
@@ -257,8 +257,9 @@ impl InFlight {
             return None;
         }
         let map = lane.feed.map();
-        let group = map.group(map.group_of(self.pieces[&number].key));
-        if group.is_some_and(|it| position.interval < it.interval.min(map.settings.given_up)) {
+        let id = map.group_of(self.pieces[&number].key);
+        if map.group(id).is_some_and(|it| position.interval < it.interval.min(map.given_up_in(id)))
+        {
             // An operator may have given this write up since. The retry will find it, or make it again.
             return None;
         }
@@ -267,7 +268,7 @@ impl InFlight {
         let is_zero = matches!(piece.work, Work::Write(Write::Zero(_) | Write::Erase(_)));
         let fenced = if is_zero || piece.is_inquiry() { Epoch(0) } else { piece.first_epoch };
         let proof = Proof { group: map.group_of(piece.key), acknowledged: position, pass: proof };
-        self.groups.acknowledge(proof, self.reminders.last_boot.0, fenced);
+        self.groups.acknowledge(proof, map.given_up_in(id), self.reminders.last_boot.0, fenced);
         if let Work::Fence { sums_only } = piece.work {
             piece.work = Work::Read { sums_only, salvage: None };
             piece.begin_again();
@@ -386,9 +387,9 @@ impl InFlight {
     }
 
     pub fn handle_map(&mut self, map: &Map, news: &MapNews) {
-        self.groups.follow_given_up(map.settings.given_up);
         let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
         self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
+        self.groups.follow_given_up(map, news);
         self.reminders.handle_map(map, news);
         self.has_new_map = true;
     }

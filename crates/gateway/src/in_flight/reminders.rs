@@ -3,14 +3,17 @@
 //! Such a node lets nobody else read this lane's volumes until it has had a reminder. So it is sent one
 //! even if there is no proof to show, and again until it answers. Proofs go at once. Reminders without
 //! any go a few at a time, since after a power cut every lane owes one to every node.
+//!
+//! While the map has the lane among the [unheard](ballast_map::Cautions::unheard), it shows each proof
+//! to its group's present members, restarted or not, and then tells the monitors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Change, Epoch, Incarnation, Map, NodeId, Peer, Time, mix};
+use ballast_map::{Change, Epoch, GroupId, Incarnation, Map, NodeId, Peer, Time, mix};
 use ballast_wire::client::Reminder;
-use ballast_wire::control::LanePast;
+use ballast_wire::control::{FromGateway, LanePast};
 use ballast_wire::old_disks::{KeptProof, KeptProofs, Proof};
 use ballast_wire::{MapNews, Message};
 
@@ -52,11 +55,23 @@ pub struct Reminders {
     /// When to send next, and how long to wait after that.
     due: Option<(Time, Duration)>,
     pub relays: Relays,
+    /// How many lanes the process has.
+    lanes: u8,
+    showing: Option<Showing>,
+}
+
+/// What an unheard lane has left to do.
+struct Showing {
+    /// The map's `doubted_in` and group bits when it began.
+    round: (Epoch, u8),
+    /// The groups of which no member has answered since.
+    groups: BTreeSet<GroupId>,
+    due: Time,
 }
 
 impl Reminders {
-    pub fn new(left: KeptProofs) -> Self {
-        Self { left: Some(left), ..Self::default() }
+    pub fn new(left: KeptProofs, lanes: u8) -> Self {
+        Self { left: Some(left), lanes, ..Self::default() }
     }
 
     pub fn handle_welcome(&mut self, incarnation: Incarnation, past: LanePast) {
@@ -106,6 +121,13 @@ impl Reminders {
         if map.nodes.get(&node).is_some_and(|info| info.incarnation == incarnation) {
             self.owed.remove(&node);
             self.relays.handle_answer(node);
+            if let Some(showing) = &mut self.showing {
+                let acts = |id: &&GroupId| map.groups[id.0 as usize].acting.contains(&node);
+                map.groups_of(node)
+                    .iter()
+                    .filter(acts)
+                    .for_each(|id| _ = showing.groups.remove(id));
+            }
         }
         if self.owed.is_empty() {
             (self.inherited, self.due, self.bare) = Default::default();
@@ -113,6 +135,10 @@ impl Reminders {
     }
 
     pub fn poll_timeout(&self) -> Time {
+        self.next_sending().min(self.showing.as_ref().map_or(Time::NEVER, |it| it.due))
+    }
+
+    fn next_sending(&self) -> Time {
         if self.bare.is_empty() { self.next_round() } else { self.next_round().min(self.next_step) }
     }
 
@@ -138,8 +164,11 @@ impl Reminders {
     fn inherit(&mut self, map: &Map, groups: &mut Groups) {
         let is_time = self.past_epoch.is_some_and(|epoch| map.epoch >= epoch);
         let Some(left) = self.left.take_if(|_| is_time) else { return };
+        let standing = |kept: KeptProof| {
+            kept.for_each_child(map).filter(move |it| kept.given_up == map.given_up_in(it.group))
+        };
         let is_good = |it: &KeptProof| {
-            it.given_up == map.settings.given_up && it.proof.acknowledged.interval <= map.epoch
+            standing(*it).next().is_some() && it.proof.acknowledged.interval <= map.epoch
         };
         self.inherited = left.proofs.into_iter().filter(is_good).collect();
         self.is_awaited |= !self.inherited.is_empty();
@@ -148,8 +177,8 @@ impl Reminders {
             self.owed.extend(started_after(self.incarnation).map(|(node, _)| *node));
         }
         for kept in &self.inherited {
-            for proof in kept.for_each_child(map) {
-                groups.acknowledge(proof, kept.last_boot, Epoch(0));
+            for proof in standing(*kept) {
+                groups.acknowledge(proof, kept.given_up, kept.last_boot, Epoch(0));
                 let is_new = |it: &NodeId| {
                     map.nodes.get(it).is_some_and(|it| it.incarnation > kept.last_boot)
                 };
@@ -159,8 +188,39 @@ impl Reminders {
         self.hurry();
     }
 
+    fn answer_the_map(&mut self, lane: &mut Lane, now: Time, groups: &Groups) {
+        let map = lane.feed.map();
+        if map.cautions.unheard.is_empty() || !self.has_inherited() {
+            return self.showing = None;
+        }
+        let round = (map.cautions.doubted_in, map.group_bits());
+        if self.showing.as_ref().is_some_and(|it| it.round == round && now < it.due) {
+            return;
+        }
+        let begun = self.showing.take().filter(|it| it.round == round).map(|it| it.groups);
+        let left = begun.unwrap_or_else(|| groups.proofs().map(|it| it.proof.group).collect());
+        let own = map.gateways.iter().find(|(_, life)| lane.session.is(**life));
+        if own.is_some_and(|(id, _)| map.cautions.answered_for_by(*id, self.lanes).next().is_some())
+        {
+            // A group that has no live member is reminded as those start.
+            let members = left.iter().filter_map(|id| map.group(*id)).flat_map(|it| &it.acting);
+            let members: BTreeSet<_> = members.copied().filter(|it| map.is_alive(*it)).collect();
+            if members.is_empty() {
+                lane.tell_monitor(FromGateway::ProofsShown {
+                    doubted_in: round.0,
+                    lanes: self.lanes,
+                });
+            } else if !self.is_awaited || !members.is_subset(&self.owed) {
+                self.is_awaited = true;
+                self.owed.extend(members);
+                self.hurry();
+            }
+        }
+        self.showing = Some(Showing { round, groups: left, due: now + STEP });
+    }
+
     fn send(&mut self, lane: &mut Lane, now: Time, groups: &Groups) {
-        if now < self.poll_timeout() {
+        if now < self.next_sending() {
             return;
         }
         let mut lists = self.lists(lane.feed.map(), groups);
@@ -228,6 +288,7 @@ impl InFlight {
     pub(super) fn remind(&mut self, lane: &mut Lane, now: Time) {
         self.reminders.is_awaited |= !lane.volumes.all.is_empty();
         self.reminders.inherit(lane.feed.map(), &mut self.groups);
+        self.reminders.answer_the_map(lane, now, &self.groups);
         self.reminders.send(lane, now, &self.groups);
         self.offers.send(lane, now, &self.groups);
     }

@@ -76,6 +76,7 @@ impl Rig {
             monitors,
             nonce,
             proofs: Default::default(),
+            lanes: 1,
         });
         let now = Time(1_000_000_000);
         let client = gateway.open(now, "volume");

@@ -166,6 +166,7 @@ impl Order {
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }
             | Self::Reinstate { name }
+            | Self::DeclareGatewayLost { name }
             | Self::RevokeHolder { name } => check_length(name),
             Self::Snapshot { volume, name, order } => {
                 if let SnapshotOrder::Clone(names) = order {

@@ -299,6 +299,11 @@ pub enum Order {
         /// The name in the certificate.
         name: String,
     },
+    /// Has reads stop waiting for a gateway that has not been heard since a power cut. Only from format 9 on.
+    DeclareGatewayLost {
+        /// The gateway's name.
+        name: String,
+    },
 }
 
 /// From its first step until its last, an import's volume opens only as `VOLUME~TOKEN`. Nobody else can

@@ -7,11 +7,14 @@ use ballast_map::{Epoch, Group, GroupId, NodeId, Time};
 use ballast_wire::control::{GroupStatus, Promotion, ToNode};
 
 use super::World;
+use crate::admin::{NodeOrder, Order};
 use crate::consensus::TICK;
 use crate::reports::{Heard, Reports};
 use crate::state::{Command, Doubts, GroupCommand, State};
 
 const GATHER_FOR_EACH: Duration = Duration::from_micros(20);
+/// A member that has been replaced, if the others' marks are coming in.
+pub const LET_GO_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Groups {
@@ -33,6 +36,26 @@ pub fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Opti
 fn may_shed(state: &State, group: &Group, doubts: &Doubts) -> bool {
     let sound = group.acting.iter().filter(|it| state.is_sound(**it, doubts));
     group.acting.is_full() && !doubts.unproved.is_empty() && sound.count() >= 2
+}
+
+/// Whether a member could still go back, unseen, to before the former one went.
+fn needs_former(state: &State, id: GroupId) -> bool {
+    state.doubts[id.0 as usize].former.is_some_and(|former| {
+        let members = state.map.groups[id.0 as usize].acting.iter();
+        members
+            .filter_map(|it| state.nodes.get(it))
+            .any(|it| it.progress.marked_in < former.dropped_in)
+    })
+}
+
+/// Whether `order` is to remove a node that some full group has yet to let go.
+pub fn awaits_marks(state: &State, order: &Order) -> bool {
+    let Order::Node { name, order: NodeOrder::Remove } = order else { return false };
+    let Ok(node) = state.find_node(name) else { return false };
+    state.groups_of(node).map(|id| id.0 as usize).any(|at| {
+        state.map.groups[at].acting.is_full()
+            && state.doubts[at].former.is_some_and(|it| it.node == node)
+    })
 }
 
 impl Groups {
@@ -107,7 +130,9 @@ impl Groups {
         }
         let subscribers = u32::try_from(subscribers).unwrap_or(u32::MAX);
         self.next_promotions = now + (GATHER_FOR_EACH * subscribers).saturating_sub(TICK);
-        for (id, (interval, command)) in std::mem::take(&mut self.spare) {
+        for (id, (interval, command)) in
+            self.spare.extract_if(.., |id, _| !needs_former(state, *id))
+        {
             commands.push(Command::Group(id, interval, command));
         }
         let promotions = std::mem::take(&mut self.promotions).into_values();

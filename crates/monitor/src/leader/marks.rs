@@ -18,13 +18,15 @@ const MAX_IN_ENTRY: usize = 512;
 pub struct Marks {
     /// The furthest that each node's latest incarnation has shown.
     heard: BTreeMap<NodeId, (Incarnation, Progress)>,
+    heard_at: BTreeMap<NodeId, Time>,
     next_round: Time,
     /// Where the present round goes on.
     next_node: Option<NodeId>,
 }
 
 impl Marks {
-    pub fn hear(&mut self, node: NodeId, heartbeat: &Heartbeat) {
+    pub fn hear(&mut self, now: Time, node: NodeId, heartbeat: &Heartbeat) {
+        self.heard_at.insert(node, now);
         let (known, mut new) = (self.heard.entry(node).or_default(), Progress::from(heartbeat));
         if known.0 == heartbeat.incarnation {
             new.mark = new.mark.max(known.1.mark);
@@ -37,6 +39,11 @@ impl Marks {
     /// Whether this leader has had a heartbeat from the node's present incarnation.
     pub fn has_heard(&self, state: &State, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|(life, _)| state.incarnation_of(node) == Some(*life))
+    }
+
+    /// When a heartbeat last brought the node's mark.
+    pub fn last_heard(&self, node: NodeId) -> Time {
+        self.heard_at.get(&node).copied().unwrap_or_default()
     }
 
     pub fn unsaved(&self, state: &State, node: NodeId) -> Option<Command> {
@@ -66,6 +73,7 @@ impl Marks {
         if self.next_node.is_none() && world.now >= self.next_round {
             (self.next_node, self.next_round) = (Some(NodeId(0)), world.now + SAVE_EVERY);
             if self.heard.len() > world.state.nodes.len() {
+                self.heard_at.retain(|node, _| world.state.nodes.contains_key(node));
                 self.heard.retain(|node, _| world.state.nodes.contains_key(node));
             }
         }

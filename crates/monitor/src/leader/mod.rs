@@ -40,6 +40,7 @@ mod unheard;
 mod upgrade;
 mod vouching;
 mod waits;
+mod writers;
 
 #[cfg(test)]
 pub use roll_call::absentees;
@@ -131,6 +132,7 @@ pub struct Leader {
     gateways: gateways::Gateways,
     doors: doors::Doors,
     unheard: unheard::Unheard,
+    writers: writers::Writers,
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
@@ -173,6 +175,7 @@ impl Leader {
             gateways: Default::default(),
             doors: Default::default(),
             unheard: Default::default(),
+            writers: Default::default(),
             groups: Default::default(),
             health: Health::new(state),
             lag: Default::default(),
@@ -266,6 +269,12 @@ impl Leader {
             (Peer::Gateway(gateway), Message::FromGateway(FromGateway::Deposit(deposit))) => {
                 self.deposits.hear(world, gateway, deposit);
             }
+            (
+                Peer::Gateway(lane),
+                Message::FromGateway(FromGateway::ProofsShown { doubted_in, lanes }),
+            ) => {
+                self.writers.hear(world, lane, doubted_in, lanes);
+            }
             (Peer::Gateway(gateway), Message::FromGateway(request)) => {
                 if !self.evidence.is_astray(gateway) {
                     self.gateways.note(world, gateway, &request);
@@ -326,7 +335,7 @@ impl Leader {
                 }
                 self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
                 self.layers.hear_epoch(node, heartbeat.epoch);
-                self.marks.hear(node, &heartbeat);
+                self.marks.hear(world.now, node, &heartbeat);
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
@@ -550,6 +559,7 @@ impl Leader {
             self.gateways.stale.decide(world, &mut commands);
         }
         self.deposits.decide(&mut commands);
+        self.writers.decide(world, &self.marks, self.boots.latest, &mut commands);
         self.doors.decide(world, &mut self.gateways, &mut commands);
         if self.vouching.admits_gateways(world.state) {
             self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);

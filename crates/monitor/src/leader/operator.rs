@@ -199,6 +199,11 @@ impl Leader {
         {
             return Some(answer.map(Reply::Enrolled));
         }
+        if world.now - since < super::groups::LET_GO_WITHIN
+            && super::groups::awaits_marks(state, order)
+        {
+            return None;
+        }
         if state.must_wait(order) {
             self.layers.wants_spread = true;
             let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
@@ -238,6 +243,7 @@ impl Leader {
     fn check_order(&self, world: &World, order: &Order) -> Result<(), Error> {
         match order {
             Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
+            Order::DeclareGatewayLost { name } => world.state.find_unheard(name).map(drop),
             Order::RevokeHolder { name } => check_revocation(world, name),
             Order::Revoke { serial } => world
                 .state

@@ -77,6 +77,9 @@ fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String
             format!("it takes writes again once {} has copied it", name(node))
         }
         _ if !slow.is_empty() => format!("it has lately waited for {}", list(&slow)),
+        _ if !wait.is_write && !lacks_member && !state.map.cautions.unheard.is_empty() => {
+            "it may be waiting for another gateway that has had the volume".into()
+        }
         _ if !down.is_empty() => {
             format!("it is without {}, which the monitors cannot reach", list(&down))
         }

@@ -70,6 +70,7 @@ impl Planner {
             lost_blocks: self.lost_blocks(state),
             warnings: (self.remarks.warnings.iter().cloned())
                 .chain(warnings(state))
+                .chain(state.unheard_warnings())
                 .chain(state.domain_warnings())
                 .chain(reserve_warnings(state))
                 .chain(self.roomless(state))

@@ -385,8 +385,7 @@ impl State {
     pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
         self.lose_clients(id, volume);
         if let Some(written) = self.written_through(volume) {
-            let unix_ms = self.step.unix_ms;
-            self.gateway_mut(id).given_back.note(written, unix_ms);
+            self.note_given_back(id, written);
         }
         self.gateway_mut(id).volumes.remove(&volume);
         self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);

@@ -147,6 +147,7 @@ fn describe(order: &Order) -> Option<(String, String)> {
         | Order::Revoke { .. }
         | Order::RevokeHolder { .. }
         | Order::Reinstate { .. }
+        | Order::DeclareGatewayLost { .. }
         | Order::RenewAll => return None,
     };
     Some((subject, detail))

@@ -78,6 +78,8 @@ pub enum Command {
     },
     /// It is only recorded.
     StaleGuest(StaleGuest),
+    /// Only from format 9 on.
+    Writers(super::WriterCommand),
 }
 
 /// About snapshots and clones.

@@ -3,6 +3,8 @@
 //! Monitors of release 0.3 apply the same log until that step, so in format 8 every entry must lead
 //! to just the state that they make of it. `format8_logs` holds this program to that.
 
+use std::sync::Arc;
+
 use ballast_map::Format;
 use ballast_wire::frame::{self, Encoded};
 use serde::{Deserialize, Serialize};
@@ -11,7 +13,9 @@ use super::State;
 
 /// What only format 9 stores. It keeps its default in format 8, where a snapshot would lose it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tail {}
+pub struct Tail {
+    pub(super) unmarked: super::unheard::Unmarked,
+}
 
 impl State {
     /// Whether the rules of format 9 hold.
@@ -31,6 +35,7 @@ impl State {
     /// Brings what format 8 has left into line with the new rules.
     fn enter_format_9(&mut self) {
         self.review_held_volumes();
+        self.step.nodes.extend(self.nodes.keys());
     }
 }
 
@@ -38,14 +43,15 @@ impl Encoded for State {
     fn write(&self, format: Format, out: &mut Vec<u8>) {
         frame::serialize(self, out);
         if format >= Format::NINE {
-            frame::serialize(&self.tail, out);
+            frame::serialize(&(&self.tail, &self.map.cautions), out);
         }
     }
 
     fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
         let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if format >= Format::NINE {
-            (state.tail, rest) = postcard::take_from_bytes(rest)?;
+            ((state.tail, Arc::make_mut(&mut state.map).cautions), rest) =
+                postcard::take_from_bytes(rest)?;
         }
         Ok((state, rest))
     }
@@ -56,6 +62,16 @@ mod tests {
     use super::*;
 
     impl Encoded for Tail {}
+
+    #[derive(Serialize, Deserialize)]
+    struct MapTail(ballast_map::Cautions);
+
+    impl Encoded for MapTail {}
+
+    #[test]
+    fn the_map_s_cautions_are_pinned() {
+        crate::pinned::pin_record::<MapTail>("map-tail");
+    }
 
     #[test]
     fn the_tail_is_pinned() {

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Change, Epoch, Group, GroupId, Members, NodeId, NodeState};
+use ballast_map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState};
 use ballast_wire::control::{DiskAge, Promotion};
+use ballast_wire::old_disks::Continuity;
 use rustc_hash::FxHashSet;
 
 use super::leaves::pin;
@@ -41,6 +42,9 @@ impl State {
         let placed = self.map.all_groups().zip(homes.iter().flatten());
         ids.extend(placed.filter(|((_, group), home)| group.home != **home).map(|((id, _), _)| id));
         self.plan_each(ids, homes.as_deref(), commands);
+        if self.step.has_lost_witnesses {
+            self.await_writers();
+        }
     }
 
     /// Plans the groups that are not plain, of each node whose leave has been opened or closed.
@@ -95,9 +99,14 @@ impl State {
         let members = group.acting.clone();
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
         assert_plan_is_safe(&members, &group, &doubts);
-        doubts.note_members(&members, &group.acting, self.step.epoch);
+        self.note_members(&mut doubts, &members, &group.acting);
         self.note_former_holders(id, &mut group, fleet);
         doubts.last_hopes.retain(|node| group.former_holders.contains(node));
+        let is_let_go = |node| !group.informs(node) || doubts.last_hopes.contains(&node);
+        doubts
+            .former
+            .take_if(|it| fleet.has_format_9 && group.acting.is_full() && is_let_go(it.node));
+        self.review_caution(id, &group, &doubts);
         group.emergency = self.is_emergency(&group, &doubts);
         let old = &self.map.groups[id.0 as usize];
         let is_idle = !new_interval && doubts == pinned_doubts && is_unchanged(old, &group);
@@ -145,12 +154,17 @@ impl State {
         }
     }
 
-    fn note_restarts(&self, group: &Group, doubts: &mut Doubts) -> bool {
+    fn note_restarts(&mut self, group: &Group, doubts: &mut Doubts) -> bool {
         let mut restarted = false;
         for &node in &group.acting {
             let Some(&continuity) = self.step.booted.get(&node) else { continue };
             restarted = true;
             doubts.note_restart(node, continuity, self.nodes[&node].progress.marked_in);
+            // A restore only plays at starting the nodes.
+            let is_in_doubt =
+                continuity != Continuity::Proved && self.nodes[&node].unaccounted.is_none();
+            let is_doubted = |it: &NodeId| doubts.unproved.contains(it) || doubts.is_behind(*it);
+            self.step.has_lost_witnesses |= is_in_doubt && group.acting.iter().all(is_doubted);
         }
         restarted
     }
@@ -190,7 +204,7 @@ impl State {
                 if !group.acting.contains(&node) {
                     let mut members = group.acting.iter();
                     let rival = members.position(|other| fleet.clash(group, node, *other));
-                    match rival {
+                    match rival.or(group.acting.is_full().then_some(COPIES - 1)) {
                         Some(at) => group.acting[at] = node,
                         None => group.acting.push(node),
                     }
@@ -226,7 +240,15 @@ impl State {
         for list in [&mut doubts.stale, &mut doubts.unproved] {
             list.retain(|node| *node != learner && *node != primary);
         }
-        doubts.note_members(&before, &group.acting, self.step.epoch);
+        self.note_members(doubts, &before, &group.acting);
+    }
+
+    fn note_members(&self, doubts: &mut Doubts, before: &Members, acting: &Members) {
+        if self.has_format_9() {
+            doubts.note_members_and_replaced(before, acting, self.step.epoch);
+        } else {
+            doubts.note_members(before, acting, self.step.epoch);
+        }
     }
 
     /// Whether a member is alive, and nothing is known against its copy.

@@ -11,6 +11,7 @@ mod attachments;
 mod audit;
 mod bars;
 mod catalogue;
+mod cautions;
 mod command;
 mod convert;
 mod deposits;
@@ -49,6 +50,7 @@ mod takers;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod unheard;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -84,6 +86,7 @@ pub use doors::DoorCommand;
 pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
+pub use unheard::WriterCommand;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -192,6 +195,8 @@ struct Step {
     /// A node has begun to be drained or rebuilt.
     has_shrunk: bool,
     cuts_changed: bool,
+    /// A restart has left some group with no member whose disk is known not to have gone back.
+    has_lost_witnesses: bool,
 }
 
 impl State {
@@ -287,6 +292,7 @@ impl State {
             Command::Order(key, order, giver) => {
                 self.audit(&order, giver, |state| state.take_order(key, &order))
             }
+            Command::Writers(command) => self.command_writers(command),
             Command::Deposit(proofs) => self.deposit(proofs),
         }
         self.review_touched();

@@ -110,6 +110,7 @@ impl State {
             Order::Certify(certificate) => self.certify(certificate),
             Order::Revoke { serial } => self.revoke(serial),
             Order::RevokeHolder { name } => self.revoke_holder(name)?,
+            Order::DeclareGatewayLost { name } => self.declare_gateway_lost(name)?,
             Order::Reinstate { name } => self.reinstate(name)?,
         }
         Ok(Reply::Done)
@@ -269,7 +270,7 @@ impl State {
             }
             NodeOrder::DeclareLost => {
                 self.node_mut(id).presence = Presence::Lost;
-                self.give_up_writes();
+                self.give_up_writes(Some(self.groups_that_rely_on(id)));
                 self.touch(id, EventKind::Ordered, "declared lost");
                 self.rebuild(id);
             }
@@ -324,18 +325,15 @@ impl State {
                         start those that are down, or declare them lost");
         }
         self.touch(id, EventKind::Ordered, format!("{} groups go on from it", orders.len()));
+        self.give_up_writes(Some(orders.iter().map(|(group, ..)| *group).collect()));
         self.step.groups.extend(orders);
-        self.give_up_writes();
         Ok(())
     }
 
-    /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left.
-    pub(super) fn give_up_writes(&mut self) {
-        let epoch = self.step.epoch;
-        if self.map.settings.given_up != epoch {
-            self.change_settings(|settings| settings.given_up = epoch);
-            self.note_rewrite(Rewrite::GivenUp(epoch));
-        }
+    /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left,
+    /// in these `groups` or else in all.
+    pub(super) fn give_up_writes(&mut self, groups: Option<Vec<ballast_map::GroupId>>) {
+        self.void_proofs(groups);
     }
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {
@@ -382,6 +380,7 @@ impl State {
             Setting::TrustDisks(on) => {
                 self.policy.trust_disks = on;
                 self.step.nodes.extend(self.awaited());
+                self.stop_awaiting(|_| on);
                 format!("trust-disks {}", if on { "on" } else { "off" })
             }
             Setting::KeepRoom(on) => {

@@ -9,8 +9,7 @@
 //! No two members share a failure domain, since a learner takes the place of the member in its own.
 //! So whichever two remain, one fault cannot take both. Only new labels can crowd a set, and its
 //! last member of another domain then stays until a learner has taken some member's place. So can the
-//! finding that two labels are one [machine](super::machines), which nobody has ordered, and which
-//! therefore never keeps a group waiting.
+//! finding that two labels are one [machine](super::machines), which in format 8 keeps no group waiting.
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
@@ -78,6 +77,7 @@ pub struct Fleet {
     pub last_resorts: Vec<NodeId>,
     /// Two members are as good as a witness.
     pub trust_disks: bool,
+    pub has_format_9: bool,
 }
 
 impl Fleet {
@@ -159,7 +159,7 @@ pub fn plan(
         draft.choose_primary();
     }
     draft.group.learners = draft.choose_learners(id, dropped);
-    draft.recall_former();
+    draft.recall_former(group.informed());
     draft.group
 }
 
@@ -194,7 +194,9 @@ impl Draft<'_> {
     }
 
     fn is_stalled(&self) -> bool {
-        self.members().filter(|&node| self.is_usable(node)).count() < 2
+        let usable: Members = self.members().filter(|&node| self.is_usable(node)).collect();
+        let is_crowded = || usable.iter().all(|node| self.fleet.share_domain(*node, usable[0]));
+        usable.len() < 2 || self.fleet.has_format_9 && is_crowded()
     }
 
     fn is_sound(&self, node: NodeId) -> bool {
@@ -274,12 +276,14 @@ impl Draft<'_> {
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
     }
 
-    /// Whether it alone keeps the group from lying within one failure domain, by the operator's own labels.
+    /// Whether it alone keeps the group from lying within one failure domain. Format 8 goes by the operator's own labels.
     fn is_last_apart(&self, member: NodeId) -> bool {
         let rest: Members = self.members().filter(|&node| node != member).collect();
         let label = |node| self.fleet.standing(node).label;
-        let is_crowded =
-            |one, other| self.fleet.share_domain(one, other) && label(one) == label(other);
+        let is_crowded = |one, other| {
+            self.fleet.share_domain(one, other)
+                && (self.fleet.has_format_9 || label(one) == label(other))
+        };
         matches!(rest[..], [one, other] if is_crowded(one, other))
             && !self.fleet.share_domain(member, rest[0])
     }
@@ -367,13 +371,19 @@ impl Draft<'_> {
         (is_needed && is_fit && !self.doubts.stale.contains(&node)).then_some(node)
     }
 
-    /// Only an operator's word ends the wait for it.
-    fn recall_former(&mut self) {
+    /// Only an operator's word ends the wait for it. The `others` that may have a copy are heard if they are up.
+    fn recall_former(&mut self, others: impl Iterator<Item = NodeId>) {
         let Some(node) = self.doubts.needed_former(&self.group.acting) else { return };
         let is_given_up = self.fleet.trust_disks || self.fleet.fitness(node) == Fitness::Lost;
         if !is_given_up && !self.group.involves(node) {
             self.group.learners.truncate(COPIES - 1);
             self.group.learners.push(Learner { node, wanted: false });
+        }
+        // Another member may have been replaced just before that one.
+        for node in others.filter(|_| self.fleet.has_format_9) {
+            if !self.group.involves(node) && self.fleet.reaches(self.group.primary(), node) {
+                _ = self.group.learners.try_push(Learner { node, wanted: false });
+            }
         }
     }
 

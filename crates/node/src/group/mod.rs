@@ -54,7 +54,8 @@ impl Group {
             let state = if is_member { CopyState::Complete } else { CopyState::Blank };
             cx.store.reset(id, state, Position::ZERO, Requests::default());
         }
-        let replica = Replica::new(cx, id);
+        let mut replica = Replica::new(cx, id);
+        replica.heed_caution(cx);
         let role = Role::new(cx, &replica);
         Self { replica, role, reads: Reads::default() }
     }
@@ -64,6 +65,7 @@ impl Group {
         if !replica::retains(cx, self.replica.id) {
             cx.retained.release(self.replica.id);
         }
+        self.replica.heed_caution(cx);
         self.replica.work.damage.hurry_all(cx.now);
         if cx.layout(self.replica.id).interval != self.replica.interval {
             let acting = cx.layout(self.replica.id).acting.clone();
@@ -304,9 +306,10 @@ fn awaits_writer(
     volume: VolumeId,
     reader: Option<GatewayId>,
 ) -> bool {
-    replica
-        .awaited_writers(cx)
-        .any(|(lane, volumes)| Some(lane) != reader && volumes.contains(volume))
+    cx.map().cautions.withhold(volume, reader)
+        || replica
+            .awaited_writers(cx)
+            .any(|(lane, volumes)| Some(lane) != reader && volumes.contains(volume))
 }
 
 /// The read has finished, but its group has gone or has changed its role.

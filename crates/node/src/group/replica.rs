@@ -366,7 +366,10 @@ impl Replica {
         let is_proved = log.commit.interval >= cx.unbroken_since;
         let restart = if is_proved { Restart::Proved } else { Restart::Unproved };
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
-            gaps.iter_mut().for_each(|gaps| gaps.note(restart, previous, entry.position));
+            if let Some(gaps) = &mut gaps {
+                let since = cx.feed.map().cautions.waiting_since();
+                gaps.note_while_waiting(restart, previous, entry.position, since);
+            }
             if entry.has_lost_bytes() {
                 // A copy that has missed it must catch up, from whoever has the blocks.
                 cx.retained.release(self.id);
@@ -402,6 +405,13 @@ impl Replica {
             .is_some_and(|entry| entry.position == position)
         {
             self.commit(cx, position.sequence);
+        }
+    }
+
+    /// The monitors may know that the copy is behind, when no member is left that could show it.
+    pub(super) fn heed_caution(&mut self, cx: &mut Context) {
+        if cx.map().cautions.of(self.id).behind.contains(&cx.id) {
+            self.distrust(cx);
         }
     }
 

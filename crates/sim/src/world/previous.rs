@@ -152,6 +152,7 @@ impl Machine for PreviousMonitor {
         self.monitor.advance(old::map::Time(now.0));
         if self.monitor.map().epoch.0 != self.map.epoch.0 {
             self.map = recode(self.monitor.map());
+            self.map.cautions = recode(&self.monitor.map().cautions);
         }
     }
 

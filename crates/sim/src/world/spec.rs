@@ -130,6 +130,8 @@ impl Spec {
             monitors,
             nonce: dice.any(),
             proofs: Default::default(),
+            // Each lane is a process of its own here, and takes over the proofs of no other.
+            lanes: u8::MAX,
         }
     }
 

@@ -39,6 +39,13 @@ fn welcomed(message: &Message) -> Vec<Proof> {
     proofs.clone()
 }
 
+/// That ends the wait for it, and leaves its deposit good.
+fn give_up_the_writer(s: &mut Script) {
+    s.order(ballast_monitor::admin::Order::DeclareGatewayLost {
+        name: ballast_sim::world::name_of(gateway(0)),
+    });
+}
+
 fn start(s: &mut Script, members: [NodeId; 3]) {
     members.into_iter().for_each(|node| s.start(node));
 }
@@ -144,6 +151,7 @@ fn a_deposit_stops_no_group_that_has_kept_the_write_or_has_given_it_up() {
             s.run_for(seconds(12));
         }
         assert_eq!(shown.take().is_empty(), is_forgotten);
+        give_up_the_writer(&mut s);
         s.read(block(0, 0));
         s.settle();
     }
@@ -172,6 +180,7 @@ fn a_deposit_does_not_keep_a_write_from_being_taken_back() {
     s.run_for(seconds(5));
     assert_eq!(shown.take().len(), 2);
     s.start(c);
+    give_up_the_writer(&mut s);
     s.guest = s.open(gateway(1), VOLUME);
     s.read(block(0, 0));
     s.settle();
@@ -234,8 +243,7 @@ fn one_death_brings_no_deposit_and_a_fleets_power_cut_brings_every_proof_in_page
 
 /// It cannot judge what it has inherited without the monitors, and knows no node's address.
 #[test]
-#[should_panic = "known issue own-2"]
-fn a_new_process_that_reaches_no_monitor_shows_its_proofs_to_the_nodes() {
+fn a_new_process_that_reaches_no_monitor_is_waited_for() {
     let mut s = Script::shared();
     let other = s.open(gateway(1), VOLUME);
     let members = lose_power_and_a_write(&mut s);
@@ -245,7 +253,7 @@ fn a_new_process_that_reaches_no_monitor_shows_its_proofs_to_the_nodes() {
     start(&mut s, members);
     let request = s.attempt(other, Intent::Read, block(0, 1));
     s.run_for(seconds(30));
-    assert!(!s.is_answered(request), "known issue own-2: the forgotten block was read");
+    assert!(!s.is_answered(request), "the forgotten block was read");
 }
 
 #[test]

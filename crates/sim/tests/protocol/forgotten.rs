@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ballast_map::{Epoch, GroupId, NodeId};
-use ballast_monitor::admin::{self, NodeOrder, Order};
-use ballast_sim::check::Intent;
+use ballast_monitor::admin::{self, NodeOrder, Order, Setting};
+use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{
     Connection, Cut, Dice, Line, Route, Trace, gateway, millis, name_of, seconds,
 };
@@ -242,6 +242,9 @@ fn nor_does_a_reminder_that_is_forged_or_comes_after_the_group_has_split() {
     s.add_node();
     s.until("the group splits", |it| it.map().groups.len() == 2);
     s.settle();
+    s.until("those replaced are let go", |it| {
+        it.map().groups.iter().all(|it| it.former_holders.is_empty())
+    });
 
     let proof = real.proofs[0];
     let later = Position { sequence: proof.acknowledged.sequence + 1000, ..proof.acknowledged };
@@ -277,9 +280,7 @@ fn the_proof_counts_though_its_gateway_is_unheard_through_more_restarts_than_a_l
     assert!(!is_served(&mut s, Intent::Read), "the group has gone on");
 }
 
-/// The write could lie in any of the gaps, and a log cannot keep them all.
 #[test]
-#[should_panic = "known issue own-2"]
 fn and_through_as_many_power_cuts() {
     let (mut s, members) = forget_a_write();
     for _ in 0..32 {
@@ -287,7 +288,7 @@ fn and_through_as_many_power_cuts() {
         members.into_iter().for_each(|node| s.start(node));
         s.run_for(seconds(2));
     }
-    assert!(!is_served(&mut s, Intent::Read), "known issue own-2: the group has gone on");
+    assert!(!is_served(&mut s, Intent::Read), "the group has gone on");
 }
 
 /// The first gateway's proofs go by no other way either.
@@ -409,9 +410,7 @@ fn a_learner_that_is_kept_out_for_a_dead_gateway_is_not_blamed_and_joins_after_t
     assert!(s.is_answered(write));
 }
 
-/// To the monitors it looks dead, and a dead gateway's volumes must be served.
 #[test]
-#[should_panic = "known issue own-2"]
 fn no_old_data_is_read_once_the_volume_has_been_taken_from_a_gateway_that_is_cut_off() {
     let mut s = Script::exclusive();
     let members = lose_power_and_a_write(&mut s);
@@ -422,7 +421,6 @@ fn no_old_data_is_read_once_the_volume_has_been_taken_from_a_gateway_that_is_cut
 }
 
 #[test]
-#[should_panic = "known issue own-2"]
 fn nor_once_the_members_have_given_up_waiting_for_it() {
     let mut s = Script::shared();
     let other = s.open(gateway(1), VOLUME);
@@ -440,12 +438,73 @@ fn assert_is_not_read_until_the_writer_is_heard(s: &mut Script) {
     s.mend_all();
     s.run_for(seconds(10));
     assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
-    assert!(!is_read, "known issue own-2: the forgotten block was read");
+    assert!(!is_read, "the forgotten block was read");
 }
 
 #[test]
-fn a_dead_gateway_delays_reads_of_its_own_volumes_for_seconds_and_nothing_else() {
+fn a_dead_gateway_delays_reads_of_its_own_volumes_for_seconds_and_nothing_else_if_disks_are_trusted()
+ {
+    let (s, delayed) = after_a_power_cut_with_a_dead_gateway(true);
+    assert!(s.is_answered(delayed));
+}
+
+#[test]
+fn otherwise_it_does_so_until_it_is_back_or_given_up() {
+    let ends: [fn(&mut Script); 3] = [
+        |s| s.start(gateway(0)),
+        |s| _ = s.order(Order::DeclareGatewayLost { name: name_of(gateway(0)) }),
+        |s| _ = s.order(Order::Set(Setting::TrustDisks(true))),
+    ];
+    for end in ends {
+        let (mut s, delayed) = after_a_power_cut_with_a_dead_gateway(false);
+        s.run_for(seconds(100));
+        let warnings = s.status().expect("there is a quorum").warnings.concat();
+        assert!(!s.is_answered(delayed) && warnings.contains("gateway declare-lost"), "{warnings}");
+        end(&mut s);
+        s.run_for(seconds(2));
+        assert!(s.is_answered(delayed));
+    }
+}
+
+#[test]
+fn one_that_lost_its_volume_well_before_the_power_cut_is_not_awaited() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    change_gateways(&mut s);
+    s.run_for(seconds(5));
+    [a, b, c].into_iter().for_each(|node| s.power_off(node));
+    [a, b, c].into_iter().for_each(|node| s.start(node));
+    s.read(block(0, 0));
+}
+
+#[test]
+fn one_that_lost_it_while_the_members_were_down_is() {
+    let mut s = Script::exclusive();
+    let members = lose_power_and_a_write(&mut s);
+    s.hold(Route::out_of(gateway(0)));
+    s.guest = s.open(gateway(1), VOLUME);
+    s.run_for(seconds(100));
+    members.into_iter().for_each(|node| s.start(node));
+    assert_is_not_read_until_the_writer_is_heard(&mut s);
+}
+
+#[test]
+fn a_proof_outlives_the_loss_of_a_node_that_its_group_does_not_need() {
+    let mut s = Script::exclusive();
+    let stranger = s.cast[4];
+    s.power_off(stranger);
+    let members = lose_power_and_a_write(&mut s);
+    s.run_for(seconds(10));
+    s.order_node(stranger, NodeOrder::DeclareLost);
+    members.into_iter().for_each(|node| s.start(node));
+    assert_stopped_for_all(&mut s);
+}
+
+/// Returns a read of a volume that it shares, some 11 s after that was sent.
+fn after_a_power_cut_with_a_dead_gateway(trusts_disks: bool) -> (Script, RequestNumber) {
     let mut s = Script::shared();
+    s.order(Order::Set(Setting::TrustDisks(trusts_disks)));
     let [a, b, c, ..] = s.cast;
     s.create_volume("other", 1 << 20, true);
     let [sharer, stranger] = [VOLUME, "other"].map(|name| s.open(gateway(1), name));
@@ -464,7 +523,7 @@ fn a_dead_gateway_delays_reads_of_its_own_volumes_for_seconds_and_nothing_else()
     let warnings = s.status().expect("there is a quorum").warnings;
     assert!(warnings.iter().any(|it| it.contains("waiting for another gateway")), "{warnings:?}");
     s.run_for(seconds(6));
-    assert!(s.is_answered(delayed));
+    (s, delayed)
 }
 
 #[test]
@@ -540,6 +599,7 @@ fn the_loss_is_noticed_though_the_gateway_has_forgotten_too() {
     let mut s = Script::exclusive();
     let members = lose_power_and_a_write(&mut s);
     s.power_off(gateway(0));
+    s.start(gateway(0));
     members.into_iter().for_each(|node| s.start(node));
     s.run_for(seconds(5));
     s.guest = s.open(gateway(1), VOLUME);

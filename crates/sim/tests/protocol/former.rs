@@ -415,3 +415,63 @@ fn no_order_drops_it_in_favour_of_two_that_have_just_been_killed() {
         s.write(block(0, 0));
     }
 }
+
+#[test]
+fn it_is_heard_though_another_has_just_taken_its_place() {
+    for is_late in [false, true] {
+        let mut s = Script::exclusive();
+        let [a, b, c, d, e] = s.cast;
+        s.run_for(seconds(2));
+        let spares = [d, e].map(|node| (node, s.image(node)));
+        let heartbeats = [a, b, d, e].map(|node| Route::out_of(node).only("Heartbeat"));
+        let images = write_to_be_forgotten(&mut s);
+        heartbeats.into_iter().for_each(|route| _ = s.lose(route));
+        s.write(block(0, 1));
+        s.order_node(c, NodeOrder::Drain);
+        s.until("it is replaced", |it| !it.map().groups[0].acting.contains(&c));
+        s.run_for(millis(100));
+        assert!(s.group().acting.is_full());
+        [a, b, c, d, e].into_iter().for_each(|node| s.power_off(node));
+        s.power_off(gateway(0));
+        s.mend_all();
+        for (node, image) in spares {
+            s.replace_disk(node, Some(image));
+            s.start(node);
+        }
+        if !is_late {
+            s.start(c);
+        }
+        let read = return_old(&mut s, images);
+        if is_late {
+            assert_eq!(s.status().expect("there is a quorum").awaited, [name_of(c)]);
+            s.start(c);
+            s.run_for(seconds(10));
+        }
+        salvage(&mut s, read);
+    }
+}
+
+/// The primary has found it stale, and is gone before it can tell it so.
+#[test]
+fn a_member_that_only_the_monitors_know_to_be_stale_does_not_go_on_alone() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.kill(c);
+    let [_, (_, image)] = write_to_be_forgotten(&mut s);
+    s.write(block(0, 1));
+    s.power_off(gateway(0));
+    s.lose(Route::out_of(a).only("Learn"));
+    s.power_off(b);
+    s.replace_disk(b, Some(image));
+    s.start(b);
+    s.run_for(seconds(1));
+    s.kill(a);
+    s.replace_disk(a, None);
+    [a.into(), ballast_map::Peer::from(gateway(0))].into_iter().for_each(|peer| s.start(peer));
+    s.run_for(seconds(5));
+    s.restart(b);
+    s.guest = s.open(gateway(0), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(20));
+    assert!(!s.is_answered(read), "the group has gone on from a stale copy");
+}

@@ -162,6 +162,8 @@ fn but_it_keeps_a_write_that_another_primary_has_committed() {
     let log = s.node(author).unwrap().store().log(GroupId(0)).unwrap();
     assert!(log.tail.iter().any(|entry| entry.data_len() > 0), "its author knows of the commit");
 
+    // Or a substitute might take the other's place before the two have been active.
+    s.lose(Route::default().only("Promote"));
     // Or its proof would show the old disk up.
     s.power_off(gateway(0));
     s.power_off(other);

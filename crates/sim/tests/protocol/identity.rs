@@ -170,6 +170,21 @@ fn crowded_groups(cluster: &Cluster) -> usize {
     sets.filter(|acting| acting.contains(&NodeId(0)) && acting.contains(&NODE)).count()
 }
 
+/// It is the only member of some group that is not on the first machine, and is killed for a while.
+fn assert_writes_wait_for(cluster: &mut Cluster, guest: Connection, node: NodeId) {
+    if cluster.is_up(node) {
+        cluster.kill(node);
+    }
+    for first in (0..32).map(|chunk| chunk * CHUNK_SECTORS) {
+        cluster.submit(guest, Intent::Write, first..first + 8);
+    }
+    let is_idle = |it: &Cluster| it.waiting().next().is_none();
+    assert!(!cluster.run_until(seconds(20), is_idle), "one machine has acknowledged a write");
+    cluster.start(node);
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(30), is_idle));
+}
+
 fn may_stop(cluster: &mut Cluster, name: &str) -> (bool, Vec<String>) {
     match cluster.ask(Request::Query(Query::OkToStop { nodes: vec![name.into()] })) {
         Ok(Reply::OkToStop(advice)) => (advice.ok, advice.nodes),
@@ -178,8 +193,7 @@ fn may_stop(cluster: &mut Cluster, name: &str) -> (bool, Vec<String>) {
 }
 
 #[test]
-fn copies_on_one_machine_are_moved_apart_and_no_group_waits_for_that_even_if_its_third_member_dies()
-{
+fn copies_on_one_machine_are_moved_apart_and_their_groups_serve_meanwhile_but_not_from_it_alone() {
     let (mut cluster, guest) = with_a_volume(5);
     // As if the copies took long to move.
     let promotions = Route::default().only("Promote");
@@ -189,11 +203,9 @@ fn copies_on_one_machine_are_moved_apart_and_no_group_waits_for_that_even_if_its
     assert!(warnings.contains("such as host-0. They are being moved apart"), "{warnings}");
     assert_eq!(may_stop(&mut cluster, "host-1"), (false, vec!["node-0".into(), "node-1".into()]));
     assert!(!may_stop(&mut cluster, "host-2").0, "some group would be left on one machine");
-    cluster.kill(NodeId(2));
     write_all(&mut cluster, guest);
+    assert_writes_wait_for(&mut cluster, guest, NodeId(2));
 
-    cluster.start(NodeId(2));
-    cluster.mend(promotions);
     assert!(cluster.becomes_clean(seconds(60)));
     assert_eq!((crowded_groups(&cluster), may_stop(&mut cluster, "host-1").0), (0, true));
     assert_eq!(cluster.status().unwrap().warnings, [""; 0]);
@@ -208,7 +220,9 @@ fn a_cluster_that_turns_out_to_have_two_machines_says_so_and_serves_until_a_thir
     seat_beside_node_0(&mut cluster);
     let warnings = cluster.status().unwrap().warnings.concat();
     assert!(warnings.contains("There is no room to keep them apart"), "{warnings}");
-    for node in (0..3).map(NodeId) {
+    assert_writes_wait_for(&mut cluster, guest, NodeId(2));
+    assert!(cluster.becomes_clean(seconds(30)));
+    for node in (0..2).map(NodeId) {
         cluster.kill(node);
         write_all(&mut cluster, guest);
         cluster.start(node);
@@ -231,4 +245,14 @@ fn racks_are_not_made_the_failure_domains_while_a_node_has_none() {
     let answer =
         cluster.ask(Request::Order(Order::Set(Setting::FailureDomain(FailureDomain::Rack))));
     assert!(answer.is_err_and(|it| it.to_string().contains("such as node-1, joined with no rack")));
+}
+
+#[test]
+fn a_group_of_two_that_comes_to_be_on_one_machine_takes_no_writes() {
+    let (mut cluster, guest) = with_a_volume(3);
+    cluster.kill(NodeId(2));
+    write_all(&mut cluster, guest);
+    seat_beside_node_0(&mut cluster);
+    assert_writes_wait_for(&mut cluster, guest, NodeId(2));
+    cluster.history.check();
 }

@@ -136,8 +136,10 @@ fn a_relay_that_is_forged_or_replayed_stops_no_sound_group_and_ends_no_wait() {
     }
     s.run_for(seconds(1));
     assert!(!s.is_answered(request), "the wait has ended");
-    s.await_answer(request);
+    s.run_for(seconds(10));
     assert_eq!(s.map().epoch, epoch, "a group has changed");
+    s.mend_all();
+    s.await_answer(request);
     s.end();
 }
 

@@ -20,7 +20,7 @@ pub struct Doubts {
     pub unproved: Members,
     /// The interval in which an operator has said to go on from the primary's stale copy.
     pub salvage_in: Epoch,
-    /// Remembered for as long as the group has only two members.
+    /// Remembered while the group has only two members, and from format 9 on, until it lets that node go.
     pub former: Option<Former>,
     /// Remembered instead, if its copy was old or blank. It is no witness, but the others may prove
     /// to be worse, and its current disk may be put back.
@@ -36,7 +36,7 @@ pub struct Doubts {
     pub last_hopes: Vec<NodeId>,
 }
 
-/// The member that a group of two last dropped.
+/// The member that a group last dropped, or replaced.
 ///
 /// It holds writes that three members acknowledged, and that two old disks could otherwise take with
 /// them. A disk that goes back so far is convicted by its mark, but only once the monitors have a mark
@@ -125,6 +125,19 @@ impl Doubts {
         self.must_lead.take_if(|node| !acting.contains(node));
         self.unproved.retain(|node| acting.contains(node));
         self.passed_over.retain(|node| acting.contains(node));
+    }
+
+    /// The same from format 9 on, where a full group remembers its former member too. The member that
+    /// has taken its place may go back to before its catch-up, and then vouches for nothing.
+    pub fn note_members_and_replaced(&mut self, before: &Members, acting: &Members, epoch: Epoch) {
+        let replaced = before.iter().find(|it| !acting.contains(it) && !self.stale.contains(it));
+        let may_be_needed = acting.iter().any(|node| self.unproved.contains(node));
+        let former = replaced.map(|&node| Former { node, dropped_in: epoch, may_be_needed });
+        let former = former.or(self.former.filter(|it| !acting.contains(&it.node)));
+        self.note_members(before, acting, epoch);
+        if acting.is_full() {
+            self.former = former;
+        }
     }
 
     /// What is left of them once the group has been active.

@@ -29,11 +29,30 @@ pub struct Gaps(BTreeSet<(Restart, Position, Epoch)>);
 impl Gaps {
     /// Notes that the entry at `next` has committed, straight after the one at `previous`.
     pub fn note(&mut self, restart: Restart, previous: Position, next: Position) {
+        self.note_while_waiting(restart, previous, next, None);
+    }
+
+    /// The same, where some lane may have been unheard `since` an epoch. Its proof could lie in any gap from
+    /// then on, so the oldest two are joined instead. A proof from between those then stops the group too.
+    pub fn note_while_waiting(
+        &mut self,
+        restart: Restart,
+        previous: Position,
+        next: Position,
+        since: Option<Epoch>,
+    ) {
         if previous.interval < next.interval {
             self.0.insert((restart, previous, next.interval));
         }
-        while self.0.len() > MAX_GAPS {
-            self.0.pop_first();
+        while self.0.len() > MAX_GAPS
+            && let Some((restart, last, interval)) = self.0.pop_first()
+        {
+            if restart == Restart::Unproved
+                && since.is_some_and(|since| interval >= since)
+                && let Some((.., later)) = self.0.pop_first()
+            {
+                self.0.insert((restart, last, later));
+            }
         }
     }
 

@@ -24,7 +24,7 @@ pub struct KeptProof {
     pub proof: Proof,
     /// How many low bits of a chunk's hash named a group.
     pub group_bits: u8,
-    /// It is void once [`Settings::given_up`](ballast_map::Settings::given_up) is another.
+    /// It is void once [`Map::given_up_in`] is another.
     pub given_up: Epoch,
     /// The latest incarnation of any node when it came. Only a later one can have forgotten it.
     pub last_boot: Incarnation,

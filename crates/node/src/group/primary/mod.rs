@@ -134,7 +134,11 @@ impl Primary {
         }
         self.compare_streams();
         // Entries may follow the no-op before it has committed, and share its flush.
-        if self.peering.is_done() && self.stale.is_empty() && replica.is_complete(cx) {
+        if self.peering.is_done()
+            && self.stale.is_empty()
+            && replica.is_complete(cx)
+            && !cx.map().cautions.of(replica.id).is_on_one_machine
+        {
             self.admit_waiting(cx, replica);
         }
         if self.is_active(cx, replica) {
