@@ -109,7 +109,10 @@ impl Gateway {
     /// Announces the volume's newcomers. Those who come meanwhile wait for the next announcement.
     pub(crate) fn announce(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         let volume = &self.lane.volumes[slot];
-        let is_new = |it: &Opening| it.client.0 > volume.arrivals.clear_below;
+        // A guest that comes through a reload succeeds nobody, and must put nobody in doubt.
+        let is_new = |it: &Opening| {
+            it.client.0 > volume.arrivals.clear_below && !matches!(it.opener, Opener::Resumed(_))
+        };
         let wanted = volume.grant().filter(|_| volume.opening.iter().any(is_new));
         let Some(id) = wanted.map(|grant| grant.volume) else {
             return self.lane.volumes[slot].arrivals.announcing = None;

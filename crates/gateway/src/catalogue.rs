@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use ballast_map::Time;
+use ballast_map::{Epoch, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Listing};
 use ballast_wire::origin::Origins;
 
@@ -30,6 +30,7 @@ struct Question {
 }
 
 pub enum Topic {
+    LastArrival(VolumeId),
     /// Holds the pages so far.
     List {
         all: Vec<Listing>,
@@ -92,6 +93,13 @@ impl Catalogue {
         Some(Event::Described { ticket: self.questions.remove(&token)?.ticket, result })
     }
 
+    pub fn handle_last_arrival(&mut self, token: u64, epoch: Epoch) -> Option<Event> {
+        Some(Event::LastArrival {
+            ticket: self.questions.remove(&token)?.ticket,
+            result: Ok(epoch),
+        })
+    }
+
     pub fn handle_diffed(
         &mut self,
         now: Time,
@@ -140,6 +148,7 @@ impl Catalogue {
 impl Question {
     fn message(&self, token: u64) -> FromGateway {
         match &self.topic {
+            &Topic::LastArrival(volume) => FromGateway::AskLastArrival { token, volume },
             Topic::List { all, host } => {
                 let after = all.last().map(|last| last.name.clone());
                 FromGateway::List { token, after, host: host.clone() }
@@ -159,6 +168,9 @@ impl Question {
     fn unanswered(&self) -> Event {
         let ticket = self.ticket;
         match self.topic {
+            Topic::LastArrival(_) => {
+                Event::LastArrival { ticket, result: Err(AttachError::NoQuorum) }
+            }
             Topic::List { .. } => Event::Listed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::Diff { .. } => Event::Diffed { ticket, result: Err(AttachError::NoQuorum) },
             Topic::ClientsEnded { .. } | Topic::Describe { .. } => {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ballast_map::Epoch;
 use ballast_wire::control::{Arrival, AttachError, Listing, Tenure};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -235,6 +236,13 @@ pub enum Event {
         /// The volume, or why it cannot be had.
         result: Result<Listing, AttachError>,
     },
+    /// Answers [`Gateway::ask_last_arrival`](crate::Gateway::ask_last_arrival).
+    LastArrival {
+        /// What that call returned.
+        ticket: Ticket,
+        /// No newcomer has been let in under a later map.
+        result: Result<Epoch, AttachError>,
+    },
     /// The byte ranges in which two snapshots may differ, in order.
     Diffed {
         /// Names the question.
@@ -269,6 +277,7 @@ impl Event {
             | Self::Wanted { .. }
             | Self::Listed { .. }
             | Self::Described { .. }
+            | Self::LastArrival { .. }
             | Self::Diffed { .. } => None,
         }
     }

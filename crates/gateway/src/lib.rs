@@ -49,7 +49,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ballast_map::{Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Map, MonitorId, NodeId, Peer, Time, VolumeId};
 use ballast_wire::client::{Outcome, Refusal, Reply};
 use ballast_wire::control::{DomainStep, HandOver, Listing, ToGateway, split_token};
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
@@ -180,6 +180,15 @@ impl Gateway {
         ticket
     }
 
+    /// Asks when the holders of a shared volume last made way for a newcomer. It needs format 9.
+    pub fn ask_last_arrival(&mut self, now: Time, volume: VolumeId) -> Option<Ticket> {
+        let ticket = Ticket(self.lane.next_number());
+        (self.format() >= ballast_map::Format::NINE).then(|| {
+            self.catalogue.ask(now, ticket, Topic::LastArrival(volume));
+            ticket
+        })
+    }
+
     /// Asks where the snapshot `VOLUME@NAME` may differ from its volume's snapshot `old`.
     pub fn diff(&mut self, now: Time, name: String, old: String) -> Ticket {
         let ticket = Ticket(self.lane.next_number());
@@ -218,6 +227,11 @@ impl Gateway {
         for slot in self.lane.volumes.names.values().copied().collect::<Vec<_>>() {
             self.commands.wake_volume(&mut self.lane, slot);
         }
+    }
+
+    /// The same, for the commands of one client that are waiting for the limits now.
+    pub fn hurry(&mut self, now: Time, client: ClientId) {
+        self.commands.hurry(&mut self.lane, now, client);
     }
 
     /// Whether to take more commands from `client`. If not, ask again after its next completion.
@@ -361,6 +375,9 @@ impl Gateway {
             }
             ToGateway::Diffed { token, result } => {
                 self.lane.events.extend(self.catalogue.handle_diffed(now, token, result));
+            }
+            ToGateway::LastArrival { token, epoch } => {
+                self.lane.events.extend(self.catalogue.handle_last_arrival(token, epoch));
             }
             ToGateway::AskDeposit { round, first, silent } => {
                 self.in_flight.deposit(&mut self.lane, round, first, &silent)

@@ -7,7 +7,7 @@ use arrayvec::ArrayVec;
 use ballast_map::{COPIES, ChunkKey, Epoch, Group, Map, NodeId, Time};
 use ballast_wire::client::{Action, Read, Write};
 use ballast_wire::layers::{Level, View};
-use ballast_wire::share;
+use ballast_wire::{Checksum, share};
 
 use crate::credit::Debit;
 use crate::divide;
@@ -169,9 +169,15 @@ pub struct Path {
     /// A partial write to a clone, for which this read finds the rest of the block, or a trim, for
     /// which it finds whether there is anything to hide.
     pub then: Option<Box<Write>>,
+    /// For a block status, the checksums that the levels above have given. The rest are holes.
+    pub found: Vec<Checksum>,
 }
 
 impl Path {
+    pub fn new(view: Arc<View>, depth: usize) -> Self {
+        Self { view, depth, then: None, found: Vec::new() }
+    }
+
     pub fn level(&self) -> &Level {
         &self.view.levels[self.depth]
     }

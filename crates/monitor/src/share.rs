@@ -54,6 +54,7 @@ impl Kind {
             Message::FromGateway(
                 FromGateway::Attach { .. }
                 | FromGateway::Arrive { .. }
+                | FromGateway::AskLastArrival { .. }
                 | FromGateway::MadeWay { .. }
                 | FromGateway::Detach { .. }
                 | FromGateway::Deserted { .. }

@@ -4,6 +4,7 @@
 //! plain text can then slip past STARTTLS, and the socket can go to another thread with no buffer.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ballast_cast::Cast;
 use bytes::{Buf, BufMut, TryGetError};
@@ -154,7 +155,7 @@ pub struct Handshake {
     allocation_for: Option<String>,
     /// Likewise for a context of changes, with the older snapshot's name.
     changes_for: Option<(String, String)>,
-    changes: Option<Vec<Range<u64>>>,
+    changes: Option<Arc<[Range<u64>]>>,
     block_status: bool,
     is_read_only: bool,
     description: Option<String>,
@@ -233,7 +234,7 @@ impl Handshake {
     }
 
     /// Where the two may differ, in order. To be said before [`Handshake::handle_volume`].
-    pub fn set_changes(&mut self, changes: Vec<Range<u64>>) {
+    pub fn set_changes(&mut self, changes: Arc<[Range<u64>]>) {
         self.changes = Some(changes);
     }
 

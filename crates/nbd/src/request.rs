@@ -1,6 +1,7 @@
 //! Requests, from bytes to checked commands.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -135,7 +136,7 @@ pub struct Session {
     structured: bool,
     block_status: bool,
     /// Where the export may differ from the older snapshot that the client named, in order.
-    changes: Option<Vec<Range<u64>>>,
+    changes: Option<Arc<[Range<u64>]>>,
     /// What is left of a refused write's payload, which is dropped as it comes.
     surplus: usize,
 }
@@ -147,12 +148,12 @@ impl Session {
     }
 
     /// Takes out where the export may differ from an older snapshot, if the client has named one.
-    pub fn take_changes(&mut self) -> Option<Vec<Range<u64>>> {
+    pub fn take_changes(&mut self) -> Option<Arc<[Range<u64>]>> {
         self.changes.take()
     }
 
     /// Puts that in.
-    pub fn with_changes(self, changes: Option<Vec<Range<u64>>>) -> Self {
+    pub fn with_changes(self, changes: Option<Arc<[Range<u64>]>>) -> Self {
         Self { changes, ..self }
     }
 

@@ -616,6 +616,13 @@ pub enum FromGateway {
         /// How many lanes its process has. It has taken over the proofs of any further ones.
         lanes: u8,
     },
+    /// Asks when a volume last had a newcomer for which its holders made way. It is sent from format 9 on.
+    AskLastArrival {
+        /// Echoed in [`ToGateway::LastArrival`].
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+    },
 }
 
 impl FromGateway {
@@ -761,6 +768,13 @@ pub enum ToGateway {
         token: u64,
         /// The volume.
         volume: VolumeId,
+    },
+    /// Answers [`FromGateway::AskLastArrival`].
+    LastArrival {
+        /// The question's.
+        token: u64,
+        /// No newcomer has been let in under a later map.
+        epoch: Epoch,
     },
 }
 

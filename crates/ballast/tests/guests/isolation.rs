@@ -222,3 +222,32 @@ fn a_volume_that_is_deep_in_debt_closes_as_soon_as_its_client_has_gone() {
     drop(client);
     eventually("the volume to close", || cluster.run("volume delete disk --yes").ok());
 }
+
+#[test]
+fn a_limited_guests_queue_stops_at_once_and_takes_no_more_until_the_debt_is_paid() {
+    use ballast_vhost::front_end::{USED, message, tell};
+    let cluster = start(1);
+    let path = export(&cluster, SIZE);
+    cluster.run("volume limit disk --bandwidth 1").unwrap();
+    let (guest, mut socket) = (FrontEnd::default(), UnixStream::connect(path).unwrap());
+    let offer_reads = || {
+        for head in [0, 3, 6, 9] {
+            guest.prepare(head, request::READ, 0, 0x10000, 4096);
+            guest.offer(head);
+        }
+    };
+    let mut run_and_stop = || {
+        guest.introduce(&socket);
+        eventually("an answer", || (guest.index(USED) > 0).then_some(()));
+        thread::sleep(Duration::from_secs(1));
+        tell(&socket, message::GET_VRING_BASE, &[0; 8], None);
+        socket.set_read_timeout(Some(crate::LIMIT / 4)).unwrap();
+        std::io::Read::read_exact(&mut socket, &mut [0; 20]).expect("the queue has not stopped");
+        tell(&socket, message::SET_OWNER, &[], None);
+    };
+    for _reset in 0..2 {
+        offer_reads();
+        run_and_stop();
+        assert_eq!(guest.index(USED), 4);
+    }
+}

@@ -170,3 +170,28 @@ fn a_backup_keeps_its_changes_and_nobody_is_dropped_because_saving_takes_long() 
     backups.iter_mut().for_each(|backup| assert_eq!(changes(backup), before));
     assert_eq!(guest.write(0, b"kept"), 0);
 }
+
+#[test]
+fn behind_a_proxy_a_shared_volumes_writer_outlives_a_reload_unless_a_newcomer_comes_meanwhile() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    configure(&cluster, "behind-proxy = true");
+    install_slow_program(&cluster);
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    let mut writer = Raw::open(&cluster.uri(0, "disk")).unwrap();
+    for _ in 0..3 {
+        reload(&cluster);
+        assert_eq!(writer.write(0, b"one"), 0);
+    }
+    thread::scope(|scope| {
+        let mut newcomer = None;
+        between_programs(&cluster, || {
+            newcomer = Some(scope.spawn(|| Raw::open(&cluster.uri(1, "disk")).unwrap()));
+            thread::sleep(Duration::from_secs(1));
+        });
+        let mut newcomer = newcomer.unwrap().join().unwrap();
+        assert_eq!(newcomer.write(0, b"new"), 0);
+        _ = writer.0.write_all(&write_of(b"old"));
+        writer.assert_closed();
+        newcomer.assert_holds(0, b"new");
+    });
+}

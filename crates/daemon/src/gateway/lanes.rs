@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{process, thread};
 
 use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener};
-use ballast_map::{Incarnation, Time, VolumeId};
+use ballast_map::{Epoch, Incarnation, Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing};
@@ -179,6 +179,13 @@ impl Lanes {
         answered(diffed).await
     }
 
+    /// No newcomer to the volume has been let in under a later map than this, if the leader says so.
+    pub async fn last_arrival(&self, volume: VolumeId) -> Option<Epoch> {
+        let (reply, told) = oneshot::channel();
+        self.lane_handles[0].tell(move |lane, now| lane.ask_last_arrival(now, volume, reply));
+        answered(told).await.ok()
+    }
+
     /// Opens a volume for a newcomer.
     pub async fn open(&self, volume: String, origin: Origin) -> Result<Claim, OpenError> {
         self.open_for(volume, Opener::Newcomer, Some(origin)).await
@@ -257,7 +264,8 @@ impl Lanes {
         drop(choosing);
         let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
-        let standing = Standing { tenure, is_in_doubt: false, origin, rank: None };
+        let standing =
+            Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };
         Ok(Claim { size, standing, grant, place })
     }
 

@@ -25,6 +25,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::changes::{self, Changes};
 use super::gate::{self, Pass};
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::{Connection, Manner};
@@ -315,7 +316,7 @@ async fn negotiate(
                     handshake.set_description(export_description(lanes.identity.cluster, volume));
                 }
                 if let Some(old) = handshake.changes_wanted().filter(|_| size.is_ok()) {
-                    match lanes.diff(name.clone(), old.clone()).await {
+                    match fetch_changes(lanes, &name, &old).await {
                         Ok(changes) => handshake.set_changes(changes),
                         Err(error) => {
                             let why = format!(
@@ -336,6 +337,10 @@ async fn negotiate(
             Step::Close => return Ok(Outcome::Closed),
         };
     }
+}
+
+async fn fetch_changes(lanes: &Lanes, name: &str, old: &str) -> anyhow::Result<Changes> {
+    Ok(changes::keep(name, lanes.diff(name.into(), old.into()).await?)?)
 }
 
 fn refusal(volume: &str, error: OpenError) -> Refusal {

@@ -7,6 +7,7 @@
 
 mod accounts;
 mod budget;
+mod changes;
 mod channel;
 mod desk;
 mod detached;

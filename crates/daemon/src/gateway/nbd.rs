@@ -12,6 +12,7 @@ use ballast_wire::origin::Origin;
 use bytes::BytesMut;
 use slab::Slab;
 
+use super::changes;
 use super::channel::Channel;
 use super::guest::{Guest, Intake, Pulled};
 use super::probe::Route;
@@ -90,7 +91,7 @@ impl Connection {
             anyhow::bail!("files are missing")
         };
         if let Some(file) = changes {
-            session = session.with_changes(Some(postcard::from_bytes(&contents_of(file)?)?));
+            session = session.with_changes(Some(changes::restore(&guest.volume, file)?));
         }
         let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session, manner);
         anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
@@ -213,7 +214,7 @@ impl Guest for Connection {
         let input = if self.has_said_goodbye { &nbd::goodbye()[..] } else { &input[..] };
         let mut files = vec![socket.try_clone()?.into(), file_of(input)?];
         if let Some(changes) = self.session.take_changes() {
-            files.push(file_of(&postcard::to_stdvec(&changes)?)?);
+            files.push(changes::save(&changes)?);
         }
         let saved = Saved { session: self.session.clone(), manner: self.manner };
         Ok(Some(SavedGuest {

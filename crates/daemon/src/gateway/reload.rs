@@ -85,6 +85,10 @@ pub struct Standing {
     pub origin: Option<Origin>,
     /// Nothing until it has come through a reload.
     pub rank: Option<Rank>,
+    /// The last program's last map, if the guest was in doubt only for what might come after that.
+    /// The next program keeps this only once it knows that no newcomer has come.
+    #[serde(default)]
+    pub undoubted_at: Option<Epoch>,
 }
 
 /// All that passes to the next program of one guest.
@@ -306,6 +310,8 @@ pub fn file_of(bytes: &[u8]) -> io::Result<OwnedFd> {
 /// The bytes that [`file_of`] was given.
 pub fn contents_of(file: OwnedFd) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (File::from(file), Vec::new());
+    // Another copy of the descriptor may have been read.
+    file.rewind()?;
     file.read_to_end(&mut bytes)?;
     Ok(bytes)
 }

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use super::lanes::{Claim, Lanes, Unseated};
 use super::nvme::{self, Target};
+use super::probe::Route;
 use super::reload::{Inheritance, Kept};
 use super::{nbd, vhost};
 
@@ -57,7 +58,23 @@ impl Resumption {
         if count == Some(restored.len()) {
             _ = timeout(REPORT_LIMIT, self.lanes.report_all_kept(volume, from)).await;
         }
-        Claim::seat_all(restored.into_iter().flatten().collect());
+        let mut guests: Vec<_> = restored.into_iter().flatten().collect();
+        self.look_for_newcomers(&mut guests).await;
+        Claim::seat_all(guests);
+    }
+
+    /// A shared volume may have had a newcomer elsewhere while neither program could hear of it. Its
+    /// guests must then show that they are alive. Behind a proxy they cannot, so the leader is asked.
+    async fn look_for_newcomers(&self, guests: &mut [Unseated]) {
+        let last_arrival = match guests.first() {
+            Some((claim, _)) if self.lanes.route == Route::Proxied => {
+                self.lanes.last_arrival(claim.standing.tenure.volume).await
+            }
+            _ => None,
+        };
+        for (claim, _) in guests {
+            claim.standing.undoubted_at.take_if(|at| last_arrival.is_none_or(|last| last > *at));
+        }
     }
 
     /// One item for each that is not lost. An NVMe controller stays in the lobby, and needs no seat.

@@ -53,6 +53,8 @@ pub struct Connection {
     readable: bool,
     succession: Succession,
     was_migrating: bool,
+    /// Its volume may still be in debt for requests that have not waited for the limits.
+    was_hurried: bool,
 }
 
 impl Connection {
@@ -67,6 +69,7 @@ impl Connection {
             readable: true,
             succession,
             was_migrating: false,
+            was_hurried: false,
         })
     }
 
@@ -155,6 +158,11 @@ impl Guest for Connection {
 
     fn pull(&mut self, intake: &mut Intake) -> io::Result<Pulled> {
         self.handle_messages()?;
+        if self.device.is_stopping() && intake.is_throttled() {
+            // The whole of QEMU waits until the queue has drained. The guest pays its debt afterwards.
+            intake.gateway.hurry(intake.now, intake.client);
+            self.was_hurried = true;
+        }
         if let Some(grant) = intake.gateway.grant_of(intake.client) {
             self.device.serial = grant.serial.0;
             if let Err(error) = self.note.update(&self.device, grant) {
@@ -168,6 +176,9 @@ impl Guest for Connection {
                 _ => Pulled::Blocked,
             });
         }
+        // Or else a guest could escape its limits by resetting its disk again and again.
+        self.was_hurried &= intake.is_throttled();
+        *intake.was_refused |= self.was_hurried;
         let (before, descriptors) = (self.held(), self.device.descriptors_read());
         for _ in 0..TURN_REQUESTS {
             let held = self.held();

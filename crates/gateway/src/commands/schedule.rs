@@ -14,6 +14,7 @@ use super::Commands;
 use crate::backlog::Next;
 use crate::credit::{Flow, Route};
 use crate::divide;
+use crate::guest::ClientId;
 use crate::in_flight::usual_member;
 use crate::job::Job;
 use crate::lane::Lane;
@@ -35,6 +36,21 @@ impl Commands {
         } else {
             limited.push_back(slot)
         }
+        self.wake_volume(lane, volume);
+    }
+
+    /// Charges the commands of `client` that wait for the limits, and lets them go at once.
+    pub fn hurry(&mut self, lane: &mut Lane, now: Time, client: ClientId) {
+        let Some(volume) = lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let backlog = &mut lane.volumes[volume].backlog;
+        for slot in &backlog.limited {
+            let job = &mut self.jobs[slot.0];
+            if job.client == client && !std::mem::replace(&mut job.is_prepaid, true) {
+                // The later parts of a fill are paid for too.
+                backlog.limiter.charge(now, job.data_len() + job.whole.end - job.range.end);
+            }
+        }
+        backlog.limited.make_contiguous().sort_by_key(|slot| !self.jobs[slot.0].is_prepaid);
         self.wake_volume(lane, volume);
     }
 

@@ -109,7 +109,7 @@ impl Layering {
         mut piece: Piece,
     ) {
         let view = lane.volumes[piece.volume].layers.view.clone().expect("it is layered");
-        let mut path = Path { view, depth: 0, then: None };
+        let mut path = Path::new(view, 0);
         if let Work::Write(write) = &piece.work {
             if !(matches!(write, Write::Partial { .. } | Write::Zero(_)) && path.has_more()) {
                 return self.launch_write(lane, in_flight, now, piece);
@@ -134,7 +134,7 @@ impl Layering {
             return layers.held.push(piece);
         }
         let view = layers.view.clone().expect("a volume never loses its layers");
-        let path = Path { view, depth: 0, then: None };
+        let path = Path::new(view, 0);
         if path.has_more() {
             layers.absences.note_written(piece.key, divide::span_of(&piece.range));
         } else if let Work::Write(write @ Write::Overlay { .. }) = &mut piece.work {

@@ -142,6 +142,23 @@ impl Layering {
             return None;
         }
         let Work::Read { sums_only, .. } = piece.work else { unreachable!("it has been answered") };
+        if sums_only {
+            // A status covers a whole chunk, which may have hundreds of absent runs. So the same piece
+            // asks the next level for all of it, and keeps its credit until the last has answered.
+            let merge = |(at, sum): (usize, &Checksum)| {
+                *path.found.get(at).filter(|above| **above != Checksum::HOLE).unwrap_or(sum)
+            };
+            let sums = blocks.sums.iter().enumerate().map(merge).collect();
+            let merged = Blocks { first: blocks.first, sums, ..Blocks::default() };
+            if !merged.sums.iter().any(|sum| is_beneath(*sum)) {
+                keep_found(job, piece.range.clone(), &merged);
+                return Some(piece);
+            }
+            (path.depth, path.found) = (path.depth + 1, merged.sums.to_vec());
+            piece.begin_again();
+            self.read_from(lane, in_flight, now, piece, path);
+            return None;
+        }
         for (span, is_beneath) in blocks.runs(is_beneath) {
             let start = piece.key.offset_of(span.first);
             let end = start + u64::from(span.count) * divide::BLOCK;
@@ -156,7 +173,7 @@ impl Layering {
             lane.volumes[piece.volume].layers.older += usize::from(piece.is_older);
             job.pieces += 1;
             let (view, depth) = (path.view.clone(), path.depth + 1);
-            self.read_from(lane, in_flight, now, rest, Path { view, depth, then: None });
+            self.read_from(lane, in_flight, now, rest, Path::new(view, depth));
         }
         Some(piece)
     }

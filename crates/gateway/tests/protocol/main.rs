@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Event, Extent, Segment, Throttle};
-use ballast_map::{Change, Epoch, NodeId, Peer, Span, VolumeId};
+use ballast_map::{Change, ChunkKey, Epoch, NodeId, Peer, Span, VolumeId};
 use ballast_wire::client::{Action, Outcome, Refusal, Write};
 use ballast_wire::control::{
     Arrival, DoorRequest, FromGateway, Grant, HandOver, Limits, ToGateway, Trouble,
@@ -327,6 +327,27 @@ fn reads_of_a_parent_that_share_one_answer_take_a_turn_each() {
     assert_eq!(rig.results().len(), 1);
     rig.wait(10);
     assert_eq!(rig.results().len(), 5);
+}
+
+#[test]
+fn the_status_of_a_clone_with_scattered_writes_asks_its_parent_once() {
+    let mut rig = clone_reading(&[]);
+    rig.submit(Command::Status { offset: 0, len: 300 * BLOCK as u64 });
+    let data = Checksum::of(
+        &ballast_wire::ChecksumKey::derive(b"any"),
+        ChunkKey::new(VolumeId(1), 0),
+        0,
+        &[1],
+    );
+    // Of every four blocks, the clone has written one and zeroed one. Its parent has the middle two.
+    let (hole, zeroed) = (Checksum::HOLE, Checksum::ZEROED);
+    for pattern in [[data, zeroed, hole, hole], [hole, data, data, hole]] {
+        let (node, request) = rig.request();
+        let sums = pattern.into_iter().cycle().take(300).collect();
+        rig.reply(node, &request, Outcome::Read(Blocks { sums, ..Blocks::default() }));
+    }
+    let extents = (0..300).map(|at| Extent { len: BLOCK as u64, is_hole: at % 2 == 1 });
+    assert_eq!(rig.results(), [Ok(Answer::Status(extents.collect()))]);
 }
 
 #[test]

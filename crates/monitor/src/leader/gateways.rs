@@ -9,7 +9,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
+use ballast_map::{Epoch, GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
 use ballast_wire::control::{
     Arrival, AttachError, FromGateway, Grant, Listing, Tenure, ToGateway, split_token,
 };
@@ -62,6 +62,10 @@ pub struct Gateways {
     deserted: BTreeMap<(Life, VolumeId), u64>,
     /// The holders that have made way since the last decision, and for whom.
     made_way: BTreeSet<(Arrival, Life)>,
+    /// The map under which this leader has let in each volume's last newcomer.
+    last_arrivals: BTreeMap<VolumeId, Epoch>,
+    /// No earlier leader had a later map than this.
+    first_epoch: Option<Epoch>,
     /// Volumes whose holders may not have heeded a change. At first, any.
     changed: Option<Reminders>,
     last_reminder: Time,
@@ -149,7 +153,12 @@ impl Gateways {
     /// Says whether the request is left for [`Gateways::decide`].
     pub fn serve(&mut self, world: &mut World, gateway: GatewayId, request: FromGateway) -> bool {
         let state = world.state;
+        let first_epoch = *self.first_epoch.get_or_insert(state.map.epoch);
         let reply = match request {
+            FromGateway::AskLastArrival { token, volume } => {
+                let epoch = self.last_arrivals.get(&volume).copied().unwrap_or(first_epoch);
+                ToGateway::LastArrival { token, epoch }
+            }
             FromGateway::Renew { incarnation, .. }
                 if self.is_over(state, (gateway, incarnation)) =>
             {
@@ -458,6 +467,7 @@ impl Gateways {
         newcomer.clear.extend(others.iter().filter(|it| self.made_way.contains(&(arrival, **it))));
         others.retain(|other| !newcomer.clear.contains(other));
         if others.is_empty() {
+            self.last_arrivals.insert(id, state.map.epoch);
             return Some(Ok(state.grant(gateway, incarnation, id, volume)));
         }
         if now >= newcomer.next_reminder {
@@ -496,6 +506,7 @@ impl Gateways {
     /// Ends the lanes that seem to have gone for good. One that has not only has to boot again.
     pub fn retire_idle(&mut self, world: &World, commands: &mut Vec<Command>) {
         let lives = world.state.map.gateways.iter().map(|(id, life)| (*id, *life));
+        self.last_arrivals.retain(|volume, _| world.state.catalogue.get(*volume).is_some());
         self.welcomed.retain(|_, at| world.now - *at < RETIRE_AFTER);
         let is_new = |life| self.welcomed.contains_key(&life);
         let silent =

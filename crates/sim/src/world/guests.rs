@@ -259,6 +259,7 @@ impl Cluster {
             Event::Resized { .. }
             | Event::HostsChanged { .. }
             | Event::Listed { .. }
+            | Event::LastArrival { .. }
             | Event::Diffed { .. } => {}
         }
         Some(())

@@ -97,8 +97,8 @@ impl Lane {
             seat.guest.handle_arrival(self.route);
         }
         for reservation in self.reservations.values_mut().filter(|it| is_same(&it.volume, volume)) {
-            // One whose volume is not open yet can have sent no write.
-            reservation.is_in_doubt |= reservation.reply.is_none();
+            // One whose volume is not open yet can have sent no write, unless it did before a reload.
+            reservation.is_in_doubt |= reservation.is_resumed || reservation.reply.is_none();
         }
         self.gateway.make_way(now, volume, arrival);
         self.stirred = true;

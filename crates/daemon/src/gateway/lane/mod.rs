@@ -14,7 +14,7 @@ use std::mem;
 use std::ops::Range;
 
 use ballast_gateway::{ClientId, Command, Cost, Event, Gateway, Opened, Opener, Ticket};
-use ballast_map::Time;
+use ballast_map::{Epoch, Time};
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
@@ -74,6 +74,7 @@ pub struct Lane {
     lists: FxHashMap<Ticket, Reply<Vec<Listing>>>,
     descriptions: FxHashMap<Ticket, Reply<Listing>>,
     diffs: FxHashMap<Ticket, Reply<Vec<Range<u64>>>>,
+    last_arrivals: FxHashMap<Ticket, Reply<Epoch>>,
     /// See [`Lane::report_all_kept`].
     reports: Vec<(String, oneshot::Sender<()>)>,
     to_pull: Vec<ClientId>,
@@ -129,6 +130,7 @@ impl Lane {
             lists: FxHashMap::default(),
             descriptions: FxHashMap::default(),
             diffs: FxHashMap::default(),
+            last_arrivals: FxHashMap::default(),
             reports: Vec::new(),
             to_pull: Vec::new(),
             to_flush: Vec::new(),
@@ -324,7 +326,8 @@ impl Lane {
         };
         guest.resize(grant.size);
         // Nobody tells a gateway that is reloading of a shared volume's newcomers.
-        let is_in_doubt = is_in_doubt || standing.is_in_doubt || is_resumed && !grant.exclusive;
+        let may_have_missed = standing.is_in_doubt || is_resumed && !grant.exclusive;
+        let is_in_doubt = is_in_doubt || may_have_missed && standing.undoubted_at.is_none();
         if (is_in_doubt || is_resumed) && guest.has_hung_up() {
             return self.release(now, client, guest.has_left());
         }
@@ -523,6 +526,9 @@ impl Lane {
                 }
             }
             Event::Listed { ticket, result } => answer(self.lists.remove(&ticket), result),
+            Event::LastArrival { ticket, result } => {
+                answer(self.last_arrivals.remove(&ticket), result)
+            }
             Event::Diffed { ticket, result } => answer(self.diffs.remove(&ticket), result),
             Event::Described { ticket, result } => {
                 answer(self.descriptions.remove(&ticket), result)

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::{Epoch, Incarnation, Time, VolumeId};
 use tokio::sync::oneshot;
 
 use super::super::reload::{Kept, Standing};
-use super::{ClientId, Lane, Seat, Stage};
+use super::{ClientId, Lane, Reply, Seat, Stage};
 
 impl Lane {
     /// Takes no requests until [`Lane::resume`]. Every guest stays connected. What has been taken is
@@ -36,6 +36,12 @@ impl Lane {
         self.reports.push((volume, heard));
     }
 
+    /// Drops `reply` if the leader cannot be asked.
+    pub fn ask_last_arrival(&mut self, now: Time, volume: VolumeId, reply: Reply<Epoch>) {
+        let ticket = self.gateway.ask_last_arrival(now, volume);
+        self.last_arrivals.extend(ticket.map(|ticket| (ticket, reply)));
+    }
+
     /// Tells the lobby of whatever a reload has been waiting for.
     pub(super) fn report_progress(&mut self) {
         self.reports.retain(|(volume, _)| self.gateway.is_reporting_clients(volume));
@@ -57,7 +63,7 @@ impl Lane {
             // Handed over, as far as it concerns guests.
             seats: _, newcomers, gateway: _, stage,
             // The lobby's. It saves NVMe controllers itself, and has waited for its handshakes.
-            reservations: _, lists: _, descriptions: _, diffs: _, reports: _,
+            reservations: _, lists: _, descriptions: _, diffs: _, last_arrivals: _, reports: _,
             // Only guests that cannot be saved have any.
             heralds: _, withholding: _, next_probe: _,
             // Rebuilt from the configuration.
@@ -89,7 +95,9 @@ impl Lane {
         // It may be shared only until the next program is back, and have a newcomer meanwhile.
         let is_shared = self.gateway.grant_of(client).is_some_and(|grant| !grant.exclusive);
         let is_in_doubt = is_shared || guest.is_in_doubt();
-        let standing = Standing { is_in_doubt, rank: self.gateway.rank_of(client), ..*standing };
+        let undoubted_at = (!guest.is_in_doubt()).then(|| self.gateway.map().epoch);
+        let rank = self.gateway.rank_of(client);
+        let standing = Standing { is_in_doubt, undoubted_at, rank, ..*standing };
         let complain = |error: &_| tracing::warn!(volume, "a guest must reconnect: {error:#}");
         Some(Kept { standing, guest: guest.save(volume.clone()).inspect_err(complain).ok()?? })
     }
