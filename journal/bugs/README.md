@@ -29,6 +29,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-3](rescue-3-a-restore-panicked-without-a-dead-node.md): `restore --forget-missing` panicked if the missing node was on leave
 - [rescue-9](rescue-9-a-fork-replaced-the-true-backup.md): `monitor backup` replaced a true backup with one of a fork
 - [leads-17, monitor2-4](leads-17-one-blank-node-made-fresh-monitors-sure.md): monitors that had been installed afresh said that there were no volumes
+- [snaps-4](snaps-4-a-refused-rollback-was-carried-out.md): a rollback that had been refused was carried out
+- [snaps-5](snaps-5-a-failed-snapshot-was-taken-later.md): a snapshot blamed a sound quorum, and was taken after it had failed
+- [mons-9](mons-9-a-failed-deletion-was-carried-out.md): `volume delete` failed with "no quorum", and the volume was deleted 2 s later
+- [leads-14, k-64](leads-14-a-restore-undid-a-confirmed-rollback.md): a restore undid a rollback that had been confirmed while no node was up
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

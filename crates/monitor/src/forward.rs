@@ -40,8 +40,8 @@ struct Waiting {
 impl Forwarder {
     pub fn accept(&mut self, now: Time, key: Key, request: Request) {
         if self.waiting.len() == MAX_WAITING {
-            let busy = Error::Refused("the monitor has too many requests waiting".into());
-            return self.answers.push_back((key, Err(busy)));
+            // Another monitor may pass a copy on, so this must not be a refusal.
+            return self.answers.push_back((key, Err(Error::NoQuorum)));
         }
         if let Err(error) = request.check_bounds() {
             return self.answers.push_back((key, Err(error)));

@@ -35,6 +35,12 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
 /// The same, for a [download](Client::download) while the monitors keep their quorum.
 const GIVE_UP_DOWNLOAD_AFTER: Duration = Duration::from_secs(3600);
+/// The same for an order, whose waits a new leader begins again.
+const GIVE_UP_ORDER_AFTER: Duration = Duration::from_secs(30);
+/// How long the monitors then have to show that they keep it.
+const QUORUM_SHOWS_IN: Duration = Duration::from_secs(2);
+const OUTCOME_UNKNOWN: &str = "\nThe order may have been carried out, or may yet be. Once the \
+    monitors answer, `ballast events` shows whether it was.";
 const CHECK_QUORUM_EVERY: Duration = Duration::from_secs(1);
 /// The same, when every monitor turns the connection or the certificate away.
 const HOPELESS_AFTER: Duration = Duration::from_secs(3);
@@ -130,7 +136,7 @@ impl Client {
         *request.uri_mut() = format!("{}?{query}", request.uri())
             .parse()
             .map_err(|error| ClientError::Refused(format!("{error}")))?;
-        let answer = self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?;
+        let answer = self.ask(&request)?;
         Ok(serde_json::from_slice(&outcome_of(answer)?)?)
     }
 
@@ -177,13 +183,13 @@ impl Client {
         let (request, probe) = (get(path)?, get(&["settings"])?);
         let loss_of_quorum = async {
             loop {
-                self.race(&probe, GIVE_UP_AFTER).await?;
+                self.race(&probe, sleep(GIVE_UP_AFTER)).await?;
                 sleep(CHECK_QUORUM_EVERY).await;
             }
         };
         outcome_of(self.runtime.block_on(async {
             tokio::select! {
-                answer = self.race(&request, GIVE_UP_DOWNLOAD_AFTER) => answer,
+                answer = self.race(&request, sleep(GIVE_UP_DOWNLOAD_AFTER)) => answer,
                 error = loss_of_quorum => error,
             }
         })?)
@@ -191,19 +197,41 @@ impl Client {
 
     fn request(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
         let mut request = request_for(method, path, body)?;
-        let answer = self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?;
+        let answer = self.ask(&request)?;
         // An order is refused with the last restore, and is first tried in earnest once it names that.
         let Some(last) = answer.headers().get(RESTORE_HEADER) else { return outcome_of(answer) };
         request.headers_mut().insert(RESTORE_HEADER, last.clone());
-        outcome_of(self.runtime.block_on(self.race(&request, GIVE_UP_AFTER))?)
+        let probe = request_for(Method::GET, &["settings"], Vec::new())?;
+        match self.runtime.block_on(self.race(&request, self.patience_for_order(&probe))) {
+            Err(ClientError::NoQuorum(why)) => Err(ClientError::NoQuorum(why + OUTCOME_UNKNOWN)),
+            answer => outcome_of(answer?),
+        }
+    }
+
+    fn ask(&self, request: &Request<Full<Bytes>>) -> Result<Response<Bytes>, ClientError> {
+        self.runtime.block_on(async { self.race(request, sleep(GIVE_UP_AFTER)).await })
+    }
+
+    /// Ends after the usual time, unless the monitors still answer `probe`, and so are at work on the order.
+    async fn patience_for_order(&self, probe: &Request<Full<Bytes>>) {
+        let limit = Instant::now() + GIVE_UP_ORDER_AFTER;
+        sleep(GIVE_UP_AFTER - QUORUM_SHOWS_IN).await;
+        while Instant::now() < limit {
+            let next = Instant::now() + QUORUM_SHOWS_IN;
+            let answer = self.race(probe, sleep_until(next)).await;
+            sleep_until(next).await;
+            if !answer.is_ok_and(|answer| answer.status() == StatusCode::OK) {
+                return;
+            }
+        }
     }
 
     async fn race(
         &self,
         request: &Request<Full<Bytes>>,
-        patience: Duration,
+        patience: impl Future<Output = ()>,
     ) -> Result<Response<Bytes>, ClientError> {
-        let start = Instant::now();
+        let (start, mut patience) = (Instant::now(), std::pin::pin!(patience));
         let mut troubles = vec![Trouble::Silent; self.monitors.len()];
         let mut attempts = JoinSet::new();
         let attempt = |index: usize, delay| {
@@ -219,10 +247,10 @@ impl Client {
         loop {
             let is_hopeless =
                 troubles.iter().all(|it| matches!(it, Trouble::Absent | Trouble::Failed(_)));
-            let deadline = start + if is_hopeless { HOPELESS_AFTER } else { patience };
             let (index, outcome) = tokio::select! {
                 Some(Ok(finished)) = attempts.join_next() => finished,
-                () = sleep_until(deadline) => break,
+                () = sleep_until(start + HOPELESS_AFTER), if is_hopeless => break,
+                () = &mut patience => break,
             };
             troubles[index] = match outcome {
                 Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Trouble::Alone,

@@ -13,6 +13,7 @@ use ballast_wire::control::{FlattenObstacle, FlattenProgress, ToGateway};
 use super::World;
 use super::gateways::Gateways;
 use super::groups::Groups;
+use crate::admin::Key;
 use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
 
 /// How long writes to a shared volume stay paused for a holder that does not answer.
@@ -33,6 +34,8 @@ pub struct Layers {
     spreading: Option<Spreading>,
     /// An order waits for a map to spread.
     pub wants_spread: bool,
+    /// The orders whose snapshots are being taken, and have had all their time since they came.
+    pub overdue: BTreeSet<Key>,
     /// For each unsettled volume: its highest layer, and since when it has waited with that.
     waiting: BTreeMap<VolumeId, (u32, Time)>,
     /// The round of reclaiming, when it was first seen, and the groups that have been through it.
@@ -111,6 +114,7 @@ impl Layers {
         for &volume in &state.forest.unsettled {
             self.settle(world, gateways, volume, commands);
         }
+        self.overdue.clear();
     }
 
     /// A group refuses an ended gateway once each member has the map that ended it, and has left
@@ -164,7 +168,8 @@ impl Layers {
         gateways.contend(now, &holders, now, commands);
         let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
         let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
-        if waited >= if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT } {
+        let limit = if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT };
+        if waited >= limit || self.overdue.contains(&pending.key) {
             let reason = match holders.first() {
                 Some(&(gateway, _)) => {
                     let name = state.name_of(Peer::Gateway(gateway));

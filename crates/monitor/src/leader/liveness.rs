@@ -259,6 +259,12 @@ impl Liveness {
         self.watches.get(&node).is_some_and(|watch| watch.is_heard_lately(now))
     }
 
+    /// Asks for a heartbeat at once. Unless an inquiry is open, the node keeps the number that it `echoes`.
+    pub fn prompt(&self, world: &mut World, node: NodeId, echoes: u64) {
+        let open = self.watches.get(&node).and_then(|watch| watch.inquiry.as_ref());
+        world.tell_node(node, ToNode::Inquire { inquiry: open.map_or(echoes, |it| it.number) });
+    }
+
     /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
     /// looked at only at each tick, since that takes a pass over the groups.
     pub fn is_calling_roll(&self, now: Time) -> bool {

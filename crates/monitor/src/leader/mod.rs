@@ -28,6 +28,8 @@ mod operator;
 mod outdated;
 mod overrule;
 mod publish;
+mod receipts;
+mod refusals;
 mod reminders;
 mod roll_call;
 mod stale;
@@ -147,6 +149,8 @@ pub struct Leader {
     long_lags: long_lags::LongLags,
     operator: operator::Operator,
     overrule: overrule::Overrule,
+    receipts: receipts::Receipts,
+    refusals: refusals::Refusals,
     marks: marks::Marks,
     publisher: publish::Publisher,
     errands: errands::Errands,
@@ -190,6 +194,8 @@ impl Leader {
             long_lags: Default::default(),
             operator: Default::default(),
             overrule: Default::default(),
+            receipts: Default::default(),
+            refusals: Default::default(),
             marks: Default::default(),
             publisher: Default::default(),
             errands: Default::default(),
@@ -336,6 +342,7 @@ impl Leader {
                 self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
                 self.layers.hear_epoch(node, heartbeat.epoch);
                 self.marks.hear(world.now, node, &heartbeat);
+                self.has_news |= self.receipts.hear(node, heartbeat.inquiry);
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {

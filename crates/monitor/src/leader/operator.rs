@@ -7,6 +7,7 @@ use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
+use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
 use super::vouching::VOUCHING_WAIT;
 use super::{Leader, World, outdated};
 use crate::admin::{
@@ -22,6 +23,8 @@ const EVIDENCE_WAIT: Duration = Duration::from_secs(3);
 /// Once a proposal has this many bytes of orders, the rest wait for the next.
 const MAX_ORDER_BYTES: usize = 1 << 20;
 const MAX_WAITING: usize = 512;
+const BEHIND_ANOTHER: &str = "an earlier snapshot of the volume is still waiting for writes that are \
+    under way; see `ballast status`";
 
 #[derive(Default)]
 pub struct Operator {
@@ -47,8 +50,15 @@ impl Operator {
             };
             world.admin_messages.push((from, reply));
         } else if self.waiting.len() < MAX_WAITING {
-            self.waiting.insert((key, from), (world.now, request, giver));
+            let since = self.first_arrival(key).unwrap_or(world.now);
+            self.waiting.insert((key, from), (since, request, giver));
         }
+    }
+
+    /// When the request with this key first came, through whichever monitor, if it still waits.
+    fn first_arrival(&self, key: Key) -> Option<Time> {
+        let mut copies = self.waiting.range((key, MonitorId(0))..=(key, MonitorId(u64::MAX)));
+        copies.next().map(|(_, (since, ..))| *since)
     }
 }
 
@@ -57,32 +67,34 @@ impl Leader {
         if world.consensus.leads_unproved() && self.awaits_reports(world, EVIDENCE_WAIT) {
             return;
         }
-        self.answer_waiting(world, |leader, world, key, since, request| match request {
-            _ if let Err(error) = leader.vouching.check(world, request)
-                && !world.state.answers.has_taken(key) =>
-            {
-                (world.now - since >= VOUCHING_WAIT).then_some(Err(error))
+        self.answer_waiting(world, commands, |leader, world, (key, since, request), commands| {
+            match request {
+                _ if let Err(error) = leader.vouching.check(world, request)
+                    && !world.state.answers.has_taken(key) =>
+                {
+                    (world.now - since >= VOUCHING_WAIT).then_some(Err(error))
+                }
+                Request::Query(Query::Status | Query::OkToStop { .. })
+                | Request::Order(Order::Hosts { order: HostOrder::Maintenance(true), .. })
+                    if leader.awaits_reports(world, REPORTS_WAIT) =>
+                {
+                    None
+                }
+                Request::Query(Query::Latency { volume }) => {
+                    leader.gather_latencies(world, key, volume)
+                }
+                Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
+                    leader.censuses.pursue(world, key, query).transpose()
+                }
+                Request::Query(query) => leader.answer(world, key, query),
+                Request::Order(order) | Request::OrderBy(_, order) => {
+                    leader.pursue(world, key, order, since, commands)
+                }
+                Request::Found => Some(Ok(Reply::Done)),
+                Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
+                    "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
+                ))),
             }
-            Request::Query(Query::Status | Query::OkToStop { .. })
-            | Request::Order(Order::Hosts { order: HostOrder::Maintenance(true), .. })
-                if leader.awaits_reports(world, REPORTS_WAIT) =>
-            {
-                None
-            }
-            Request::Query(Query::Latency { volume }) => {
-                leader.gather_latencies(world, key, volume)
-            }
-            Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
-                leader.censuses.pursue(world, key, query).transpose()
-            }
-            Request::Query(query) => leader.answer(world, key, query),
-            Request::Order(order) | Request::OrderBy(_, order) => {
-                leader.pursue(world, key, order, since, commands)
-            }
-            Request::Found => Some(Ok(Reply::Done)),
-            Request::DeclareMonitorLost(_) => Some(Err(Error::Refused(
-                "the monitors have a quorum, and wait for nobody; use `monitor remove`".into(),
-            ))),
         });
     }
 
@@ -98,18 +110,24 @@ impl Leader {
         if world.state.outdated_by.is_none() {
             return vec![Command::Outdated(Some(dissenter))];
         }
-        self.answer_waiting(world, |leader, world, key, since, request| match request {
-            Request::Query(
-                query @ (Query::Backup { even_if_outdated: true }
-                | Query::Certificates
-                | Query::LastRestore
-                | Query::IsRevoked { .. }),
-            ) => leader.answer(world, key, query),
-            Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => leader
-                .pursue(world, key, order, since, &mut commands)
-                .inspect(|answer| has_revoked |= answer.is_ok()),
-            _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
-        });
+        self.answer_waiting(
+            world,
+            &mut commands,
+            |leader, world, (key, since, request), commands| match request {
+                Request::Query(
+                    query @ (Query::Backup { even_if_outdated: true }
+                    | Query::Certificates
+                    | Query::LastRestore
+                    | Query::IsRevoked { .. }),
+                ) => leader.answer(world, key, query),
+                Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => {
+                    leader
+                        .pursue(world, key, order, since, commands)
+                        .inspect(|answer| has_revoked |= answer.is_ok())
+                }
+                _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
+            },
+        );
         if has_revoked {
             commands.push(Command::Outdated(None));
             self.start_afresh(world);
@@ -121,18 +139,29 @@ impl Leader {
     fn answer_waiting(
         &mut self,
         world: &mut World,
-        mut answer: impl FnMut(&mut Self, &mut World, Key, Time, &Request) -> Option<Answer>,
+        commands: &mut Vec<Command>,
+        mut answer: impl FnMut(
+            &mut Self,
+            &mut World,
+            (Key, Time, &Request),
+            &mut Vec<Command>,
+        ) -> Option<Answer>,
     ) {
         self.operator.order_bytes = 0;
         let mut waiting = std::mem::take(&mut self.operator.waiting);
         waiting.retain(|&(key, from), (since, request, giver)| {
             self.operator.giver.clone_from(giver);
-            let answer = answer(self, world, key, *since, request);
+            let mut answer = answer(self, world, (key, *since, request), commands);
+            if let Request::Order(order) = request {
+                answer =
+                    answer.and_then(|it| self.refusals.settle(world, (key, order), it, commands));
+            }
             answer
                 .map(|answer| world.admin_messages.push((from, AdminMessage::Answer(key, answer))))
                 .is_none()
         });
         self.operator.waiting = waiting;
+        self.receipts.retain(|key| self.operator.first_arrival(key).is_some());
     }
 
     fn awaits_reports(&self, world: &World, at_most: Duration) -> bool {
@@ -162,7 +191,14 @@ impl Leader {
             }
             _ => None,
         };
-        if let Fate::Answered(answer) = state.answers.fate_of(world.unix_ms, key, given) {
+        let is_overdue = world.now - since >= MAX_SNAPSHOT_WAIT;
+        let fail_if_overdue = |why: &str| is_overdue.then(|| Err(Error::Refused(why.into())));
+        let fate = state.answers.fate_of(world.unix_ms, key, given);
+        if fate == Fate::UnderWay {
+            self.layers.overdue.extend(is_overdue.then_some(key));
+            return None;
+        }
+        if let Fate::Answered(answer) = fate {
             if let Order::Volume { name, order: VolumeOrder::AcceptOld(range) } = order
                 && answer.is_ok()
             {
@@ -187,7 +223,13 @@ impl Leader {
             if let (Some(id), Order::Volume { order, .. }, Ok(_)) = (volume, order, &*answer)
                 && let Some(delay) = self.delay_of_doors(world, id, order, commands)
             {
-                return (world.now - since >= MAX_SNAPSHOT_WAIT).then_some(Err(delay));
+                return is_overdue.then_some(Err(delay));
+            }
+            if answer.is_ok()
+                && needs_receipt(order)
+                && let Some(waited) = self.await_receipt(world, key)
+            {
+                return (waited >= RECEIPT_WAIT).then(|| Err(Error::Refused(UNHEARD.into())));
             }
             return Some(*answer);
         }
@@ -207,8 +249,7 @@ impl Leader {
         if state.must_wait(order) {
             self.layers.wants_spread = true;
             let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
-            let is_overdue = !is_pending && world.now - since >= MAX_SNAPSHOT_WAIT;
-            return is_overdue.then(|| Err(Error::Refused(UNSPREAD.into())));
+            return fail_if_overdue(if is_pending { BEHIND_ANOTHER } else { UNSPREAD });
         }
         if let Err(error) = state.check_unattached(order).and(state.check_not_migrating(order)) {
             return Some(Err(error));
@@ -231,6 +272,9 @@ impl Leader {
         }
         if let Err(error) = self.check_order(world, order) {
             return Some(Err(error));
+        }
+        if needs_receipt(order) && !self.can_get_receipt(world) {
+            return fail_if_overdue(NO_NODE);
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");

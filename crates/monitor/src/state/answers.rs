@@ -47,6 +47,12 @@ impl Taken {
     }
 }
 
+/// Takes the place of an `order` that the leader refuses, and uses up its key. No certificate has this
+/// serial number, so by the rules of every format it fails, and changes nothing else.
+pub fn refusal_of(order: &Order) -> Order {
+    Order::NoteUse { serial: u64::MAX, authorities: u64::from_le_bytes(short_hash(order)) }
+}
+
 /// What has become of an order.
 #[derive(Debug, PartialEq)]
 pub enum Fate {
@@ -58,7 +64,12 @@ pub enum Fate {
 impl Answers {
     /// An order that cannot be taken under this key is answered with a refusal.
     pub fn fate_of(&self, now_ms: u64, key: Key, order: &Order) -> Fate {
-        let why = match (self.dated.get(&key).or(self.undated.get(&key)), key.unix_ms()) {
+        let why = match (self.taken(key), key.unix_ms()) {
+            _ if self.has_refused(key, order) => {
+                let why = "this order has been refused, and will never be carried out. Give it anew \
+                           to learn why, or to have it carried out if the cause has gone";
+                return Fate::Answered(Box::new(Err(Error::Refused(why.into()))));
+            }
             (Some(taken), _) if !taken.is_of(order) => {
                 return Fate::Answered(Box::new(Err(Error::key_reused())));
             }
@@ -94,7 +105,16 @@ impl Answers {
 
     /// Whether an order under this key is known to have been taken.
     pub fn has_taken(&self, key: Key) -> bool {
-        self.dated.contains_key(&key) || self.undated.contains_key(&key)
+        self.taken(key).is_some()
+    }
+
+    /// Whether a leader's [refusal](refusal_of) of `order` has used this key up.
+    pub fn has_refused(&self, key: Key, order: &Order) -> bool {
+        self.taken(key).is_some_and(|taken| taken.digest == short_hash(&refusal_of(order)))
+    }
+
+    fn taken(&self, key: Key) -> Option<&Taken> {
+        self.dated.get(&key).or(self.undated.get(&key))
     }
 
     /// A restore by a fast clock must not shut every order out until its date has come.

@@ -72,7 +72,7 @@ use sha2::{Digest, Sha256};
 
 use crate::Config;
 use crate::admin::{Event, EventKind, MonitorInfo};
-pub use answers::Fate;
+pub use answers::{Fate, refusal_of};
 pub use attach::{Gateway, Holder};
 pub use attachments::Role;
 pub use catalogue::{Catalogue, Volume};
