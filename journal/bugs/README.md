@@ -33,6 +33,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [snaps-5](snaps-5-a-failed-snapshot-was-taken-later.md): a snapshot blamed a sound quorum, and was taken after it had failed
 - [mons-9](mons-9-a-failed-deletion-was-carried-out.md): `volume delete` failed with "no quorum", and the volume was deleted 2 s later
 - [leads-14, k-64](leads-14-a-restore-undid-a-confirmed-rollback.md): a restore undid a rollback that had been confirmed while no node was up
+- [rescue-4](rescue-4-a-restore-let-a-replaced-vm-in.md): after a restore, a replaced VM was let back in
+- [leads-12](leads-12-a-lost-volumes-vm-wrote-to-its-namesake.md): the VM of a volume that a restore had lost wrote to a new one of that name
+- [rescue-7](rescue-7-a-restore-undid-unshare.md): a restore undid `unshare`, `share` and `trust-disks off`
+- [guards-15](guards-15-a-restore-undid-revocations.md): a restore made revoked credentials good again
+- [rescue-15](rescue-15-a-restore-revived-a-refused-target.md): a restore revived a migration's target that had been refused
+- [rescue-17](rescue-17-a-renamed-volumes-attachment-was-stranded.md): a renamed volume's attachment never worked after a restore
+- [attach-16](attach-16-a-restore-shut-an-nvme-host-out.md): after a restore, an NVMe host was refused its own attachment
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

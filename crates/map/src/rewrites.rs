@@ -78,12 +78,60 @@ pub enum Rewrite {
         /// A hash of the gateway's name.
         gateway: u32,
     },
+    /// Every gateway that a restore has doubted is barred from the name with this hash. This and the
+    /// rest are listed from format 9 on.
+    AllBarred(u32),
+    /// A volume has been made or renamed. These share the attachments' limit.
+    Named {
+        /// Which volume.
+        volume: VolumeId,
+        /// A hash of its name.
+        name: u32,
+    },
+    /// One order has made too many volumes to list.
+    ManyNamed,
+    /// The volume has become shared, or private.
+    Shared {
+        /// Which volume.
+        volume: VolumeId,
+        /// Puts in order those of one epoch.
+        revision: u64,
+        /// Which of the two.
+        is_shared: bool,
+    },
+    /// Some gateway may have lost its grant of the volume.
+    Granted {
+        /// Which volume.
+        volume: VolumeId,
+        /// Puts in order those of one epoch.
+        revision: u64,
+        /// A hash of the first name among those that have it now.
+        first: Option<u32>,
+    },
+    /// An NVMe host may no longer use the volume.
+    Disallowed {
+        /// Which volume.
+        volume: VolumeId,
+        /// A hash of the host's name.
+        host: u32,
+    },
+    /// The certificate with this serial number is good again. Within an epoch a revocation prevails.
+    Reinstated(u64),
+    /// The certificate with this serial number has been revoked.
+    Revoked(u64),
 }
 
 impl Rewrite {
     /// Whether it counts towards [`MAX_ATTACHMENT_CHANGES`].
     fn is_about_attachments(self) -> bool {
-        matches!(self, Self::Attachment { .. } | Self::Barred { .. })
+        matches!(
+            self,
+            Self::Attachment { .. }
+                | Self::Barred { .. }
+                | Self::AllBarred(_)
+                | Self::Named { .. }
+                | Self::ManyNamed
+        )
     }
 }
 

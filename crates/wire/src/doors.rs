@@ -38,9 +38,10 @@ impl Door {
 impl Grant {
     /// Whether an NVMe host may use the name with this token, or with none.
     pub fn allows_host(&self, host: &str, token: Option<&str>) -> bool {
-        let is_named = || self.hosts.iter().any(|named| named == host);
         let door = self.doors.iter().find(|door| door.admits(token));
-        door.is_some_and(|door| door.host.as_ref().map_or_else(is_named, |own| own == host))
+        door.is_some_and(|door| {
+            crate::holders::admits_host(door.host.as_deref(), &self.hosts, host)
+        })
     }
 }
 

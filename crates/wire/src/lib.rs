@@ -17,6 +17,7 @@ mod doors;
 mod fixed;
 pub mod frame;
 mod histogram;
+pub mod holders;
 pub mod keys;
 pub mod layers;
 pub mod leave;

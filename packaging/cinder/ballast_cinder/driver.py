@@ -307,7 +307,7 @@ class BallastDriver(driver.VolumeDriver):
         """Once this returns, no write through the attachments of these hosts can land. None means all hosts."""
         with contextlib.suppress(client.NotFound):
             named, holders = self._hosts(volume)
-            leaving = set(named | holders if leaving is None else leaving)
+            leaving = set(named | holders | self._unknown_holders(volume) if leaving is None else leaving)
             for host in named & leaving:
                 self._order(volume, {"disallow_host": host})
             # If an earlier call was cut short, the attachment has gone but its writes may not have ended.
@@ -327,6 +327,11 @@ class BallastDriver(driver.VolumeDriver):
         detail = self._client.get("volumes", volume.name)
         holders = {it["holder"] for it in detail["attachments"] if it["holder"].startswith("nqn.")}
         return set(detail["nvme_hosts"]), holders
+
+    def _unknown_holders(self, volume: objects.Volume) -> set[str]:
+        """A restore of the monitors has lost their text, so any of them may be a host."""
+        attachments = self._client.get("volumes", volume.name)["attachments"]
+        return {it["holder"] for it in attachments if it["holder"].startswith("unknown-")}
 
     def _order(self, volume, order):
         return self._client.post("volumes", volume.name, body=order)

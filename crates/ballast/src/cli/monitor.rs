@@ -126,7 +126,11 @@ impl Monitor {
                     "Restored. Start every monitor, the others with empty state.\n\
                     Any gateway may have lost clients since the backup, so a volume's next change bars \
                     the others from its bare name. Run `ballast volume forget-guests NAME` for each \
-                    volume that you know has no old VM.".to_owned();
+                    volume that you know has no old VM.\n\
+                    The settings are the backup's, but `trust-disks` is off: check `ballast config show`. \
+                    Join tokens are withdrawn. A grant that was narrowed since the backup names at most \
+                    one gateway. Repeat any revocation, grant or change of sharing that came after the \
+                    backup and before `upgrade finish`.".to_owned();
                 if !renamed.is_empty() {
                     advice += &format!(
                         "\nThese volumes were renamed after the backup, and their last names are \

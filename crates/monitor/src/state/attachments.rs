@@ -270,7 +270,12 @@ impl State {
             Order::Volume { name, order: VolumeOrder::Share(false) } => (name, 1, ""),
             _ => return Ok(()),
         };
-        let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
+        let Ok((id, volume)) = self.catalogue.find(name) else { return Ok(()) };
+        if matches!(order, Order::Volume { order: VolumeOrder::Rename(_), .. })
+            && self.tail.lost_names.is_set_aside(id)
+        {
+            return Ok(());
+        }
         let mut all =
             volume.attachments.standing.values().filter(|it| allowed == 0 || it.is_owner());
         let Some(extra) = all.nth(allowed) else { return Ok(()) };

@@ -5,14 +5,18 @@
 //! into, renamed or deleted. A guest may try again after any time, so no timer lifts a bar, no limit
 //! drops one, and it outlives the volume. Only word that the lost clients have ended does.
 
+mod restored;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{GatewayId, Incarnation, Rewrite, Rewrites, VolumeId};
+use ballast_map::{GatewayId, Incarnation, Rewrite, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
+use ballast_wire::holders::hash_of_name as hash;
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
-use super::{State, short_hash};
+pub use self::restored::LostNames;
+use super::State;
 use crate::admin::{Error, EventKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,7 +25,8 @@ pub struct Bars {
     present: BTreeMap<(VolumeId, GatewayId), (u64, Origins)>,
     /// By name, and then by the gateway's name, which a machine keeps when it joins again.
     lost: BTreeMap<String, BTreeMap<String, Lost>>,
-    /// The bars that a restore has learnt of from the nodes, as hashes of those two names.
+    /// The bars that a restore has learnt of from the nodes, as hashes of those two names. A collision
+    /// bars a gateway needlessly, or lifts that bar with another's.
     recalled: BTreeSet<(u32, u32)>,
     /// The names of which a restore may have forgotten lost clients, on any gateway.
     doubted: BTreeMap<String, Doubt>,
@@ -118,11 +123,6 @@ fn family<T>(names: &BTreeMap<String, T>, volume: &str) -> Vec<String> {
     names.get_key_value(volume).into_iter().chain(snapshots).map(|it| it.0.clone()).collect()
 }
 
-/// A collision bars a gateway needlessly after a restore, or lifts that bar with another's.
-fn hash(name: &str) -> u32 {
-    u32::from_le_bytes(short_hash(&name))
-}
-
 impl State {
     pub fn check_unbarred(&self, name: &str, gateway: u32) -> Result<(), AttachError> {
         let reasons = self.bars.reasons(name, &self.name_of_gateway(gateway));
@@ -154,6 +154,7 @@ impl State {
             if let Some(own) = own.filter(|own| doubt.cleared.insert(own.clone())) {
                 self.bars.note_unknown_loss(name, &own);
             }
+            self.note_rewrite_in_format_9(Rewrite::AllBarred(hash(name)));
         }
     }
 
@@ -271,7 +272,7 @@ impl State {
         let mut names: Vec<_> = snapshots.map(|(_, name, _)| format!("{volume}@{name}")).collect();
         names.extend(family(&self.bars.lost, volume).into_iter().chain([volume.to_owned()]));
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
-        let mut has_forgotten = false;
+        let mut has_forgotten = self.tail.lost_names.forget(volume);
         for name in &names {
             let bars = recalled.extract_if((hash(name), 0)..=(hash(name), u32::MAX), |_| true);
             has_forgotten |= bars.count() > 0;
@@ -328,25 +329,6 @@ impl State {
         self.bars.edit(&volume.name, &self.gateways[&id].name, |lost| {
             origins.into_iter().for_each(|origin| lost.add(origin, life));
         });
-    }
-
-    /// A backup knows nothing of the clients that have been lost since. The nodes know of the bars.
-    pub(super) fn doubt_all_names(&mut self, missed: &Rewrites) {
-        self.bars.recalled.extend(missed.iter().filter_map(|rewrite| match rewrite {
-            Rewrite::Barred { name, gateway } => Some((name, gateway)),
-            _ => None,
-        }));
-        let are_bars_forgotten = missed.iter().any(|it| it == Rewrite::AttachmentsForgotten);
-        for name in self.catalogue.after(None).map(|volume| &volume.name) {
-            let doubt = self.bars.doubted.entry(name.clone()).or_default();
-            if are_bars_forgotten || !doubt.has_changed {
-                *doubt = Doubt { has_changed: are_bars_forgotten, cleared: BTreeSet::new() };
-            }
-            // These were cleared after an earlier restore.
-            for gateway in doubt.cleared.clone() {
-                self.bars.note_unknown_loss(name, &gateway);
-            }
-        }
     }
 
     /// The gateways that have lost clients of this name, and are yet to be barred for this write.

@@ -157,7 +157,7 @@ impl State {
         let door = |(&id, it): (&u64, &Attachment)| Door {
             id,
             token: Some(it.token.clone()),
-            host: it.host().map(str::to_owned),
+            host: self.host_of(it),
             is_bare: it.is_domain,
             may_write: it.role == Role::Writer && !is_beside && !self.must_ask(volume, lane, id),
             is_target: it.is_target(),

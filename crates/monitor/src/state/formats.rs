@@ -15,6 +15,7 @@ use super::State;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
     pub(super) unmarked: super::unheard::Unmarked,
+    pub lost_names: super::bars::LostNames,
 }
 
 impl State {

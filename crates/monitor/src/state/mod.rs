@@ -41,6 +41,7 @@ mod replay;
 mod reserve;
 mod restore;
 mod review;
+mod rights;
 mod saves;
 mod settle;
 mod snapshots;
@@ -330,6 +331,7 @@ impl State {
         let mut settings = self.map.settings.clone();
         edit(&mut settings);
         if settings != self.map.settings {
+            self.note_revocations(&settings.revoked);
             self.change(Change::Settings(settings));
         }
     }

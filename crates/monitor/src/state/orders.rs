@@ -57,6 +57,7 @@ impl State {
             Order::CreateVolumes(volumes) => {
                 let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
                 self.catalogue.create(volumes)?;
+                self.note_new_names(&names);
                 self.record_volumes(&names, "created");
             }
             Order::Volume { name, order: VolumeOrder::ForgetGuests } => {
@@ -157,6 +158,7 @@ impl State {
         let snapshots = self.snapshots_changed_by(id, &order);
         let volume = self.catalogue.get_mut(id).expect("just found");
         let (old_size, was_shared) = (volume.size, volume.is_shared());
+        let old_rights = volume.rights();
         match order {
             VolumeOrder::Delete => {
                 self.note_rewrite(Rewrite::Deleted(id));
@@ -166,6 +168,7 @@ impl State {
             }
             VolumeOrder::Rename(new) => {
                 self.catalogue.rename(id, &new)?;
+                self.note_renaming(id, name, &new);
                 self.bar_family(name);
                 self.note_rewrite(Rewrite::Renamed(id));
                 self.record(EventKind::Ordered, name.into(), format!("volume renamed to {new}"));
@@ -203,6 +206,7 @@ impl State {
             self.bar_all_but_holders(id);
         }
         self.revise_terms(id);
+        self.note_rights(id, &old_rights);
         if size != old_size {
             self.note_size(id);
             self.record(EventKind::Ordered, name.into(), format!("volume resized to {size} bytes"));

@@ -8,12 +8,13 @@
 use std::collections::BTreeSet;
 
 use ballast_map::{Rewrite, Standing, VolumeId};
+use ballast_wire::holders::{hash_of_name, hash_of_unknown, unknown_holder};
 
+use super::State;
 use super::attachments::{Attachment, Role};
 use super::replay::Missed;
 use super::restore::SHORT_LEAP;
 use super::saves::Saved;
-use super::{State, short_hash};
 use crate::admin::{Error, EventKind};
 
 impl Attachment {
@@ -23,15 +24,8 @@ impl Attachment {
     }
 }
 
-const UNKNOWN: &str = "unknown-";
-
-fn unknown_holder(hash: u32) -> String {
-    format!("{UNKNOWN}{hash:08x}")
-}
-
 fn hash(holder: &str) -> u32 {
-    let known = holder.strip_prefix(UNKNOWN).and_then(|it| u32::from_str_radix(it, 16).ok());
-    known.unwrap_or_else(|| u32::from_le_bytes(short_hash(&holder)))
+    hash_of_unknown(holder).unwrap_or_else(|| hash_of_name(holder))
 }
 
 impl State {
@@ -73,6 +67,10 @@ impl State {
             for (&number, it) in &mut all.standing {
                 it.is_suspended = (it.is_suspended || !missed.has_all_attachments())
                     && !sure.contains(&(id, number));
+                // Nor do they know whether a migration's target has been refused or doubted.
+                if !it.is_owner() && it.role != Role::Refused {
+                    (it.is_suspended, it.may_be_stale) = (true, true);
+                }
             }
             // An owner that is sure has taken the place of any other.
             if !is_shared && all.standing.values().any(|it| it.is_owner() && !it.is_suspended) {
@@ -89,9 +87,12 @@ impl State {
         let known = all.standing.remove(&number);
         let Some(Standing { holder, gateway, is_domain, is_owner }) = standing else { return };
         let source = known.as_ref().and_then(|it| it.source);
-        let may_be_stale = !is_owner && known.as_ref().map_or(is_domain, |it| it.may_be_stale);
+        let role = match known.as_ref().map(|it| it.role) {
+            _ if is_owner => Role::Writer,
+            Some(Role::Refused) => Role::Refused,
+            _ => Role::Target,
+        };
         let holder = known.map_or(unknown_holder(holder), |it| it.holder);
-        let role = if is_owner { Role::Writer } else { Role::Target };
         let recalled = Attachment {
             holder,
             token,
@@ -100,7 +101,7 @@ impl State {
             is_domain,
             since,
             source,
-            may_be_stale,
+            may_be_stale: !is_owner,
             is_source_lost: true,
             is_suspended: false,
         };
@@ -112,6 +113,14 @@ impl State {
     pub(super) fn order_confirm(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
         let (id, volume) = self.catalogue.find(name)?;
         let meant = volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one)));
+        let has_rival_owners =
+            !volume.is_shared() && volume.attachments.numbers(Attachment::is_owner).len() > 1;
+        if has_rival_owners && self.has_format_9() {
+            return Err(Error::Refused(format!(
+                "{name} is not shared, so at most one of its holders still has it. Detach the others \
+                 first"
+            )));
+        }
         match holder {
             Some(holder) if meant.is_empty() => {
                 return Err(Error::NotFound(format!("attachment of {name} to {holder}")));

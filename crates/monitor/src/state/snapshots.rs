@@ -206,6 +206,7 @@ impl State {
         let last_before = self.catalogue.last_id();
         let new = names.iter().map(|name| NewVolume { name: name.clone(), size, shared: false });
         self.catalogue.create(new.collect())?;
+        self.note_new_names(&names);
         self.record_volumes(&names, "created as a clone");
         let ids = (last_before.0..self.catalogue.last_id().0).map(|id| VolumeId(id + 1));
         self.forest.trees.extend(ids.clone().map(|id| (id, Tree::cloned_from(parent))));

@@ -6,22 +6,22 @@ use ballast_wire::control::{AttachError, split_token};
 use super::*;
 use crate::admin::{AttachMode, Error, Reply};
 
-fn try_attach(state: &mut State, name: &str, holder: &str) -> Result<String, Error> {
+pub fn try_attach(state: &mut State, name: &str, holder: &str) -> Result<String, Error> {
     let attach = VolumeOrder::Attach { holder: holder.into(), mode: AttachMode::Plain };
     state.step.epoch = state.map.epoch.next();
     let Reply::Attached { export } = state.obey(change(name, attach))? else { panic!() };
     Ok(export)
 }
 
-fn attach(state: &mut State, name: &str, holder: &str) -> String {
+pub fn attach(state: &mut State, name: &str, holder: &str) -> String {
     try_attach(state, name, holder).unwrap()
 }
 
-fn detach(state: &mut State, name: &str, holder: &str) {
+pub fn detach(state: &mut State, name: &str, holder: &str) {
     give(state, [change(name, VolumeOrder::Detach(Some(holder.into())))]);
 }
 
-fn open(state: &State, export: &str) -> Result<(), AttachError> {
+pub fn open(state: &State, export: &str) -> Result<(), AttachError> {
     let (name, token) = split_token(export);
     state.attachment_for(state.catalogue.find(name).unwrap().1, 1, token).map(drop)
 }

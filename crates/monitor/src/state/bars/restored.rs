@@ -1,0 +1,128 @@
+//! What a restore of the monitors makes of the clients that have been lost since its backup.
+//!
+//! It cannot know them, so it *doubts* every name that they may ask for: those in the backup, and those
+//! that volumes have been given since. Of the latter the nodes keep hashes, and the doubt begins when
+//! such a name is given again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ballast_map::{Rewrite, Rewrites, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Doubt, hash};
+use crate::state::State;
+
+/// An order that makes more volumes does not list them, or it would push the attachments out.
+const MAX_NAMES_LISTED: usize = 64;
+/// In `forget-guests`, it stands for every name that the restore has lost.
+const ALL_LOST_NAMES: &str = "*";
+
+/// The names that volumes were given after a backup, and that none has been given since its restore.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LostNames {
+    /// By hash, each with the volume to which its clients may return, if there is one.
+    known: BTreeMap<u32, Option<VolumeId>>,
+    /// There have been others, so any new name may be one.
+    are_some_unknown: bool,
+    /// The volumes that wait to be given their last names again.
+    set_aside: BTreeSet<VolumeId>,
+}
+
+impl LostNames {
+    /// Says whether there was anything to forget.
+    pub(super) fn forget(&mut self, name: &str) -> bool {
+        if name == ALL_LOST_NAMES {
+            let known = std::mem::take(&mut self.known);
+            return std::mem::take(&mut self.are_some_unknown) || !known.is_empty();
+        }
+        self.known.remove(&hash(name)).is_some()
+    }
+
+    /// Such a volume may be renamed though it is attached, since its holders know it by the lost name.
+    pub fn is_set_aside(&self, volume: VolumeId) -> bool {
+        self.set_aside.contains(&volume)
+    }
+}
+
+impl State {
+    /// A backup knows nothing of the clients that have been lost since. The nodes know of the bars.
+    pub(in crate::state) fn doubt_all_names(&mut self, missed: &Rewrites) {
+        let mut barred_to_all = BTreeSet::new();
+        for rewrite in missed.iter() {
+            match rewrite {
+                Rewrite::Barred { name, gateway } => _ = self.bars.recalled.insert((name, gateway)),
+                Rewrite::AllBarred(name) => _ = barred_to_all.insert(name),
+                _ => {}
+            }
+        }
+        let are_bars_forgotten = missed.iter().any(|it| it == Rewrite::AttachmentsForgotten);
+        let names = self.catalogue.after(None).map(|volume| &volume.name);
+        for name in BTreeSet::from_iter(names.chain(self.bars.doubted.keys()).cloned()) {
+            let has_changed = are_bars_forgotten || barred_to_all.contains(&hash(&name));
+            let doubt = self.bars.doubted.entry(name.clone()).or_default();
+            if has_changed || !doubt.has_changed {
+                *doubt = Doubt { has_changed, cleared: BTreeSet::new() };
+            }
+            // These were cleared after an earlier restore.
+            for gateway in doubt.cleared.clone() {
+                self.bars.note_unknown_loss(&name, &gateway);
+            }
+        }
+    }
+
+    /// `are_some_unlisted` if names may have been given since the backup in format 8, which lists none.
+    pub(in crate::state) fn recall_lost_names(
+        &mut self,
+        missed: &Rewrites,
+        are_some_unlisted: bool,
+    ) {
+        let lost = &mut self.tail.lost_names;
+        lost.are_some_unknown |= are_some_unlisted;
+        for rewrite in missed.iter() {
+            match rewrite {
+                Rewrite::Named { volume, name } => {
+                    lost.known.entry(name).or_insert(Some(volume)).take_if(|it| *it != volume);
+                }
+                Rewrite::AllBarred(name) => _ = lost.known.insert(name, None),
+                Rewrite::ManyNamed | Rewrite::AttachmentsForgotten => lost.are_some_unknown = true,
+                Rewrite::Renamed(id) if self.catalogue.get(id).is_some() => {
+                    lost.set_aside.insert(id);
+                }
+                _ => {}
+            }
+        }
+        self.catalogue.after(None).for_each(|volume| _ = lost.known.remove(&hash(&volume.name)));
+    }
+
+    /// Volumes have just been made under these names.
+    pub(in crate::state) fn note_new_names(&mut self, names: &[String]) {
+        for name in names {
+            let (volume, _) = self.catalogue.find(name).expect("it has just been named");
+            let lost = &mut self.tail.lost_names;
+            let owner = lost.known.remove(&hash(name));
+            if owner.is_some() || lost.are_some_unknown {
+                self.bars.doubted.entry(name.clone()).or_default();
+            }
+            if owner.is_some_and(|owner| owner != Some(volume)) {
+                self.bar_losers(name, super::Changer::Other);
+            }
+            if names.len() <= MAX_NAMES_LISTED {
+                self.note_rewrite_in_format_9(Rewrite::Named { volume, name: hash(name) });
+            }
+        }
+        if names.len() > MAX_NAMES_LISTED {
+            self.note_rewrite_in_format_9(Rewrite::ManyNamed);
+        }
+    }
+
+    /// The volume has just been renamed, and nobody has been barred from the `old` name for that yet.
+    pub(in crate::state) fn note_renaming(&mut self, volume: VolumeId, old: &str, new: &str) {
+        self.note_new_names(&[new.to_owned()]);
+        let has_changed = self.bars.doubted.get(old).is_some_and(|doubt| doubt.has_changed);
+        if self.tail.lost_names.set_aside.remove(&volume) && has_changed {
+            self.bar_losers(new, super::Changer::Other);
+        }
+        // It may now change unknown to the clients of its other lost names.
+        self.tail.lost_names.known.values_mut().for_each(|it| _ = it.take_if(|it| *it == volume));
+    }
+}

@@ -1,0 +1,35 @@
+//! Names of which a restore of the monitors knows only a hash.
+
+use sha2::{Digest, Sha256};
+
+const UNKNOWN: &str = "unknown-";
+
+/// What the nodes keep of the name of a volume, a gateway, a host or a holder.
+pub fn hash_of_name(name: &str) -> u32 {
+    let digest = Sha256::digest(postcard::to_stdvec(name).expect("text serializes"));
+    u32::from_le_bytes(*digest.first_chunk().expect("a whole hash is longer"))
+}
+
+/// What stands for an attachment's holder whose text has been lost.
+pub fn unknown_holder(hash: u32) -> String {
+    format!("{UNKNOWN}{hash:08x}")
+}
+
+/// The reverse of [`unknown_holder`].
+pub fn hash_of_unknown(holder: &str) -> Option<u32> {
+    u32::from_str_radix(holder.strip_prefix(UNKNOWN)?, 16).ok()
+}
+
+/// Whether the NVMe `host` may use a name that belongs to this holder, or to none. One that is a host
+/// has it alone. Otherwise it is for the hosts that the volume has `named`.
+pub fn admits_host(holder: Option<&str>, named: &[String], host: &str) -> bool {
+    match holder {
+        Some(holder) if holder.starts_with("nqn.") => holder == host,
+        _ => holder.is_some_and(|it| stands_for(it, host)) || named.iter().any(|it| it == host),
+    }
+}
+
+/// Whether `holder` is what a restore has made of `name`.
+fn stands_for(holder: &str, name: &str) -> bool {
+    hash_of_unknown(holder).is_some_and(|hash| hash == hash_of_name(name))
+}
