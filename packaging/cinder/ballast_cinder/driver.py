@@ -11,9 +11,8 @@ import contextlib
 import functools
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
-from cinder import context as contexts
 from cinder import coordination, exception, interface, objects
 from cinder.common import constants
 from cinder.volume import configuration, driver, volume_types, volume_utils
@@ -22,6 +21,7 @@ from oslo_log import log
 from oslo_utils import units
 
 from ballast_cinder import client
+from ballast_cinder.records import Connector, Records, tag
 
 LOG = log.getLogger(__name__)
 
@@ -107,7 +107,8 @@ class BallastDriver(driver.VolumeDriver):
             "thick_provisioning_support": False,
             "QoS_support": True,
             "multiattach": True,
-            "sparse_copy_volume": True,
+            # Cinder would skip zeroes even when it copies into an encrypted volume, where a hole decrypts as noise.
+            "sparse_copy_volume": False,
             # Each volume is a subsystem of its own.
             "shared_targets": False,
         }
@@ -138,7 +139,9 @@ class BallastDriver(driver.VolumeDriver):
             time.sleep(POLL)
 
     def _resize(self, volume: objects.Volume, gibibytes: int) -> None:
-        self._order(volume, {"resize": gibibytes * units.Gi})
+        """An extension that failed may have left it larger than Cinder thinks."""
+        if self._client.get("volumes", volume.name)["size"] < gibibytes * units.Gi:
+            self._order(volume, {"resize": gibibytes * units.Gi})
 
     @_translated
     def retype(self, context, volume, new_type, diff, host):
@@ -241,6 +244,8 @@ class BallastDriver(driver.VolumeDriver):
     def initialize_connection(self, volume, connector, **kwargs):
         host = connector["nqn"]
         export = self._attach(volume, host)
+        if Records(volume).pending:
+            tag(connector)
         portal = (self.configuration.ballast_gateway_address, self.configuration.ballast_gateway_port, "tcp")
         data = {
             "target_nqn": NQN_PREFIX + export,
@@ -253,20 +258,34 @@ class BallastDriver(driver.VolumeDriver):
 
     def _attach(self, volume: objects.Volume, host: str) -> str:
         """Returns the name by which `host` opens the volume. Its instances share that, and their one connection."""
+        self._cut_off_forgotten(volume)
         named, holders = self._hosts(volume)
+        others, mode = (named | holders) - {host}, "plain"
+        if others and not volume.multiattach:
+            _check_is_migration(volume, host)
         if host in named:
             return volume.name
-        others, mode = (named | holders) - {host}, "plain"
         if others and host not in holders:
             if volume.multiattach:
                 self._order(volume, {"share": True})
-            elif _is_attached_elsewhere(volume, host):
-                # Cinder allows that only for one instance. Its first write here will end the other host's attachment.
-                mode = "migrating"
             else:
-                # Cinder has forgotten them with no word to the driver.
-                self._cut_off(volume, others)
+                mode = "migrating"
         return _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]
+
+    def _cut_off_forgotten(self, volume: objects.Volume) -> None:
+        """A reset of the volume's state deletes its records with no word to the driver."""
+        hosts = set().union(*self._hosts(volume))
+        # One of those that are pending is the caller's.
+        records = _once_recorded(volume, lambda it: hosts <= it.hosts() or len(it.pending) <= 1)
+        unknown = hosts - records.hosts()
+        if len(unknown) <= len(records.unplaced):
+            return
+        if records.unplaced:
+            raise client.Conflict(
+                f"{volume.name} is attached to {', '.join(sorted(unknown))}, and Cinder's records do not say which of those still use it. "
+                "End the others with `ballast volume detach`"
+            )
+        self._cut_off(volume, unknown)
 
     @_translated
     @coordination.synchronized("ballast-{volume.id}")
@@ -274,13 +293,27 @@ class BallastDriver(driver.VolumeDriver):
         """Without a connector, every host is cut off."""
         if not connector:
             self._cut_off(volume, None)
-        elif not (host := connector.get("nqn")):
-            LOG.info("%s has never been attached through a connector that has no NQN.", volume.name)
-        elif _attachments_on(volume, host) > 1:
+        elif not (host := connector.get("nqn") or self._host_called(volume, connector)):
+            LOG.info("%s is attached to no host.", volume.name)
+        elif self._is_needed(volume, host, connector):
             # Two of a host's instances share one connection, which the last to leave ends.
             threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
         else:
             self._cut_off(volume, {host})
+
+    def _host_called(self, volume: objects.Volume, connector: Connector) -> str | None:
+        found = Records(volume).hosts_called(connector)
+        if len(found) != 1 and any(self._hosts(volume)):
+            raise client.Conflict(f"cannot tell which host of {volume.name} is meant. Give its NQN, or no connector to detach them all")
+        return next(iter(found), None)
+
+    def _is_needed(self, volume: objects.Volume, host: str, leaving: Connector | None = None) -> bool:
+        is_only_host = set().union(*self._hosts(volume)) == {host}
+
+        def has_users(records: Records) -> bool:
+            return bool(records.staying_on(host, is_only_host, leaving))
+
+        return has_users(_once_recorded(volume, has_users))
 
     def _watch_departures(self, volume, host):
         """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
@@ -297,8 +330,7 @@ class BallastDriver(driver.VolumeDriver):
 
     @coordination.synchronized("ballast-{volume.id}")
     def _cut_off_if_gone(self, volume, host):
-        # One that is being made has no connector yet, and may be for this host.
-        if any(not it.connector or it.connector.get("nqn") == host for it in _attachments(volume)):
+        if self._is_needed(volume, host):
             return False
         self._cut_off(volume, {host})
         return True
@@ -324,7 +356,10 @@ class BallastDriver(driver.VolumeDriver):
 
     def _hosts(self, volume: objects.Volume) -> tuple[set[str], set[str]]:
         """The hosts that the volume names, and those that hold an attachment. Other holders are an operator's."""
-        detail = self._client.get("volumes", volume.name)
+        try:
+            detail = self._client.get("volumes", volume.name)
+        except client.NotFound:
+            return set(), set()
         holders = {it["holder"] for it in detail["attachments"] if it["holder"].startswith("nqn.")}
         return set(detail["nvme_hosts"]), holders
 
@@ -352,27 +387,24 @@ def _once_closed(order, *arguments):
         time.sleep(POLL)
 
 
-def _attachments(volume):
-    """As they are now. Those in `volume` are as they were when the request began."""
-    return objects.VolumeAttachmentList.get_all_by_volume_id(contexts.get_admin_context(), volume.id)
-
-
-def _is_attached_elsewhere(volume: objects.Volume, host: str) -> bool:
-    """An attachment that was made through Cinder's older API has no connector, and may be anywhere."""
-    return any(
-        it.connector.get("nqn") != host if it.connector else it.attach_status == "attached"
-        for it in _attachments(volume)
-    )
-
-
-def _attachments_on(volume, host):
-    """One that has just been connected still has no connector, so it is given time to show its host."""
+def _once_recorded(volume: objects.Volume, is_enough: Callable[[Records], bool]) -> Records:
+    """A record that has just been connected still has no connector, so it is given time to show its host."""
     deadline = time.monotonic() + RECORD_LIMIT
-    while True:
-        connectors = [it.connector or {} for it in _attachments(volume)]
-        if all(connectors) or time.monotonic() > deadline:
-            return sum(it.get("nqn") == host for it in connectors)
+    while (records := Records(volume)).pending and not is_enough(records) and time.monotonic() < deadline:
         time.sleep(POLL)
+    return records
+
+
+def _check_is_migration(volume: objects.Volume, host: str) -> None:
+    """Without multiattach, nothing else may bring a volume to a second host."""
+    records = Records(volume)
+    if not records.are_of_one_instance():
+        why = "is still attached to another instance"
+    elif records.on(host) and records.pending:
+        why = "is still attached to both hosts of an earlier migration"
+    else:
+        return
+    raise client.Conflict(f"{volume.name} {why}. Delete the attachment that is left over, with `openstack volume attachment delete`")
 
 
 def _limits(volume_type_id):

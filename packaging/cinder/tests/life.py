@@ -81,7 +81,10 @@ assert hosts(volume) == [GUEST_NQN]
 print("A second instance on the host, and a second host", file=sys.stderr)
 neighbour, target = attach(volume), attach(volume, "nqn.2027-01.test:target")
 assert info(volume)["shared"] and len(hosts(volume)) == 2
+neighbour.refresh()
 detach(volume, neighbour)
+# Nova sends a detach again after a timeout.
+manager.driver.terminate_connection(volume, neighbour.connector)
 detach(volume, target)
 assert not info(volume)["shared"] and hosts(volume) == [GUEST_NQN]
 guest("dd if=/dev/nvme0n1 bs=4k count=1 iflag=direct | grep -q second")
