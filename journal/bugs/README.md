@@ -3,6 +3,19 @@
 One page for each bug, or for several with one cause: how it showed, what caused it, how it was mended, which test shows it, and what that cost.
 Those that are still open are in the [known issues](../../README.md#known-issues).
 
+- [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
+- [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
+- [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration
+- [field-2](field-2-a-retype-turned-encrypted-zeroes-into-noise.md): a retype turned encrypted zeroes into noise
+- [field-3](field-3-a-leftover-record-defeated-an-evacuation.md): a leftover record defeated an evacuation
+- [field-5](field-5-a-forced-detach-did-nothing-and-succeeded.md): a forced detach did nothing and succeeded
+- [field-6](field-6-a-detach-cut-off-the-neighbour.md): a detach cut off the neighbour
+- [field-7](field-7-migrating-back-reused-a-doomed-attachment.md): migrating back reused a doomed attachment
+- [field-8](field-8-a-failed-extension-spoilt-clones-and-reverts.md): a failed extension spoilt clones and reverts
+- [leads-16, field-9](leads-16-some-tar-archives-were-imported-as-disks.md): some tar archives were imported as disks
+- [steps-8, k-49](steps-8-init-destroyed-a-signing-key.md): init destroyed a signing key
+- [guards-8](guards-8-renew-replaced-another-clusters-credential.md): renew replaced another cluster's credential
+- [tools1-2](tools1-2-a-list-of-changes-mixed-two-bases.md): a list of changes mixed two bases
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

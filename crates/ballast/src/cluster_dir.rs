@@ -1,8 +1,9 @@
 //! The directory that `--cluster` names: where the monitors are, and a credential to show them.
 
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use ballast_daemon::api::Client;
 use ballast_daemon::config::{self, Monitors};
 use ballast_daemon::files;
@@ -40,9 +41,32 @@ impl ClusterDir {
         self.credential_path("authority")
     }
 
+    /// Waits for any other command that is changing the directory's keys or monitors, and keeps the
+    /// next one out until this is dropped.
+    pub fn lock(&self) -> anyhow::Result<File> {
+        let locked = File::open(&self.0).and_then(|dir| dir.lock().map(|()| dir));
+        locked.with_context(|| format!("cannot lock {}", self.0.display()))
+    }
+
+    /// Fails if a new cluster's files could replace a key here, or be mixed with one.
+    pub fn check_has_no_keys(&self) -> anyhow::Result<()> {
+        for folder in ["credentials", "monitors"].map(|name| self.0.join(name)) {
+            if folder.is_dir() && fs::read_dir(&folder)?.next().is_some() {
+                bail!(
+                    "{} holds a cluster's keys, which may be their last copy, so name another \
+                     directory. If an `init` that was cut short left the directory so, delete it and \
+                     begin again",
+                    folder.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Loads the cluster's authority, or makes a new cluster's, and the first admin credential.
     pub fn authority(&self) -> anyhow::Result<Authority> {
         if !self.authority_path().exists() {
+            self.check_has_no_keys()?;
             let authority = Authority::generate(ClusterId(rand::random()))?;
             files::replace_secret(&self.authority_path(), authority.to_pem())?;
         }

@@ -25,7 +25,9 @@ const FOOTERS: &[(&[u8], &str)] =
     &[(b"conectix\0\0\0", "a VHD image"), (b"koly\0\0\0", "a DMG image")];
 const PROXMOX_BACKUP: &[u8] = b"VMA\0";
 /// The library knows only the usual frames of these, which `pzstd` and `lz4 -l` do not begin with.
-const CODECS: &[(&[u8], &str)] = &[(b"\x50\x2a\x4d\x18", "zstd"), (b"\x02\x21\x4c\x18", "LZ4")];
+/// LZMA has no signature, but its programs all begin a stream with these settings.
+const CODECS: &[(&[u8], &str)] =
+    &[(b"\x50\x2a\x4d\x18", "zstd"), (b"\x02\x21\x4c\x18", "LZ4"), (b"\x5d\0\0", "LZMA")];
 const SECTOR: u64 = 512;
 
 /// What a file is instead of a disk, with what to do about it.
@@ -62,6 +64,9 @@ pub fn check_head(head: &[u8]) -> Result<(), Container> {
     if has(0, PROXMOX_BACKUP) {
         return Err(Container::Archive("VMA".into()));
     }
+    if is_tar(head) {
+        return Err(Container::Archive("TAR".into()));
+    }
     if let Some((_, name)) = CODECS.iter().find(|(magic, _)| has(0, magic)) {
         return Err(Container::Compressed((*name).into()));
     }
@@ -78,6 +83,16 @@ pub fn check_head(head: &[u8]) -> Result<(), Container> {
         (_, Kind::Disk) => Err(Container::Image(format!("a {name} image"))),
         _ => Ok(()),
     }
+}
+
+/// Only some kinds of tar header have a signature, but each has a checksum of itself.
+fn is_tar(head: &[u8]) -> bool {
+    head.first_chunk::<512>().is_some_and(|bytes| {
+        let found = tar::Header::from_byte_slice(bytes);
+        let mut sound = found.clone();
+        sound.set_cksum();
+        found.cksum().ok() == sound.cksum().ok()
+    })
 }
 
 /// The same for a file that ends with `bytes`.

@@ -18,7 +18,7 @@ pub fn written(client: &Client, snapshot: &SnapshotName, size: u64) -> anyhow::R
     if client.get::<VolumeDetail>(&["volumes", &snapshot.volume])?.parent.is_some() {
         return Ok(vec![Extent { offset: 0, length: size }]);
     }
-    snapshot.diff(client, &SnapshotName { name: NO_SNAPSHOT.into(), ..snapshot.clone() })
+    snapshot.pages_since(client, NO_SNAPSHOT)
 }
 
 /// Hands over the data of `extents` in order, a piece at a time, each with its offset.

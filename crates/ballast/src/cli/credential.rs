@@ -186,11 +186,14 @@ fn date(since_1970: Duration) -> String {
 }
 
 fn issue(options: &Options, role: Role, name: &str, file: &Path) -> anyhow::Result<()> {
-    let is_own =
-        |old: trust::Credential| old.identity().name == name && old.identity().role == role;
+    let cluster = options.credential()?.identity().cluster;
+    let is_own = |old: trust::Credential| {
+        let old = old.identity();
+        (old.cluster, old.role, old.name.as_str()) == (cluster, role, name)
+    };
     ensure!(
         !file.exists() || trust::Credential::load(file).is_ok_and(is_own),
-        "{} exists, and is not a credential of {name} as {}; name another file",
+        "{} exists, and is not a credential of {name} as {} in this cluster; name another file",
         file.display(),
         role.as_str()
     );

@@ -153,13 +153,21 @@ impl SnapshotName {
         Ok(with_number(&self.name, found.ok_or_else(missing)?.id))
     }
 
-    /// Every page of the places in which it may differ from `old`.
+    /// The places in which it may differ from `old`.
     pub fn diff(&self, client: &Client, old: &Self) -> anyhow::Result<Vec<Extent>> {
         ensure!(old.volume == self.volume, "{old} and {self} are not snapshots of one volume");
+        let numbers = || anyhow::Ok([old.numbered(client)?, self.numbered(client)?]);
+        let (before, extents) = (numbers()?, self.pages_since(client, &old.name)?);
+        ensure!(numbers()? == before, "{old} or {self} was taken again while they were compared");
+        Ok(extents)
+    }
+
+    /// Each page is asked for by name, so the caller must know that both names keep their meanings.
+    pub fn pages_since(&self, client: &Client, old: &str) -> anyhow::Result<Vec<Extent>> {
         let (mut extents, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
             let page: Diff =
-                client.get(&["diff", &self.volume, &old.name, &self.name, &from.to_string()])?;
+                client.get(&["diff", &self.volume, old, &self.name, &from.to_string()])?;
             extents.extend(page.extents);
             next = page.next;
         }

@@ -37,6 +37,7 @@ pub fn replace_authority(
     admin: &Credential,
     step: Step,
 ) -> anyhow::Result<String> {
+    let _lock = cluster.lock()?;
     let (path, next_path) = (cluster.authority_path(), cluster.credential_path("authority.next"));
     let present = Authority::from_pem(&files::read(&path)?)?;
     discard_if_in_use(&next_path, &present)?;

@@ -164,6 +164,12 @@ impl JoinArgs {
     fn enrol(&self, role: Role, name: &str, path: Option<&Path>) -> anyhow::Result<()> {
         // Whatever can fail here fails before the token is spent and the name taken.
         let ports = self.free_ports()?;
+        let pem = self.file(name, "pem");
+        ensure!(
+            !pem.exists() || self.begun(name).is_some(),
+            "{} exists, and is not a credential of {name} for this cluster; choose another name",
+            pem.display()
+        );
         if let Some(path) = path.filter(|_| self.force)
             && let Some(mut disk) =
                 open_if_removed(path, self.token.cluster, |it| self.ask_if_removed(it))?

@@ -2,15 +2,16 @@
 //! one: the operator carries a folder of files to its machine.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ballast_daemon::api::{self, Client};
 use ballast_daemon::config::{self, FailureDomain, LogConfig, MonitorConfig, Monitors, Ports};
 use ballast_daemon::files;
 use ballast_map::MonitorId;
-use ballast_monitor::admin::{FIRST_ADMIN, MonitorInfo, MonitorState};
+use ballast_monitor::admin::{MonitorInfo, MonitorState};
 use ballast_runtime::trust::{Credential, Role};
 
 use super::obtain;
@@ -57,16 +58,14 @@ fn address(text: &str) -> anyhow::Result<SocketAddr> {
 pub fn init(args: &InitArgs) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(&args.dir);
     let dir = args.dir.display();
-    ensure!(!cluster.client_path().exists(), "{dir} already holds a cluster");
-    ensure!(
-        !cluster.authority_path().exists() && !cluster.credential_path(FIRST_ADMIN).exists(),
-        "{dir} holds a cluster's keys, but no client.toml. If an `init` that was cut short left \
-         the directory so, delete it and begin again"
-    );
     let ports = args.monitors.iter().map(|address| Ports(*address));
     let all: Vec<_> = ports.flat_map(|it| [it.cluster(), it.admin(), it.metrics()]).collect();
     let distinct = BTreeSet::from_iter(&all).len() == all.len();
     ensure!(distinct, "each monitor needs an address of its own, and the two ports after it");
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {dir}"))?;
+    let _lock = cluster.lock()?;
+    ensure!(!cluster.client_path().exists(), "{dir} already holds a cluster");
+    cluster.check_has_no_keys()?;
     let authority = cluster.authority()?;
     let monitors: Monitors = (1..).map(MonitorId).zip(args.monitors.iter().copied()).collect();
 
@@ -91,6 +90,7 @@ pub fn init(args: &InitArgs) -> anyhow::Result<String> {
 /// Returns what to tell the operator.
 pub fn add_monitor(dir: &Path, client: &Client, new: &NewMonitor) -> anyhow::Result<String> {
     let cluster = ClusterDir::new(dir);
+    let _lock = cluster.lock()?;
     files::read(&cluster.authority_path())?;
     let present = client.status()?.monitors;
     for monitor in &present {

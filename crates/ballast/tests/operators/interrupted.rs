@@ -3,7 +3,8 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::process::Command;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 use ballast_verify::cluster::{Cluster, Options, output_of};
 
@@ -65,8 +66,7 @@ fn a_restore_that_finds_half_a_file_says_what_to_do() {
 #[test]
 fn an_init_that_did_not_end_founds_nothing_and_says_what_to_do() {
     let dir = tempfile::tempdir().unwrap();
-    let mut init = Command::new(PROGRAM);
-    init.args(["init", "--monitor", "192.0.2.1", "--dir"]).arg(dir.path());
+    let mut init = init_in(dir.path());
     fs::write(dir.path().join("monitors"), "in the way of the folders").unwrap();
     refused(&mut init, "cannot write");
     assert!(!dir.path().join("client.toml").exists());
@@ -77,8 +77,7 @@ fn an_init_that_did_not_end_founds_nothing_and_says_what_to_do() {
 #[test]
 fn init_overwrites_nothing_in_a_cluster_s_directory_that_lacks_the_signing_key() {
     let dir = tempfile::tempdir().unwrap();
-    let mut init = Command::new(PROGRAM);
-    init.args(["init", "--monitor", "192.0.2.1", "--dir"]).arg(dir.path());
+    let mut init = init_in(dir.path());
     output_of(&mut init).unwrap();
     let key = dir.path().join("credentials/authority.pem");
     fs::remove_file(&key).unwrap();
@@ -87,4 +86,33 @@ fn init_overwrites_nothing_in_a_cluster_s_directory_that_lacks_the_signing_key()
     fs::remove_file(dir.path().join("client.toml")).unwrap();
     refused(&mut init, "delete it and begin again");
     assert!(!key.exists());
+}
+
+fn init_in(dir: &Path) -> Command {
+    let mut init = Command::new(PROGRAM);
+    init.args(["init", "--monitor", "192.0.2.1", "--dir"]).arg(dir);
+    init
+}
+
+#[test]
+fn nor_where_only_a_monitor_s_folder_is_left() {
+    let dir = tempfile::tempdir().unwrap();
+    output_of(&mut init_in(dir.path())).unwrap();
+    let key = || fs::read(dir.path().join("monitors/monitor-0/authority.pem")).unwrap();
+    let first = key();
+    fs::remove_dir_all(dir.path().join("credentials")).unwrap();
+    fs::remove_file(dir.path().join("client.toml")).unwrap();
+    refused(&mut init_in(dir.path()), "may be their last copy");
+    assert!(key() == first);
+}
+
+#[test]
+fn of_several_inits_at_once_only_one_makes_a_cluster() {
+    for _ in 0..20 {
+        let dir = tempfile::tempdir().unwrap();
+        let mut init = init_in(dir.path());
+        init.stdout(Stdio::null()).stderr(Stdio::null());
+        let outcomes = [(); 4].map(|()| init.spawn()).map(|it| it.unwrap().wait().unwrap());
+        assert_eq!(outcomes.iter().filter(|it| it.success()).count(), 1);
+    }
 }

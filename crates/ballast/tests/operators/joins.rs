@@ -110,3 +110,15 @@ fn revoking_a_name_covers_the_certificate_that_the_cluster_was_made_with() {
     let admins: Vec<_> = list.lines().filter(|line| line.starts_with("admin ")).collect();
     assert!(admins.len() >= 2 && admins.iter().all(|it| it.ends_with("revoked")), "{list}");
 }
+
+#[test]
+fn a_join_replaces_no_key_that_has_its_name() {
+    let cluster = start();
+    let (token, folder) =
+        (cluster.run("token gateway").unwrap(), cluster.dir().join("credentials"));
+    let key = || fs::read(folder.join("authority.pem")).unwrap();
+    let before = key();
+    let line = format!("join {} --name authority --config-dir {}", token.trim(), folder.display());
+    refused(&mut cluster.command(&line), "choose another name");
+    assert!(key() == before);
+}

@@ -173,10 +173,15 @@ impl Lanes {
         answered(taken).await.map(drop)
     }
 
-    pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, AttachError> {
+    /// The caller has the snapshot `name` open. Each page is asked for by name, so `old` is held open
+    /// too, and cannot be deleted and taken again meanwhile.
+    pub async fn diff(&self, name: String, old: String) -> Result<Vec<Range<u64>>, OpenError> {
+        let (volume, _) = name.split_once('@').ok_or(AttachError::Unknown)?;
+        let mut base = self.open_for(format!("{volume}@{old}"), Opener::Newcomer, None).await?;
+        base.set_left(true);
         let (reply, diffed) = oneshot::channel();
         self.lane_handles[0].tell(move |lane, now| lane.diff(now, name, old, reply));
-        answered(diffed).await
+        Ok(answered(diffed).await?)
     }
 
     /// No newcomer to the volume has been let in under a later map than this, if the leader says so.
