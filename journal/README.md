@@ -78,7 +78,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [attachments](attachments.md) | telling a replaced VM from its successor | |
 | | [stale-guests-in-seeds](stale-guests-in-seeds.md) | seeds in which replaced VMs keep coming back, and what they found | |
 | | [one-review](one-review.md) | one place draws the conclusions from who holds a volume | |
-| | [hand-over](hand-over.md) | telling a migration's hand-over from a copy of its disk | |
+| | [hand-over](hand-over.md) | telling a migration's hand-over from a copy of its disk | [source-lets-go](source-lets-go.md), in part |
+| | [source-lets-go](source-lets-go.md) | a migration's target gets the volume only by an act of its source or an operator | |
 | | [migration](migration.md) | who shares a volume while its VM moves | [attachments](attachments.md) |
 | | [nvme-tokens](nvme-tokens.md) | tokens in NVMe's names, and Cinder's attachments | |
 | | [migration](migration.md) | who shares a volume while its VM moves | |

@@ -108,6 +108,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-7](attach-7-a-reload-counted-as-silence.md): a gateway's reload gave a running domain's volume away
 - [attach-22](attach-22-unshare-spared-a-dead-holder.md): `unshare` did not bar a gateway that had restarted
 - [leads-21, attach-20](leads-21-a-reader-kept-the-owner-out.md): a reader kept a volume's owner out
+- [attach-1](attach-1-a-failed-migrations-target-took-the-volume.md): a failed migration's target took the volume
+- [k-17](k-17-any-gateway-could-pose-as-a-target.md): any gateway could take a running VM's volume
+- [k-3, leads-1](k-3-a-copier-beat-an-idle-source.md): a copier took the volume from an idle source
+- [attach-12](attach-12-a-detach-freed-a-mirror.md): detaching a dead source let a waiting mirror zero the volume
+- [leads-6](leads-6-a-reader-hid-a-lost-source.md): a reader that left hid a source's lost connection
+- [leads-10, k-62, k-89](leads-10-a-replaced-vm-was-migrated-back-in.md): a replaced VM that was migrated by hand took the volume from its successor
+- [leads-18, k-101](leads-18-a-twice-migrated-guest-waited.md): a guest that was migrated twice without writing waited for good
+- [attach-9](attach-9-a-bare-write-ended-an-attachment.md): a write by the bare name ended a domain's attachment
+- [attach-11](attach-11-a-reader-was-a-target.md): of two domains that read one volume, only the first could migrate
+- [attach-17](attach-17-a-dead-target-spoilt-an-image.md): a dead migration target made a later saved image useless
+- [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death

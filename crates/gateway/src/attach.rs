@@ -17,6 +17,7 @@ use crate::guest::{ClientId, Event, Opened, Opener};
 use crate::limit::Throttle;
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
+use crate::source::Parting;
 use crate::volume::{Client, Opening, State, Volume};
 use crate::{Gateway, catalogue, layers};
 
@@ -60,11 +61,25 @@ impl Gateway {
 
     /// No more events come for `client`. Its writes that are under way are seen through.
     pub fn close(&mut self, now: Time, client: ClientId) {
+        self.part(now, client, Parting::Lost);
+    }
+
+    /// As [`Gateway::close`], for a client that has closed the volume itself and will not be back.
+    pub fn leave(&mut self, now: Time, client: ClientId) {
+        self.part(now, client, Parting::Closed);
+    }
+
+    /// As [`Gateway::close`], for any kind of end.
+    pub fn part(&mut self, now: Time, client: ClientId, parting: Parting) {
         self.lane.volumes.due = now;
-        if let Some(Client { volume, outstanding, .. }) = self.lane.volumes.clients.remove(&client)
+        if matches!(parting, Parting::Closed | Parting::Died) {
+            self.note_gone_for_good(client);
+        }
+        if let Some(Client { volume, outstanding, entry, .. }) =
+            self.lane.volumes.clients.remove(&client)
         {
             self.lane.volumes[volume].abandoned += outstanding;
-            self.lane.volumes[volume].doors.has_lost_client = true;
+            self.lane.volumes[volume].note_parting(entry, parting);
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.lane.volumes[volume].precedence.remove(client);
             self.commands.abandon_jobs(client);
@@ -309,7 +324,7 @@ impl Gateway {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
             }
-            State::Attached(grant) if volume.is_unused() && volume.doors.hides_a_source() => {
+            State::Attached(grant) if volume.is_unused() && volume.hides_a_source() => {
                 let request = DoorRequest::SourceLost(grant.volume);
                 self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);
                 return self.lane.tell_monitor(FromGateway::Doors { incarnation, request });

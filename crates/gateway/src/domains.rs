@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, DomainStep, DoorRequest, FromGateway, Listing};
 
 use crate::catalogue::PATIENCE;
@@ -51,7 +51,7 @@ impl Domains {
         let Some(first) = self.steps.front().filter(|_| now >= self.due) else { return };
         self.due = now + ASK_AGAIN;
         if let Some(incarnation) = lane.session.incarnation() {
-            lane.tell_monitor(first.message(incarnation));
+            lane.tell_monitor(first.message(incarnation, lane.feed.map().settings.format));
         }
     }
 
@@ -61,9 +61,13 @@ impl Domains {
 }
 
 impl Step {
-    fn message(&self, incarnation: Incarnation) -> FromGateway {
+    fn message(&self, incarnation: Incarnation, format: Format) -> FromGateway {
+        let step = match self.step {
+            DomainStep::ArriveToRead if format < Format::NINE => DomainStep::Arrive,
+            step => step,
+        };
         let (name, holder) = (self.name.clone(), self.holder.clone());
-        let request = DoorRequest::Domain { token: self.ticket.0, name, holder, step: self.step };
+        let request = DoorRequest::Domain { token: self.ticket.0, name, holder, step };
         FromGateway::Doors { incarnation, request }
     }
 }

@@ -8,16 +8,18 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
 
 use crate::Gateway;
-use crate::copies::{Reads, marks};
 use crate::guest::{ClientId, Event};
-use crate::job::Kind;
 use crate::session::ASK_AGAIN;
 use crate::slot::{JobSlot, VolumeSlot};
+use crate::source::Source;
 use crate::volume::{Client, Volume};
+
+/// QEMU's mirror and `qemu-img` begin with requests of at least this size, even through encryption.
+const BULK: u64 = 1 << 20;
 
 /// One volume's writes that wait for a door, or that a door waits for.
 #[derive(Default)]
@@ -27,10 +29,7 @@ pub struct Doors {
     /// The serial of the last write that did not have to wait.
     pub last_write: u64,
     asking: Option<Asking>,
-    /// Kept while the grant says so.
-    pub reads: Option<Reads>,
-    /// The last client to go did not leave of its own accord.
-    pub has_lost_client: bool,
+    pub source: Source,
     /// The serials of the writes whose clients had gone when a door closed.
     pub draining: BTreeSet<u64>,
 }
@@ -88,11 +87,6 @@ impl Entry {
 }
 
 impl Doors {
-    /// Whether the monitors would take a detach for the end of a migration's source, which may return.
-    pub fn hides_a_source(&self) -> bool {
-        self.has_lost_client && self.reads.is_some()
-    }
-
     pub fn awaits(&self, token: u64) -> bool {
         self.asking.as_ref().is_some_and(|it| it.token == token)
     }
@@ -104,7 +98,7 @@ impl Volume {
         self.grant()?.doors.iter().find(|door| door.admits(token))
     }
 
-    fn door(&self, id: u64) -> Option<&Door> {
+    pub fn door(&self, id: u64) -> Option<&Door> {
         self.grant()?.doors.iter().find(|door| door.id == id)
     }
 
@@ -138,9 +132,6 @@ impl Gateway {
 
     /// The volume has a new grant, in place of one with the `old` doors.
     pub(crate) fn follow_doors(&mut self, now: Time, slot: VolumeSlot, old: &[Door]) {
-        let volume = &mut self.lane.volumes[slot];
-        let is_watched = volume.grant().is_some_and(|it| it.watches_reads);
-        volume.doors.reads = is_watched.then(|| volume.doors.reads.take().unwrap_or_default());
         for client in self.lane.volumes[slot].clients.clone() {
             self.lead_to_plain_door(slot, client, old);
             let Some(may_write) = self.door_of(client).map(|door| door.may_write) else {
@@ -172,8 +163,10 @@ impl Gateway {
         }
         let (token, volume) = (self.lane.next_number(), &mut self.lane.volumes.all[slot.0]);
         let shut = |it: &Parked| Some((*it, volume.door(it.door).filter(|it| !it.may_write)?));
-        let (Some((first, &Door { is_target, .. })), Some(&Grant { volume: id, .. })) =
-            (volume.doors.parked.iter().find_map(shut), volume.grant())
+        // A target may wait for long, and must not keep a source on the same lane from asking.
+        let first = volume.doors.parked.iter().filter_map(shut).min_by_key(|it| it.1.is_target);
+        let (Some((first, &Door { is_target, .. })), Some(&Grant { volume: id, size, .. })) =
+            (first, volume.grant())
         else {
             return volume.doors.asking = None;
         };
@@ -189,13 +182,10 @@ impl Gateway {
             asking.due = now + ASK_AGAIN;
             let (token, door) = (asking.token, first.door);
             let only_zeroes = parked.iter().all(|it| it.door != door || it.is_zeroes);
-            let newest = parked.iter().rev().filter(|it| it.door == door && !it.is_zeroes);
-            let data =
-                newest.map(|it| self.commands.job(it.job)).filter_map(|job| match &job.kind {
-                    Kind::Write(data) if is_target => Some(marks(job.whole.start, data)),
-                    _ => None,
-                });
-            let marks = data.flatten().take(HandOver::MAX_MARKS).collect();
+            let (range, marks) = (&self.commands.job(first.job).whole, Vec::new());
+            let is_bulk = range.end - range.start >= BULK.min(size)
+                && self.lane.feed.map().settings.format >= Format::NINE;
+            let writer = if writer == Writer::Unknown && is_bulk { Writer::Bulk } else { writer };
             let request =
                 DoorRequest::Write { token, volume: id, door, writer, only_zeroes, marks };
             self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
@@ -223,7 +213,7 @@ impl Gateway {
 
     /// QEMU hands a guest over only once all its writes are answered, and never while it copies a disk.
     pub(crate) fn handle_hand_over(&mut self, question: HandOver) {
-        let HandOver { incarnation, volume: id, target, since, marks } = question;
+        let HandOver { incarnation, volume: id, target, since, .. } = question;
         let volumes = &self.lane.volumes;
         let mut held = volumes.all.iter();
         let Some((slot, volume)) =
@@ -243,10 +233,9 @@ impl Gateway {
             .filter_map(source)
             .any(|it| it.is_copying_since(since))
             || self.commands.writes_of(VolumeSlot(slot)).any(|job| source(&job.client).is_some());
-        let Doors { last_write, ref reads, .. } = volume.doors;
-        let is_new_data =
-            reads.as_ref().is_some_and(|reads| marks.iter().any(|it| !reads.may_hold(*it)));
-        let request = DoorRequest::Source { target, still_runs, last_write, is_new_data };
+        let (last_write, has_closed) =
+            (volume.doors.last_write, self.has_source_closed(VolumeSlot(slot)));
+        let request = DoorRequest::Source { target, still_runs, last_write, has_closed };
         self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
     }
 }

@@ -112,15 +112,9 @@ impl Gateway {
         client
     }
 
-    /// As [`Gateway::close`], for a client that has ended its connection itself and will not be back.
-    pub fn leave(&mut self, now: Time, client: ClientId) {
+    pub(crate) fn note_gone_for_good(&mut self, client: ClientId) {
         for (_, volume) in &mut self.lane.volumes.all {
             volume.presence.origins.remove(&client);
-        }
-        let slot = self.lane.volumes.clients.get(&client).map(|it| it.volume);
-        self.close(now, client);
-        if let Some(slot) = slot {
-            self.lane.volumes[slot].doors.has_lost_client = false;
         }
     }
 

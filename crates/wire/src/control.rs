@@ -865,8 +865,9 @@ pub struct Grant {
     pub exclusive: bool,
     /// The names by which the lane may serve it.
     pub doors: Vec<Door>,
-    /// A migration's target stands, so the lane must be able to answer a [`HandOver`].
-    pub watches_reads: bool,
+    /// A migration's target stands, so the lane must say if it loses the source.
+    #[serde(rename = "watches_reads")]
+    pub watches_source: bool,
     /// When a gateway last ended with the volume attached, or zero. Its writes may yet land in any
     /// group whose interval is older, so such a group is fenced before its first read.
     pub fence: Epoch,

@@ -73,6 +73,8 @@ pub enum DomainStep {
         /// As for [`DomainStep::Save`].
         was_attached: bool,
     },
+    /// As [`DomainStep::Arrive`], for a disk that it only reads. Format 9 only.
+    ArriveToRead,
 }
 
 impl DomainStep {
@@ -82,7 +84,7 @@ impl DomainStep {
     }
 }
 
-/// What the target's machine knows of a migration's first write.
+/// What the target's machine knows of a migration's first write. That can hold it back, and never lets it through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Writer {
     /// The guest has been handed over, and the write is its own.
@@ -91,6 +93,8 @@ pub enum Writer {
     Mirror,
     /// Only the source can tell.
     Unknown,
+    /// The same, but it is as large as those with which a copy of the disk begins. Format 9 only.
+    Bulk,
 }
 
 /// What a lane tells the leader about a volume's doors.
@@ -121,11 +125,11 @@ pub enum DoorRequest {
         writer: Writer,
         /// All that waits there writes zeroes, as a mirror may before it has asked its source anything.
         only_zeroes: bool,
-        /// Stand for the newest data that waits there. At most [`HandOver::MAX_MARKS`].
+        /// Only release 0.3 sends or reads these.
         marks: Vec<u64>,
     },
     /// A client that may be a migration's source has gone without leaving. Repeated until the lane
-    /// need no longer [watch its reads](Grant::watches_reads).
+    /// need no longer [watch for that](Grant::watches_source).
     SourceLost(VolumeId),
     /// Answers a [`HandOver`].
     Source {
@@ -135,8 +139,9 @@ pub enum DoorRequest {
         still_runs: bool,
         /// Changes with each write that it is sent.
         last_write: u64,
-        /// Whether the question had the mark of some data that it has not read.
-        is_new_data: bool,
+        /// Whether the source has closed the volume itself. Release 0.3 means something else by it.
+        #[serde(rename = "is_new_data")]
+        has_closed: bool,
     },
 }
 
@@ -152,11 +157,6 @@ pub struct HandOver {
     pub target: Arrival,
     /// The revision at which the target was attached.
     pub since: u64,
-    /// Stand for what the target would write.
+    /// Only release 0.3 sends or reads these.
     pub marks: Vec<u64>,
-}
-
-impl HandOver {
-    /// The most marks in one message.
-    pub const MAX_MARKS: usize = 64;
 }

@@ -347,6 +347,14 @@ class BallastDriver(driver.VolumeDriver):
                 _once_closed(self._order, volume, {"detach": host})
             if len((named | holders) - leaving) <= 1:
                 self._unshare(volume)
+                self._confirm_last_host(volume)
+
+    def _confirm_last_host(self, volume: objects.Volume) -> None:
+        """A detach frees a migration's target only if the source had an attachment, and there was no other target."""
+        detail = self._client.get("volumes", volume.name)
+        if [it["state"] for it in detail["attachments"]] == ["migrating"] and not detail["nvme_hosts"]:
+            for host in self._hosts(volume)[1]:
+                _once_closed(self._order, volume, {"confirm": host})
 
     def _unshare(self, volume):
         try:

@@ -70,7 +70,13 @@ class Client:
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def read(self, after_writing=""):
-        print(after_writing, file=self.process.stdin, flush=True)
+        self.send(after_writing)
+        return self.answer()
+
+    def send(self, word):
+        print(word, file=self.process.stdin, flush=True)
+
+    def answer(self):
         return self.process.stdout.readline().strip()
 
     def close(self):
@@ -95,10 +101,12 @@ def migrate_away(volume, source):
     other = Client(export_of(target))
     write("before")
     assert other.read() == "before" and not info(volume)["shared"]
-    assert other.read(after_writing="moved") == "moved"
+    other.send("moved")
+    assert_guest_reads("before")
     brick("disconnect", source, "None")
     guest("[ ! -e /dev/nvme0n1 ]")
     detach(volume, source)
+    assert other.answer() == "moved"
     assert hosts(volume) == [OTHER_NQN] and other.read() == "moved"
     return target, other
 
@@ -165,9 +173,9 @@ assert export_of(back) != export_of(source)
 brick("connect", back, "/dev/nvme0n1")
 assert other.read(after_writing="last") == "last"
 assert_guest_reads("last")
+detach(volume, away)
 write("back")
 assert other.read(after_writing="late") == "refused"
-detach(volume, away)
 assert_guest_reads("back")
 
 print("An evacuation from a host that is only paused", file=sys.stderr)

@@ -138,7 +138,7 @@ fn the_holders_of_a_shared_volume_are_detached_one_at_a_time() {
 }
 
 #[test]
-fn a_migrations_first_write_ends_its_source_on_any_gateway() {
+fn a_migrations_first_write_waits_until_its_source_has_closed_on_any_gateway() {
     for gateway in [0, 1] {
         let cluster = &start();
         let old = attach(cluster, "source");
@@ -147,7 +147,10 @@ fn a_migrations_first_write_ends_its_source_on_any_gateway() {
         assert_eq!(source.write(0, b"source"), 0);
         target.assert_holds(0, b"source");
         assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
-        assert_eq!(target.write(0, b"target"), 0);
+        write_in_vain(cluster, &mut target, &noise(1, 4096));
+        source.assert_holds(0, b"source");
+        source.send(&header(DISCONNECT, 0, 0, 0));
+        assert_eq!(target.reply(), 0);
         source.assert_closed();
         assert_shut(cluster, 0, &old, "has ended");
         assert_eq!(attachments(cluster), ["target writer"]);
@@ -229,6 +232,21 @@ fn a_source_that_has_lost_its_connection_keeps_its_volume_and_one_that_has_left_
 }
 
 #[test]
+fn neither_a_sources_death_nor_a_reader_that_leaves_afterwards_frees_its_target() {
+    let cluster = &start();
+    let export = attach(cluster, "source");
+    let mut source = open(cluster, 0, &export);
+    assert_eq!(source.write(0, b"newer"), 0);
+    let readers = [open(cluster, 0, "disk"), open(cluster, 0, &export)];
+    let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
+    drop(source);
+    thread::sleep(Duration::from_millis(500));
+    readers.into_iter().for_each(|mut it| it.send(&header(DISCONNECT, 0, 0, 0)));
+    write_in_vain(cluster, &mut target, &noise(1, 4096));
+    open(cluster, 0, &export).assert_holds(0, b"newer");
+}
+
+#[test]
 fn a_vm_from_afar_cannot_mirror_a_bare_name_onto_itself() {
     let cluster = &start();
     drop(Raw::open_from_afar(&cluster.uri(0, "disk")));
@@ -286,6 +304,8 @@ fn a_guest_migrates_between_two_attachments_while_its_old_qemu_stays_connected()
             "migrate_set_parameter downtime-limit 2000\nmigrate unix:migration\ninfo migrate";
         let outcome = ask_qemu(cluster, orders, &["Migration status"]);
         assert!(outcome.contains("completed"), "{outcome}");
+        assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
+        cluster.run("volume detach disk --holder source").unwrap();
         target.run(AWAIT_PROGRESS);
         assert_eq!(attachments(cluster), ["target writer"]);
         target.stop_and_reboot_and_check();

@@ -385,7 +385,7 @@ fn without_libvirt() -> (Cluster, impl Fn(&str) -> String) {
 fn the_order_of_a_hook_that_has_given_up_attaches_nothing() {
     let (cluster, _) = without_libvirt();
     let directory = PathBuf::from(path_of(&cluster, "gateway-0", "vhost"));
-    let wanted = Use { volume: "vm1".into(), uuid: UUID.into() };
+    let wanted = Use { volume: "vm1".into(), uuid: UUID.into(), is_read_only: false };
     let order = serde_json::to_string(&Order::Begin(wanted, DomainStep::Start)).unwrap();
     cluster.pause("gateway-0").unwrap();
     writeln!(UnixStream::connect(directory.join("control")).unwrap(), "{order}").unwrap();

@@ -6,7 +6,7 @@ use ballast_verify::cluster::{Cluster, Options, output_of};
 
 use crate::hypervisor::*;
 use crate::machine::{AWAIT_PROGRESS, Machine};
-use crate::raw::{Raw, WRITE_ZEROES};
+use crate::raw::{Raw, WRITE_ZEROES, header};
 use crate::{MIB, PROGRAM, eventually, noise, options, refused, sh};
 
 const EPERM: u32 = 1;
@@ -58,6 +58,9 @@ fn a_guest_migrates_away_from_a_dead_gateway_and_back_once_that_has_returned() {
     machine.run(AWAIT_PASSES);
     cluster.kill("gateway-0").unwrap();
     output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    // The source's word that it has departed waits for its gateway.
+    assert_eq!(attachments(&cluster), ["gateway-0 writer", "gateway-1 migrating"]);
+    cluster.run("volume confirm vm1").unwrap();
     arrive(&cluster, &there, "gateway-1", AWAIT_PASSES);
     cluster.restart("gateway-0").unwrap();
     eventually("the gateway", || cluster.run("vhost list").ok());
@@ -138,13 +141,15 @@ fn a_migration_copies_no_shared_volume_and_moves_a_domain_whose_disk_is_marked_s
 }
 
 /// The test plays libvirt, since this one's QEMU neither begins a copy with zeroes nor has post-copy.
-/// In both cases the source stays connected and says nothing, so that only libvirt's record can tell.
+/// In both cases the source stays connected and says nothing. Only libvirt's record tells which to refuse.
 #[test]
-fn a_targets_first_write_is_the_guests_only_if_libvirt_has_let_the_guest_run() {
+fn a_targets_write_fails_before_its_guest_has_come_and_then_waits_for_its_source_to_depart() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     cluster.create_volume("vm1", MIB).unwrap();
     let disk = example("protocol='nbd'");
-    sh(&cluster, &format!("{} <xml", hook_without_libvirt(&cluster, "gateway-0", disk)("prepare")));
+    let [start, stop, depart] =
+        ["prepare", "stopped", "release"].map(hook_without_libvirt(&cluster, "gateway-0", disk));
+    sh(&cluster, &format!("mv xml source; {start} <source"));
     let mut source = Raw::open(&cluster.uri(0, "vm1")).unwrap();
     assert_eq!(source.write(0, &noise(1, 8192)), 0);
 
@@ -175,7 +180,16 @@ fn a_targets_first_write_is_the_guests_only_if_libvirt_has_let_the_guest_run() {
 
     let mut target = begin();
     record("state='running' reason='post-copy'", "finish3");
-    assert_eq!(target.ask(WRITE_ZEROES, 0, 0, 4096), 0);
+    target.send(&header(WRITE_ZEROES, 0, 0, 4096));
+    eventually("the report", || {
+        let status = cluster.command("status").output().unwrap().stdout;
+        String::from_utf8(status).unwrap().contains("volume confirm vm1").then_some(())
+    });
+    source.assert_holds(0, &noise(1, 8192)[..4096]);
+    let departing = "<domstatus pid='2'><job async='migration out' phase='confirm3'/></domstatus>";
+    fs::write(directory.join("vm1.xml"), departing).unwrap();
+    sh(&cluster, &format!("XDG_RUNTIME_DIR=$PWD sh -ec '{stop} <source; {depart} <source; true'"));
+    assert_eq!(target.reply(), 0);
     target.assert_holds(4096, b"source");
     source.assert_closed();
     assert_only_on(&cluster, "gateway-1");

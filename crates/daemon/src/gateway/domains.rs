@@ -36,6 +36,9 @@ pub struct Use {
     pub volume: String,
     /// The domain's.
     pub uuid: String,
+    /// The domain cannot write it. A gateway of release 0.3 ignores this, where it would refuse a new step.
+    #[serde(default)]
+    pub is_read_only: bool,
 }
 
 impl Use {
@@ -51,7 +54,7 @@ impl Use {
 
     /// Has it undo that: now, or if that fails, as soon as it can.
     pub fn end(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
-        let (note, Self { volume, uuid }) = (self.note(directory, ENDED)?, &self);
+        let (note, Self { volume, uuid, .. }) = (self.note(directory, ENDED)?, &self);
         // If an earlier end is still on its way, the domain has not had the volume since.
         if notes::read(&note).is_none() {
             notes::write(&note, &serde_json::to_string(&step)?).with_context(|| {
@@ -65,7 +68,7 @@ impl Use {
     fn noted(directory: &Path, suffix: &str) -> impl Iterator<Item = Self> {
         notes::list(directory, suffix).into_iter().filter_map(|name| {
             let (volume, uuid) = split_token(&name);
-            Some(Self { volume: volume.into(), uuid: uuid?.into() })
+            Some(Self { volume: volume.into(), uuid: uuid?.into(), is_read_only: false })
         })
     }
 
@@ -86,6 +89,8 @@ impl Use {
     ) -> anyhow::Result<()> {
         self.detach(directory, lanes, None).await?;
         ensure!(is_waiting(hook), "the hook has given up");
+        let is_reader = self.is_read_only && step == DomainStep::Arrive;
+        let step = if is_reader { DomainStep::ArriveToRead } else { step };
         let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
         // The monitors may have heard, though no answer has come.
         if step != DomainStep::Copy && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {

@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use ballast_gateway::{Answer, ClientId, Command, CommandError, Gateway, Throttle, Trail, Yields};
+use ballast_gateway::{
+    Answer, ClientId, Command, CommandError, Gateway, Parting, Throttle, Trail, Yields,
+};
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
@@ -67,9 +69,9 @@ pub trait Guest: Send {
     /// Whether the other end has said that it will send no more. Asks the kernel.
     fn has_hung_up(&self) -> bool;
 
-    /// Whether its client has ended the connection for good. Otherwise it may come back.
-    fn has_left(&mut self) -> bool {
-        false
+    /// How its client has ended the connection.
+    fn parting(&mut self) -> Parting {
+        Parting::Partial
     }
 
     /// When it is closed in favour of a newer connection.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{process, thread};
 
-use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener};
+use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener, Parting};
 use ballast_map::{Epoch, Incarnation, Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
@@ -479,8 +479,8 @@ impl Closer {
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(client) = self.client {
-            let has_left = self.has_left;
-            self.lane_handle.tell(move |lane, now| lane.part(now, client, has_left));
+            let parting = if self.has_left { Parting::Closed } else { Parting::Lost };
+            self.lane_handle.tell(move |lane, now| lane.part(now, client, parting));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use ballast_cast::Cast;
-use ballast_gateway::{Answer, Command, CommandError, Segment, Yields};
+use ballast_gateway::{Answer, Command, CommandError, Parting, Segment, Yields};
 use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
 use ballast_runtime::{Reactor, Ready};
 use ballast_wire::control::split_token;
@@ -229,17 +229,21 @@ impl Guest for Connection {
         self.channel.has_hung_up()
     }
 
-    fn has_left(&mut self) -> bool {
-        if self.has_said_goodbye || !self.channel.has_hung_up() {
-            return self.has_said_goodbye;
+    fn parting(&mut self) -> Parting {
+        if self.has_said_goodbye {
+            return Parting::Closed;
         }
-        if self.manner.is_local {
-            return !self.channel.stream.has_timed_out();
+        if !self.channel.has_hung_up() {
+            return Parting::Lost;
         }
+        let has_died = self.manner.is_local && !self.channel.stream.has_timed_out();
         // A hang-up can be noticed before the request that came just ahead of it.
         let _ = self.channel.receive();
-        let next = self.session.decode(&mut self.channel.input);
-        matches!(next, Ok(Some(Request { command: nbd::Command::Disconnect, .. })))
+        match self.session.decode(&mut self.channel.input) {
+            Ok(Some(Request { command: nbd::Command::Disconnect, .. })) => Parting::Closed,
+            _ if has_died => Parting::Died,
+            _ => Parting::Lost,
+        }
     }
 
     fn yields(&self) -> Yields {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, ensure};
-use ballast_gateway::{Answer, Command, CommandError, Trail};
+use ballast_gateway::{Answer, Command, CommandError, Parting, Trail};
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
 
@@ -264,8 +264,9 @@ impl Guest for Connection {
     }
 
     /// If only its keeper has gone, it reconnects.
-    fn has_left(&mut self) -> bool {
-        far_end(self.device.kept_socket().unwrap_or(self.device.as_fd())) != FarEnd::Open
+    fn parting(&mut self) -> Parting {
+        let end = far_end(self.device.kept_socket().unwrap_or(self.device.as_fd()));
+        if end == FarEnd::Open { Parting::Lost } else { Parting::Closed }
     }
 
     fn has_hung_up(&self) -> bool {

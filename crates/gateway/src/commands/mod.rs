@@ -261,9 +261,6 @@ impl Commands {
             return;
         };
         client.outstanding -= job.weight;
-        if let (Some(reads), Kind::Read(found)) = (&mut volume.doors.reads, &job.kind) {
-            reads.note(found);
-        }
         let (is_write, failed) = (job.kind.is_write(), job.error.is_some());
         let earlier_parts = job.range.start - job.whole.start;
         let (bytes, latency) = (earlier_parts + job.data_len(), now - job.submitted);

@@ -30,7 +30,7 @@ pub struct Rig {
 
 pub fn grant() -> Grant {
     Grant {
-        watches_reads: false,
+        watches_source: false,
         hosts: Vec::new(),
         view: None,
         volume: VolumeId(1),

@@ -428,7 +428,7 @@ pub struct AttachmentSummary {
 pub enum AttachmentState {
     /// It reads and writes.
     Writer,
-    /// It is a migration's target, and its first write ends the source's attachment.
+    /// It is a migration's target, and its writes wait until the source has let go.
     Migrating,
     /// It is a target that wrote while its source still ran, so it can only read.
     Refused,

@@ -7,13 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
-use ballast_wire::control::{
-    Arrival, AttachError, DomainStep, DoorRequest, Grant, HandOver, Listing, ToGateway, Writer,
-};
+use ballast_wire::control::{AttachError, DomainStep, DoorRequest, Grant, Listing, ToGateway};
 
 use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
+use super::handover::{SourceAnswer, Write};
 use super::layers::UNSPREAD;
-use super::reminders::REMIND_EVERY;
 use super::{Leader, World};
 use crate::admin::{AttachMode, Error, VolumeOrder, check_holder};
 use crate::state::{Command, DoorCommand, Role, Volume};
@@ -28,7 +26,7 @@ pub struct Doors {
     /// Each lane's latest.
     steps: BTreeMap<Life, Step>,
     /// By the door at which each waits.
-    writes: BTreeMap<(Life, VolumeId, u64), Write>,
+    pub writes: BTreeMap<(Life, VolumeId, u64), Write>,
     lost_sources: BTreeSet<(VolumeId, GatewayId)>,
 }
 
@@ -38,25 +36,6 @@ struct Step {
     holder: String,
     step: DomainStep,
     since: Time,
-}
-
-struct Write {
-    token: u64,
-    since: Time,
-    writer: Writer,
-    only_zeroes: bool,
-    marks: Vec<u64>,
-    /// The sources that have seen no sign of their guest, each as it first said so.
-    quiet: BTreeMap<Life, Quiet>,
-    next_question: Time,
-}
-
-/// One answer may fall between two of a guest's writes, so a source yields only with its next. Nor
-/// does it yield to what may be a copy of its own reads.
-struct Quiet {
-    since: Time,
-    last_write: u64,
-    has_yielded: bool,
 }
 
 /// What is at hand while a request is judged.
@@ -78,25 +57,12 @@ impl Doors {
                     self.steps.insert(life, Step { token, name, holder, step, since });
                 }
             }
-            DoorRequest::Write { token, volume, door, writer, only_zeroes, mut marks } => {
-                marks.truncate(HandOver::MAX_MARKS);
-                match self.writes.get_mut(&(life, volume, door)) {
-                    Some(known) if known.token >= token => {
-                        known.only_zeroes &= only_zeroes;
-                        known.marks = marks;
-                    }
+            DoorRequest::Write { token, volume, door, writer, only_zeroes, .. } => {
+                let place = (life, volume, door);
+                match self.writes.get_mut(&place) {
+                    Some(known) if known.token >= token => known.hear_again(since, only_zeroes),
                     _ => {
-                        let (quiet, next_question) = (BTreeMap::new(), since);
-                        let write = Write {
-                            token,
-                            since,
-                            writer,
-                            only_zeroes,
-                            marks,
-                            quiet,
-                            next_question,
-                        };
-                        self.writes.insert((life, volume, door), write);
+                        _ = self.writes.insert(place, Write::new(token, since, writer, only_zeroes))
                     }
                 }
             }
@@ -104,17 +70,15 @@ impl Doors {
                 self.lost_sources
                     .extend(state.holder(life.0, life.1, volume).map(|_| (volume, life.0)));
             }
-            DoorRequest::Source { target, still_runs, last_write, is_new_data } => {
+            DoorRequest::Source { target, still_runs, last_write, has_closed } => {
                 for (&(asker, volume, _), write) in &mut self.writes {
                     if (asker.1, write.token) == (target.incarnation, target.token)
                         && state.holder(life.0, life.1, volume).is_some()
                     {
-                        let first = Quiet { since, last_write, has_yielded: false };
-                        let quiet = write.quiet.entry(life).or_insert(first);
-                        quiet.has_yielded |= is_new_data && since - quiet.since >= REMIND_EVERY / 2;
-                        if still_runs || quiet.last_write != last_write {
-                            write.writer = Writer::Mirror;
-                        }
+                        write.hear_source(
+                            life,
+                            SourceAnswer { at: since, still_runs, last_write, has_closed },
+                        );
                     }
                 }
             }
@@ -166,6 +130,9 @@ impl Turn<'_, '_> {
     fn step(&mut self, (lane, life): Life, asked: &Step) -> Result<Option<Listing>, AttachError> {
         let (now, state) = (self.world.now, self.world.state);
         let &Step { token, ref holder, step, since, .. } = asked;
+        if step == DomainStep::ArriveToRead && !state.has_format_9() {
+            return Err(AttachError::Forbidden);
+        }
         check_holder(holder).map_err(|_| AttachError::BadHolder)?;
         let (id, volume) = find(state, lane, &asked.name)?;
         if state.gateways[&lane].last_step == token {
@@ -210,55 +177,30 @@ impl Turn<'_, '_> {
             return Ok(Some(grant));
         }
         self.gateways.review_in_format_8(self.world, id, self.commands);
-        let in_the_way = volume.in_the_way_of_write(lane, door);
-        self.abandon(id, volume, &in_the_way, write.since)?;
-        let is_ready = match volume.attachments.standing.get(&door).map(|it| (it.role, it.since)) {
-            Some((Role::Refused, _)) => return Err(AttachError::SourceRuns),
-            Some((Role::Target | Role::Heir, _)) if write.writer == Writer::Mirror => {
-                self.commands.push(Command::Doors(id, DoorCommand::Refuse(door)));
-                false
+        let standing = &volume.attachments.standing;
+        if let Some(number) = volume.in_the_way_of_write(lane, door).first() {
+            // A domain's release may be just behind this write.
+            let may_end = standing[number].is_domain && self.world.now - write.since < CLOSING;
+            return if may_end { Ok(None) } else { Err(state.refusal_for(&standing[number])) };
+        }
+        match standing.get(&door) {
+            Some(it) if it.role == Role::Refused => return Err(AttachError::SourceRuns),
+            Some(it) if it.is_target() => {
+                let verdict = write.judge(self.world, (lane, life), id, door);
+                self.commands.extend(verdict.map(|it| Command::Doors(id, it)));
             }
-            Some(_) if volume.attachments.standing[&door].may_be_stale => false,
-            Some((Role::Target, _)) if write.writer == Writer::Guest => true,
-            // Zeroes wait until the source is detached, or shows that it runs.
-            Some((Role::Target, since)) => {
-                let is_sure =
-                    !write.only_zeroes && !volume.attachments.standing[&door].is_source_lost;
-                self.ask_sources(life, id, volume, since, write) && is_sure
+            None if volume.is_mere_target(lane) => {
+                let domain = state.reader_on(volume, lane.number).unwrap_or_default();
+                return Err(AttachError::Attached(format!(
+                    "domain {domain} here, only for reading"
+                )));
             }
-            Some(_) if !grant.exclusive && !volume.is_shared() => {
+            _ if !grant.exclusive && !volume.is_shared() => {
                 self.gateways.displace_rivals(self.world, id, lane, self.commands);
-                false
             }
-            _ => in_the_way.is_empty(),
-        };
-        if is_ready {
-            self.commands.push(Command::Doors(id, DoorCommand::Write { lane, life, door }));
+            _ => self.commands.push(Command::Doors(id, DoorCommand::Write { lane, life, door })),
         }
         Ok(None)
-    }
-
-    /// Returns whether every source has yielded. One that is silent is waited for, since it may be
-    /// the only one that knows of a mirror.
-    fn ask_sources(
-        &mut self,
-        asker: Incarnation,
-        id: VolumeId,
-        volume: &Volume,
-        since: u64,
-        write: &mut Write,
-    ) -> bool {
-        let (now, target) = (self.world.now, Arrival { incarnation: asker, token: write.token });
-        let sources = volume.sources();
-        if now >= write.next_question {
-            write.next_question = now + REMIND_EVERY;
-            for &(lane, incarnation) in &sources {
-                let marks = write.marks.clone();
-                let question = HandOver { incarnation, volume: id, target, since, marks };
-                self.world.tell_gateway(lane, ToGateway::HandOver(question));
-            }
-        }
-        sources.iter().all(|it| write.quiet.get(it).is_some_and(|it| it.has_yielded))
     }
 
     /// Ends these attachments once all are of domains whose gateways are silent. Refuses if one is an

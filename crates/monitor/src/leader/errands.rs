@@ -159,7 +159,10 @@ impl Leader {
             disks: nodes().map(|node| (node, self.health.disk_figures(node))).collect(),
             narrow_paths: self.narrow_paths.list(world),
             stale_guests: self.gateways.stale.list(world),
-            warnings: waits.chain(self.boots.twins.warnings(world)).collect(),
+            warnings: waits
+                .chain(self.waiting_writes(world))
+                .chain(self.boots.twins.warnings(world))
+                .collect(),
         }
     }
 }

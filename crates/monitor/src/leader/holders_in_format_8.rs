@@ -3,12 +3,12 @@
 //! Those rules have no [review](crate::state) after each command. The leader makes up for most of it with
 //! commands that they do have, and by putting others off. Nothing here acts from format 9 on.
 
-use ballast_map::{GatewayId, Incarnation, VolumeId};
+use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 
 use super::World;
 use super::gateways::Gateways;
-use crate::admin::{Order, VolumeOrder};
-use crate::state::{Command, GatewayCommand, Volume};
+use crate::admin::{Error, Order, VolumeOrder};
+use crate::state::{Command, DoorCommand, GatewayCommand, State, Volume};
 
 impl Gateways {
     /// For a volume that somebody waits for. It ends the holders that have been outlived, once their
@@ -48,43 +48,67 @@ impl Gateways {
             && state.unheeding(id).iter().any(|(_, (other, _))| *other != lane)
     }
 
-    /// Whether the order must wait for holders that applying it would overlook.
-    pub fn delays_order_in_format_8(
-        &mut self,
-        world: &World,
-        order: &Order,
-        commands: &mut Vec<Command>,
-    ) -> bool {
-        let state = world.state;
-        let (Order::Volume { name, order }, false) = (order, state.has_format_9()) else {
-            return false;
-        };
-        let Ok((_, volume)) = state.catalogue.find(name) else { return false };
-        let holders = match order {
-            VolumeOrder::Share(is_shared) => state.in_the_way_of_sharing(volume, *is_shared),
-            VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) => state.outlived_targets(volume),
-            _ => Vec::new(),
-        };
-        self.awaits_end(world, &holders, commands)
-    }
-
-    /// The same for a domain's step.
+    /// A domain's step may be a hand-over, and so waits for the same holders as a detach.
     pub fn delays_step_in_format_8(
         &mut self,
         world: &World,
         volume: &Volume,
         commands: &mut Vec<Command>,
     ) -> bool {
-        self.awaits_end(world, &world.state.outlived_targets(volume), commands)
-    }
-
-    fn awaits_end(
-        &mut self,
-        world: &World,
-        holders: &[(GatewayId, Incarnation)],
-        commands: &mut Vec<Command>,
-    ) -> bool {
-        self.contend(world.now, holders, world.now, commands);
+        let holders = world.state.outlived_targets(volume);
+        self.contend(world.now, &holders, world.now, commands);
         !holders.is_empty()
     }
+}
+
+fn subject<'a>(
+    state: &'a State,
+    order: &'a Order,
+) -> Option<(VolumeId, &'a Volume, &'a VolumeOrder)> {
+    let (Order::Volume { name, order }, false) = (order, state.has_format_9()) else { return None };
+    state.catalogue.find(name).ok().map(|(id, volume)| (id, volume, order))
+}
+
+/// The holders that must let go before `order` is obeyed, and that applying it would overlook.
+pub fn obstacles_in_format_8(
+    state: &State,
+    order: &Order,
+) -> Vec<(VolumeId, (GatewayId, Incarnation))> {
+    let Some((id, volume, order)) = subject(state, order) else { return Vec::new() };
+    let holders = match order {
+        VolumeOrder::Share(is_shared) => state.in_the_way_of_sharing(volume, *is_shared),
+        VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) => state.outlived_targets(volume),
+        VolumeOrder::Confirm(holder) => {
+            [state.outlived_targets(volume), state.in_the_way_of_confirm(volume, holder.as_deref())]
+                .concat()
+        }
+        _ => Vec::new(),
+    };
+    holders.into_iter().map(|life| (id, life)).collect()
+}
+
+/// Gives the refusals that applying `order` would not.
+pub fn check_in_format_8(state: &State, order: &Order) -> Result<(), Error> {
+    let Some((_, volume, kind)) = subject(state, order) else { return Ok(()) };
+    let name = &volume.name;
+    if let Some((_, (lane, _))) = obstacles_in_format_8(state, order).pop() {
+        let user = state.name_of(Peer::Gateway(lane));
+        return Err(Error::Refused(format!("{name} is open on {user}")));
+    }
+    if let VolumeOrder::Confirm(holder) = kind
+        && state.freed_by_confirm(volume, holder.as_deref())?.is_some()
+        && sequel_in_format_8(state, order).is_none()
+    {
+        return Err(Error::Refused(format!("the migration's target does not have {name} open")));
+    }
+    Ok(())
+}
+
+/// The command that hands the volume to a target which `order` confirms.
+pub fn sequel_in_format_8(state: &State, order: &Order) -> Option<Command> {
+    let (id, volume, VolumeOrder::Confirm(holder)) = subject(state, order)? else { return None };
+    let door = state.freed_by_confirm(volume, holder.as_deref()).ok()??;
+    let gateway = volume.attachments.standing[&door].gateway?;
+    let (lane, holder) = state.live_holders(volume).find(|(lane, _)| lane.number == gateway)?;
+    Some(Command::Doors(id, DoorCommand::Write { lane, life: holder.incarnation, door }))
 }

@@ -15,6 +15,7 @@ mod doors;
 mod errands;
 mod gateways;
 mod groups;
+mod handover;
 mod holders_in_format_8;
 mod lag;
 mod latency;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
+use super::holders_in_format_8::{check_in_format_8, obstacles_in_format_8, sequel_in_format_8};
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
 use super::vouching::VOUCHING_WAIT;
@@ -255,7 +256,7 @@ impl Leader {
             return Some(Err(error));
         }
         // An order that is refused for an open volume first waits to see if it really is open.
-        let obstacles = state.obstacles(order);
+        let obstacles = [state.obstacles(order), obstacles_in_format_8(state, order)].concat();
         if matches!(order, Order::Volume { order: VolumeOrder::Delete, .. }) {
             self.gateways.ask_if_deserted(&obstacles);
         }
@@ -265,12 +266,10 @@ impl Leader {
         if !holders.is_empty() && (user.is_none() || !all_answer) {
             return None;
         }
-        if commands.iter().any(|command| must_follow(order, command))
-            || self.gateways.delays_order_in_format_8(world, order, commands)
-        {
+        if commands.iter().any(|command| must_follow(order, command)) {
             return None;
         }
-        if let Err(error) = self.check_order(world, order) {
+        if let Err(error) = self.check_order(world, order).and(check_in_format_8(state, order)) {
             return Some(Err(error));
         }
         if needs_receipt(order) && !self.can_get_receipt(world) {
@@ -279,6 +278,7 @@ impl Leader {
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
             commands.push(Command::Order(key, given.clone(), self.operator.giver.clone()));
+            commands.extend(sequel_in_format_8(state, order));
         }
         None
     }
@@ -288,6 +288,9 @@ impl Leader {
         match order {
             Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
             Order::DeclareGatewayLost { name } => world.state.find_unheard(name).map(drop),
+            Order::Volume { name, order: VolumeOrder::Detach(Some(holder)) } => {
+                self.check_detach(world, name, holder)
+            }
             Order::RevokeHolder { name } => check_revocation(world, name),
             Order::Revoke { serial } => world
                 .state

@@ -150,7 +150,9 @@ impl State {
     }
 
     fn comes_beside(&self, volume: &Volume, lane: GatewayId, attachment: Option<u64>) -> bool {
-        volume.is_for_target(attachment) || self.displaces_readers(volume, lane, attachment)
+        attachment.is_none() && self.reader_on(volume, lane.number).is_some()
+            || volume.is_for_target(attachment)
+            || self.displaces_readers(volume, lane, attachment)
     }
 
     /// Whether this is the owner, and other gateways have opened its volume while it was away.
@@ -182,7 +184,7 @@ impl State {
             epoch: self.map.epoch,
             exclusive: !volume.is_shared() && !volume.is_beside(gateway),
             doors: self.doors(volume, gateway),
-            watches_reads: volume.has_watched_target() && !volume.is_mere_target(gateway),
+            watches_source: volume.has_watched_target() && !volume.is_mere_target(gateway),
             fence: volume.fence,
             taken_at: volume.takers.taken_from(gateway.number),
             limits: volume.limits,
@@ -336,6 +338,9 @@ impl State {
                 is_beside,
             },
         );
+        if !is_beside {
+            self.watch_source(volume_id, id);
+        }
         self.review_passes(volume_id);
     }
 
@@ -384,6 +389,7 @@ impl State {
 
     pub(super) fn release(&mut self, id: GatewayId, volume: VolumeId) {
         self.lose_clients(id, volume);
+        self.lose_unwatched_source(volume, id);
         if let Some(written) = self.written_through(volume) {
             self.note_given_back(id, written);
         }

@@ -65,13 +65,14 @@ pub struct Attachment {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Role {
     Writer,
-    /// A migration's target. It reads beside the writer, whose place its first write may take.
+    /// A migration's target. It reads beside the writer, until the [hand-over](super::handover).
     Target,
-    /// A domain that is a target, and whose source has gone. Its gateway must still see that the first
-    /// write is its guest's.
+    /// A domain that is a target, and whose source has ended without departing. Only format 8 makes one.
     Heir,
     /// A target that tried to write while its source still ran. It never will.
     Refused,
+    /// A target whose source has let go, but which is not known to be the one that has the guest.
+    Candidate,
 }
 
 impl Attachment {
@@ -80,9 +81,9 @@ impl Attachment {
         matches!(self.role, Role::Writer | Role::Heir)
     }
 
-    /// Whether its first write must be shown to be its guest's.
+    /// Whether its writes wait for a hand-over.
     pub fn is_target(&self) -> bool {
-        matches!(self.role, Role::Target | Role::Heir)
+        matches!(self.role, Role::Target | Role::Heir | Role::Candidate)
     }
 }
 
@@ -113,6 +114,14 @@ impl State {
             AttachMode::Plain | AttachMode::Force => Role::Writer,
         };
         if mode == AttachMode::Force {
+            let is_refused =
+                own.is_some_and(|it| volume.attachments.standing[&it].role == Role::Refused);
+            if is_refused && self.has_format_9() {
+                return Err(Error::Refused(format!(
+                    "{holder} tried to write {name} while its source still ran, so what it knows of \
+                     the volume is out of date. End its VM and detach it first"
+                )));
+            }
             let others = volume.attachments.numbers(|it| !is_own(it));
             // Even one that can only read would keep the volume from every other gateway.
             if !volume.is_shared() {
@@ -153,13 +162,19 @@ impl State {
 
     /// With no holder it ends them all.
     pub(super) fn order_detach(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
-        let (id, volume) = self.catalogue.find(name)?;
+        let (id, _) = self.catalogue.find(name)?;
+        self.end_readers(id, |_, domain| holder.is_none_or(|one| one == domain));
+        if let Some(holder) = holder.filter(|_| self.has_format_9()) {
+            self.detach_holder(id, holder);
+            return Ok(());
+        }
+        let volume = self.volume_mut(id);
         let had_owner = volume.attachments.owner().is_some();
         for number in volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one))) {
             self.evict(id, number, "detached");
         }
         if had_owner {
-            self.pass_to_target(id);
+            self.pass_to_target_in_format_8(id);
         }
         Ok(())
     }
@@ -219,13 +234,17 @@ impl State {
         if let Some(gateway) = ended.gateway.filter(|_| ended.is_domain) {
             self.shut_out(id, gateway, Some(&ended.holder));
         }
+        self.note_evicted(id, &ended.holder);
         let detail = format!("the attachment of {} has ended: {why}", self.describe_holder(&ended));
         let name = self.volume_mut(id).name.clone();
         self.record(EventKind::Ordered, name, detail);
     }
 
-    /// A migration's source has let go. Between several targets only a first write can decide.
-    pub(super) fn pass_to_target(&mut self, id: VolumeId) {
+    /// Format 8 passes the volume on at any end of its owner.
+    pub(super) fn pass_to_target_in_format_8(&mut self, id: VolumeId) {
+        if self.has_format_9() {
+            return;
+        }
         let attachments = &self.volume_mut(id).attachments;
         if let [only] = attachments.numbers(|it| it.role != Role::Refused)[..]
             && let Attachment {
@@ -241,11 +260,15 @@ impl State {
     }
 
     pub(super) fn set_role(&mut self, id: VolumeId, number: u64, role: Role) {
+        let has_format_9 = self.has_format_9();
         let attachments = &mut self.volume_mut(id).attachments;
         let Some(it) = attachments.standing.get_mut(&number).filter(|it| it.role != role) else {
             return;
         };
         it.role = role;
+        if role == Role::Writer && has_format_9 {
+            it.may_be_stale = false;
+        }
         if it.is_owner() {
             attachments.saved = Saved::Outdated;
         }
@@ -297,7 +320,7 @@ impl State {
         )))
     }
 
-    pub(super) fn describe_holder(&self, attachment: &Attachment) -> String {
+    pub fn describe_holder(&self, attachment: &Attachment) -> String {
         let kind = if attachment.is_domain { "domain " } else { "" };
         let place = attachment.gateway.map(|it| format!(" on {}", self.name_of_gateway(it)));
         format!("{kind}{}{}", attachment.holder, place.unwrap_or_default())
@@ -310,8 +333,8 @@ impl State {
             gateway: it.gateway.map(|number| self.name_of_gateway(number)),
             state: match it.role {
                 _ if it.is_suspended => AttachmentState::Suspended,
-                Role::Writer | Role::Heir => AttachmentState::Writer,
-                Role::Target => AttachmentState::Migrating,
+                Role::Writer => AttachmentState::Writer,
+                Role::Target | Role::Heir | Role::Candidate => AttachmentState::Migrating,
                 Role::Refused => AttachmentState::Refused,
             },
         };

@@ -132,7 +132,9 @@ impl State {
     /// Whether this step would attach a domain beside a client of the bare name. That client would come
     /// back by the domain's door, and both would write.
     pub fn has_client_in_the_way(&self, id: VolumeId, gateway: u32, step: DomainStep) -> bool {
-        matches!(step, DomainStep::Start | DomainStep::Restore { .. })
+        // In format 8 a domain that only reads arrives in the same way.
+        let is_arrival = step == DomainStep::Arrive && self.has_format_9();
+        (is_arrival || matches!(step, DomainStep::Start | DomainStep::Restore { .. }))
             && self.catalogue.get(id).is_some_and(|it| !it.is_shared())
             && self.bars.present_on(id, gateway).next().is_some()
     }

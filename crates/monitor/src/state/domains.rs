@@ -5,9 +5,8 @@
 //! prepares one, the last has ended. A gateway needs no admin credential for this, since it could open
 //! the volume anyway. It never ends an attachment that an operator has made.
 //!
-//! A migration's target is not told where its guest comes from. While some other gateway is barred from the
-//! name, that may be an instance of the domain that has been replaced. Such a target takes the volume from
-//! nobody. It gets it only when the instance that rightly has it departs, and no other target stands meanwhile.
+//! A migration's target is not told where its guest comes from, or whether its source has given up. So it
+//! gets the volume only when the instance that rightly has it departs, and no other target stands meanwhile.
 
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
@@ -46,6 +45,9 @@ impl State {
                 Ok(Hindrances::default())
             };
         }
+        if step == DomainStep::ArriveToRead {
+            return self.check_room_for_reader(volume).map(|()| Hindrances::default());
+        }
         if !step.is_end() {
             self.check_no_other_shut_out(&volume.name, gateway, holder)?;
         }
@@ -57,7 +59,8 @@ impl State {
         if step == DomainStep::Arrive {
             let is_full = all.standing.len() >= MAX_ATTACHMENTS;
             let is_other = |it: &Attachment| !it.is_domain || !it.is_held_by(holder);
-            let is_in_doubt = self.is_barred_elsewhere(&volume.name, gateway);
+            let is_in_doubt =
+                self.has_format_9() || self.is_barred_elsewhere(&volume.name, gateway);
             let is_rival = |it: &Attachment| {
                 !it.is_owner() && !is_own(it, gateway, holder) && (is_in_doubt || it.may_be_stale)
             };
@@ -105,8 +108,10 @@ impl State {
         let name = volume.name.clone();
         let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
-        if step == DomainStep::Copy {
-            return;
+        match step {
+            DomainStep::Copy => return,
+            DomainStep::ArriveToRead => return self.add_reader(id, gateway, holder),
+            _ => self.end_readers(id, |at, domain| at == gateway && domain == holder),
         }
         self.volume_mut(id).attachments.track_images(step, gateway);
         // A domain is also released when it has failed to start, which says nothing of any other.
@@ -153,11 +158,17 @@ impl State {
                 volume.attachments.saved = Saved::Current(holder, gateway, began_ms);
                 // A lane that has it open must ask before it writes again.
                 self.revise_doors(id);
+                if self.has_format_9() {
+                    self.end_targets(id);
+                }
             }
             DomainStep::Depart { was_attached } if was_the_writer(was_attached) => {
                 let targets = volume.attachments.standing.values_mut();
                 targets.filter(|it| it.is_held_by(&holder)).for_each(|it| it.may_be_stale = false);
-                self.pass_to_target(id);
+                if self.has_format_9() {
+                    return self.pass_to_heir(id);
+                }
+                self.pass_to_target_in_format_8(id);
                 // The migration is over, so no copy of the disk can be under way.
                 let heirs = self.volume_mut(id).attachments.numbers(|it| it.role == Role::Heir);
                 return heirs.into_iter().for_each(|it| self.set_role(id, it, Role::Writer));
@@ -165,7 +176,7 @@ impl State {
             _ => {}
         }
         if was_owner {
-            self.pass_to_target(id);
+            self.pass_to_target_in_format_8(id);
         }
     }
 
@@ -173,6 +184,7 @@ impl State {
     pub(super) fn end_domains_of(&mut self, gateway: u32) {
         self.forget_shut_out(gateway);
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
+            self.end_readers(id, |at, _| at == gateway);
             let attachments = &self.volume_mut(id).attachments;
             for number in attachments.numbers(|it| it.is_domain && it.gateway == Some(gateway)) {
                 self.end_attachment(id, number);

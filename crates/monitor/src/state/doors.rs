@@ -23,7 +23,7 @@ pub enum DoorCommand {
     Domain { lane: GatewayId, life: Incarnation, token: u64, holder: String, step: DomainStep },
     /// The gateway of the domain that has this attachment has been silent for too long.
     Abandon(u64),
-    /// A write waits at this door. If it is a target's, its source has not objected.
+    /// A write waits at this door. If it is a target's, its source has closed the volume.
     Write { lane: GatewayId, life: Incarnation, door: u64 },
     /// The source of this target still runs.
     Refuse(u64),
@@ -32,7 +32,7 @@ pub enum DoorCommand {
 }
 
 impl Volume {
-    /// Whether some target's first write may yet be told from a copy by what its source has read.
+    /// Whether some target would take the detach of its source's lane for that source's own act.
     pub fn has_watched_target(&self) -> bool {
         self.attachments.standing.values().any(|it| it.role == Role::Target && !it.is_source_lost)
     }
@@ -81,7 +81,8 @@ impl Volume {
     /// client may be its source, since its guest may have been handed over and not have written yet.
     fn in_the_way_of_plain(&self, lane: GatewayId) -> Vec<u64> {
         let is_from_elsewhere = |it: &Attachment| {
-            it.role == Role::Target && it.source.is_some_and(|it| it != lane.number)
+            it.role == Role::Candidate
+                || it.role == Role::Target && it.source.is_some_and(|it| it != lane.number)
         };
         self.attachments.numbers(|it| !self.is_shared() && (it.is_owner() || is_from_elsewhere(it)))
     }
@@ -165,8 +166,9 @@ impl State {
         let own = volume.attachments.standing.iter().filter(|(_, it)| !it.is_suspended);
         let mut doors =
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
-        if !is_beside && self.attachment_for(volume, lane.number, None) == Ok(None) {
-            let is_free = volume.in_the_way_of_plain(lane).is_empty();
+        let has_bare_name = !is_beside || self.reader_on(volume, lane.number).is_some();
+        if has_bare_name && self.attachment_for(volume, lane.number, None) == Ok(None) {
+            let is_free = !is_beside && volume.in_the_way_of_plain(lane).is_empty();
             let may_write = is_free && !self.must_ask(volume, lane, volume.attachments.plain);
             doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
         }
@@ -228,22 +230,12 @@ impl State {
         match volume.attachments.standing.get(&door).map(|it| it.role) {
             Some(Role::Refused) => return,
             _ if volume.attachments.standing.get(&door).is_some_and(|it| it.may_be_stale) => return,
-            Some(Role::Target) => {
-                let sources = volume.attachments.numbers(Attachment::is_owner);
-                // An earlier target may have had the guest, and passed it on without writing.
-                let mut earlier = volume.attachments.numbers(|it| it.role == Role::Target);
-                earlier.retain(|it| *it < door);
-                if sources.is_empty() {
-                    self.cut_off_plain_clients(id);
-                }
-                sources
-                    .into_iter()
-                    .chain(earlier)
-                    .for_each(|it| self.evict(id, it, "its guest has migrated"));
-            }
-            Some(Role::Writer | Role::Heir) | None => {}
+            None if volume.is_beside(lane) && self.has_format_9() => return,
+            Some(Role::Writer) | None => {}
+            Some(_) if self.has_format_9() && !volume.attachments.is_freed_by_close(door) => return,
+            Some(Role::Heir) => self.set_role(id, door, Role::Writer),
+            Some(_) => self.hand_over(id, door),
         }
-        self.set_role(id, door, Role::Writer);
         self.note_first_write(id, lane, door);
         self.volume_mut(id).revision += 1;
     }
@@ -283,6 +275,7 @@ impl State {
         let volume = self.volume_mut(id);
         volume.holders.get_mut(&lane).expect("it is a holder").is_beside = false;
         volume.revision += 1;
+        self.watch_source(id, lane);
     }
 
     /// Format 8 lets a volume be shared while it has sides, and then makes them all writers.

@@ -16,6 +16,8 @@ use super::State;
 pub struct Tail {
     pub(super) unmarked: super::unheard::Unmarked,
     pub lost_names: super::bars::LostNames,
+    pub(super) evicted: super::handover::Evicted,
+    pub(super) readers: super::readers::Readers,
 }
 
 impl State {

@@ -20,6 +20,7 @@ mod doors;
 mod fleet;
 mod formats;
 mod groups;
+mod handover;
 mod homes;
 mod hosts;
 mod imports;
@@ -35,6 +36,7 @@ mod orders;
 mod passes;
 mod plain;
 mod plan;
+mod readers;
 mod recall;
 mod reinstate;
 mod replay;
@@ -75,7 +77,7 @@ use crate::Config;
 use crate::admin::{Event, EventKind, MonitorInfo};
 pub use answers::{Fate, refusal_of};
 pub use attach::{Gateway, Holder};
-pub use attachments::Role;
+pub use attachments::{Attachment, Role};
 pub use catalogue::{Catalogue, Volume};
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,

@@ -70,6 +70,7 @@ impl State {
                 self.order_detach(&name, holder.as_deref())?
             }
             Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
+                self.confirm_target(&name, holder.as_deref())?;
                 self.order_confirm(&name, holder.as_deref())?
             }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
@@ -129,7 +130,9 @@ impl State {
             VolumeOrder::Rename(_) => true,
             // Its clients have no attachment, and may be a VM's.
             VolumeOrder::Attach { mode: AttachMode::Plain, .. } => {
-                !volume.is_shared() && volume.attachments.standing.is_empty()
+                !volume.is_shared()
+                    && volume.attachments.standing.is_empty()
+                    && !(holder.is_beside && self.has_format_9())
             }
             // Its end would lose its clients afterwards.
             VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
@@ -137,6 +140,9 @@ impl State {
             VolumeOrder::Share(is_shared) if self.has_format_9() => {
                 self.in_the_way_of_sharing(volume, *is_shared).contains(&(**id, holder.incarnation))
             }
+            VolumeOrder::Confirm(meant) if self.has_format_9() => self
+                .in_the_way_of_confirm(volume, meant.as_deref())
+                .contains(&(**id, holder.incarnation)),
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
             _ => false,
         });

@@ -292,7 +292,9 @@ impl State {
         for gateway in export.holders.keys().copied().collect::<Vec<_>>() {
             self.release(gateway, id);
         }
+        self.end_readers(id, |_, _| true);
         self.catalogue.remove(id);
+        self.tail.evicted.forget(id);
         self.bar_losers(&name, Changer::Other);
         self.forest.flattening.remove(&id);
         self.forest.giving_up_lost.remove(&id);

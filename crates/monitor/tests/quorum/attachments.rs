@@ -56,7 +56,14 @@ impl Gateway {
         let (volume, door) = (grant.volume, grant.doors[0].id);
         self.tell(
             quorum,
-            DoorRequest::Write { token, volume, door, writer, only_zeroes: false, marks: vec![1] },
+            DoorRequest::Write {
+                token,
+                volume,
+                door,
+                writer,
+                only_zeroes: false,
+                marks: Vec::new(),
+            },
         );
     }
 
@@ -114,7 +121,7 @@ fn no_gateway_ends_an_attachment_that_an_operator_has_made() {
 }
 
 #[test]
-fn a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look() {
+fn a_domain_on_a_silent_gateway_keeps_its_volume_from_a_look_and_from_a_write() {
     let quorum = &mut cluster();
     let (_, visitor) = (Gateway::start_domain(quorum, 1), Gateway::boot(quorum, 2));
     visitor.attach(quorum, 1);
@@ -123,8 +130,9 @@ fn a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look() 
     assert!(!grant.doors[0].may_write);
     assert_eq!(attachments(quorum), ["g1 Writer"]);
     visitor.write(quorum, 2, &grant, Writer::Unknown);
-    assert!(visitor.outcome(quorum, 2).unwrap().unwrap().doors[0].may_write);
-    assert!(attachments(quorum).is_empty());
+    visitor.renew_for(quorum, seconds(1));
+    assert!(is_attached(visitor.outcome(quorum, 2)));
+    assert_eq!(attachments(quorum), ["g1 Writer"]);
 }
 
 #[test]
@@ -142,6 +150,7 @@ fn a_target_that_has_won_waits_for_its_source_to_be_ended_even_across_an_electio
     let quorum = &mut cluster();
     let (source, target, grant) = migration(quorum);
     target.write(quorum, 3, &grant, Writer::Guest);
+    source.step(quorum, 3, DomainStep::Depart { was_attached: true });
     assert!(source.heed(quorum).doors.is_empty());
     let third = Gateway::boot(quorum, 3);
     assert!(!matches!(third.attach(quorum, 1), Some(Ok(_))), "a second start was let in");
@@ -160,19 +169,20 @@ fn a_target_that_has_won_waits_for_its_source_to_be_ended_even_across_an_electio
 }
 
 #[test]
-fn a_target_that_passed_its_guest_on_without_writing_is_ended_by_the_next_ones_write() {
+fn a_target_that_passed_its_guest_on_without_writing_is_ended_by_its_departure() {
     let quorum = &mut cluster();
     let ((source, middle, old), last) = (migration(quorum), Gateway::boot(quorum, 3));
     last.step(quorum, 1, DomainStep::Arrive);
-    [source, middle].into_iter().for_each(|it| _ = it.heed(quorum));
-    let grant = last.attach(quorum, 2).unwrap().unwrap();
-    source
-        .say(quorum, FromGateway::Detach { incarnation: source.1, token: 3, volume: grant.volume });
+    middle.renew_for(quorum, seconds(1));
+    assert!(is_attached(last.stepped(quorum, 1)), "two targets stand");
+    source.detach(quorum, 3, old.volume);
     source.step(quorum, 4, DomainStep::Depart { was_attached: true });
-    last.write(quorum, 3, &grant, Writer::Guest);
-    middle.write(quorum, 3, &old, Writer::Guest);
+    last.step(quorum, 2, DomainStep::Arrive);
+    middle.heed(quorum);
+    middle.step(quorum, 3, DomainStep::Depart { was_attached: true });
+    middle.write(quorum, 4, &old, Writer::Guest);
     assert_eq!(attachments(quorum), ["g3 Writer"]);
-    assert_eq!(middle.outcome(quorum, 3), Some(Err(AttachError::Ended)));
+    assert_eq!(middle.outcome(quorum, 4), Some(Err(AttachError::Ended)));
 }
 
 #[test]
@@ -220,12 +230,13 @@ fn a_dead_target_keeps_nobody_from_the_next_migration_and_lets_no_third_gateway_
     for _ in 0..6 {
         [source, next].into_iter().for_each(|side| side.renew_for(quorum, seconds(1) / 2));
     }
+    source.heed(quorum);
     assert_eq!(next.stepped(quorum, 2), Some(Ok(())));
     assert!(next.attach(quorum, 3).unwrap().is_ok());
 }
 
 #[test]
-fn a_target_that_has_yet_to_write_is_ended_before_its_successor_writes() {
+fn a_target_that_has_yet_to_write_keeps_a_third_gateway_from_writing() {
     let quorum = &mut cluster();
     let [source, target, successor] = [1, 2, 3].map(|number| Gateway::boot(quorum, number));
     source.attach(quorum, 1).unwrap().unwrap();
@@ -236,7 +247,8 @@ fn a_target_that_has_yet_to_write_is_ended_before_its_successor_writes() {
     let grant = successor.outcome(quorum, 1).unwrap().unwrap();
     assert!(!grant.doors[0].may_write);
     successor.write(quorum, 2, &grant, Writer::Unknown);
-    assert!(successor.outcome(quorum, 2).unwrap().is_ok() && attachments(quorum).is_empty());
+    successor.renew_for(quorum, seconds(1));
+    assert!(is_attached(successor.outcome(quorum, 2)));
 }
 
 #[test]

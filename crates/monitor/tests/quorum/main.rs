@@ -3,6 +3,7 @@
 mod attachments;
 mod bars;
 mod consensus;
+mod handover;
 mod harness;
 mod holders;
 mod intake;

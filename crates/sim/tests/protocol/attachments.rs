@@ -33,6 +33,11 @@ fn attached(mut s: Script) -> (Script, String) {
     (s, export)
 }
 
+fn begin_to_detach_source(s: &mut Script) {
+    let leader = s.leader().unwrap();
+    s.send_admin(leader, request(VolumeOrder::Detach(Some("old".into()))));
+}
+
 #[test]
 fn a_detach_is_answered_only_once_the_holders_writes_have_ended() {
     for has_hung_up in [false, true] {
@@ -146,6 +151,7 @@ fn a_target_writes_only_once_its_source_has_let_go() {
     let target = s.open(gateway(1), &export);
     let news = s.hold(Route::towards(gateway(0)).only("Changed"));
     let first = s.attempt(target, Intent::Write, block(0, 0));
+    begin_to_detach_source(&mut s);
     s.run_for(seconds(1));
     assert!(!s.is_answered(first));
     s.read(block(0, 0));
@@ -165,6 +171,7 @@ fn a_target_writes_only_once_some_node_knows_that_its_source_has_ended() {
     s.run_for(seconds(1));
     s.nodes().collect::<Vec<_>>().into_iter().for_each(|node| s.keep_in_the_dark(node));
     let first = s.attempt(target, Intent::Write, block(0, 0));
+    begin_to_detach_source(&mut s);
     s.run_for(seconds(1));
     assert_eq!(*s.state_of(s.guest), ConnectionState::Closed);
     assert!(!s.is_answered(first));

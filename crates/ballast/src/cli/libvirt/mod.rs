@@ -98,7 +98,11 @@ impl Domain<'_> {
     }
 
     fn use_of(&self, disk: &Disk) -> Use {
-        Use { volume: disk.export.clone(), uuid: self.uuid.into() }
+        Use {
+            volume: disk.export.clone(),
+            uuid: self.uuid.into(),
+            is_read_only: !disk.is_writable(),
+        }
     }
 
     /// The operator's own attachments are left to the operator.
@@ -146,7 +150,7 @@ impl Domain<'_> {
     fn watch_arrival(&self) -> anyhow::Result<()> {
         let Some(record) = self.arrival().confirm()? else { return Ok(()) };
         for disk in self.disks.iter().filter(|it| it.is_copied() && record.copies_storage()) {
-            let used = Use { volume: disk.volume().into(), uuid: self.uuid.into() };
+            let used = Use { volume: disk.volume().into(), ..self.use_of(disk) };
             used.begin(&disk.directory, DomainStep::Copy)?;
         }
         let Record { path, pid } = record;
@@ -183,6 +187,8 @@ impl Domain<'_> {
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
             Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
         }));
+        // A disk that has been unplugged is no longer in the XML.
+        held.iter().for_each(|(directory, it)| handover::forget(directory, &it.volume));
         let writable = self.bare_disks().filter(|it| it.is_writable());
         let named = BTreeSet::from_iter(writable.map(|it| (&*it.directory, self.use_of(it))));
         let end = |it: &(&Path, Use)| {

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::ops::Range;
 
-use ballast_gateway::{ClientId, Command, Cost, Event, Gateway, Opened, Opener, Ticket};
+use ballast_gateway::{ClientId, Command, Cost, Event, Gateway, Opened, Opener, Parting, Ticket};
 use ballast_map::{Epoch, Time};
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
@@ -329,7 +329,7 @@ impl Lane {
         let may_have_missed = standing.is_in_doubt || is_resumed && !grant.exclusive;
         let is_in_doubt = is_in_doubt || may_have_missed && standing.undoubted_at.is_none();
         if (is_in_doubt || is_resumed) && guest.has_hung_up() {
-            return self.release(now, client, guest.has_left());
+            return self.release(now, client, guest.parting());
         }
         if is_in_doubt {
             guest.handle_arrival(self.route);
@@ -356,23 +356,24 @@ impl Lane {
     }
 
     pub fn close(&mut self, now: Time, client: ClientId) {
-        let has_left = self.seats.get_mut(&client).is_some_and(|seat| seat.guest.has_left());
-        self.part(now, client, has_left);
+        let parting =
+            self.seats.get_mut(&client).map_or(Parting::Lost, |seat| seat.guest.parting());
+        self.part(now, client, parting);
     }
 
     /// A client that has not left is lost, and may come back.
-    pub fn part(&mut self, now: Time, client: ClientId, has_left: bool) {
+    pub fn part(&mut self, now: Time, client: ClientId, parting: Parting) {
         if let Some(seat) = self.seats.get_mut(&client) {
             seat.guest.handle_closing(self.gateway.throttle(now, client));
         }
         if self.forget(client) {
-            self.release(now, client, has_left);
+            self.release(now, client, parting);
         }
     }
 
-    fn release(&mut self, now: Time, client: ClientId, has_left: bool) {
+    fn release(&mut self, now: Time, client: ClientId, parting: Parting) {
         self.stirred = true;
-        if has_left { self.gateway.leave(now, client) } else { self.gateway.close(now, client) }
+        self.gateway.part(now, client, parting);
     }
 
     /// Takes no more requests, and drops `stopped` when every volume is drained and detached.
@@ -605,7 +606,7 @@ impl Lane {
         }
         // The kernel has hung up, and not the client.
         if error.kind() == ErrorKind::TimedOut {
-            return self.part(now, client, false);
+            return self.part(now, client, Parting::Lost);
         }
         self.close(now, client);
     }

@@ -55,10 +55,38 @@ impl History {
 
     fn apply(&mut self, command: Command) {
         self.commands.push(command.clone());
+        let held_back = self.held_back_from(&command);
         self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
         if self.state.has_format_9() {
             self.check();
+            let all = &self.volume().1.attachments.standing;
+            if held_back.iter().any(|it| all.get(it).is_some_and(|it| it.is_owner())) {
+                self.faults
+                    .insert("a target has the volume by no act of its source or an operator");
+            }
         }
+    }
+
+    /// The targets that this command must not free.
+    fn held_back_from(&self, command: &Command) -> Vec<u64> {
+        let Ok((_, volume)) = self.state.catalogue.find(NAME) else { return Vec::new() };
+        volume.attachments.numbers(|it| match command {
+            _ if it.is_owner() => false,
+            _ if it.role == Role::Refused => true,
+            Command::Order(_, Order::Volume { order, .. }, _) => !matches!(
+                order,
+                VolumeOrder::Confirm(_)
+                    | VolumeOrder::Detach(_)
+                    | VolumeOrder::Attach { mode: AttachMode::Force, .. }
+            ),
+            Command::Doors(
+                _,
+                DoorCommand::Domain { step: DomainStep::Depart { .. }, lane, .. },
+            ) => volume.attachments.owner().is_some_and(|owner| owner.gateway != Some(lane.number)),
+            // The leader proposes this once the source has closed the volume.
+            Command::Doors(_, DoorCommand::Write { .. }) => it.is_domain,
+            _ => true,
+        })
     }
 
     fn order(&mut self, order: Order) {
@@ -168,7 +196,7 @@ impl History {
                 self.apply(Command::Doors(id, step));
             }
             20 => self.change(VolumeOrder::ForgetGuests),
-            _ => self.change(VolumeOrder::Confirm(None)),
+            _ => self.change(VolumeOrder::Confirm((draw > 2).then_some(holder))),
         }
         Some(())
     }

@@ -52,6 +52,8 @@ pub enum Step {
         from: VmNumber,
         to: VmNumber,
     },
+    /// Its migration has failed though it runs, so it may never write.
+    Strand(VmNumber),
     /// Nothing may now keep this VM from its volume.
     Entitle(VmNumber),
     /// The deed has come off, and there is nothing to undo if a later step fails.
@@ -65,13 +67,13 @@ pub enum Sign {
     Open,
     /// All its requests are answered.
     Idle,
-    /// The same, and nobody knows it to have been replaced, unless it is a domain.
+    /// The same, and nobody knows it to have been replaced, if it has a bare name and no hook.
     ReadyToLeave,
     Mapped,
     /// One more of its writes has been acknowledged.
     Written,
-    /// As a mirror of this source, it has been refused a write.
-    Stopped(VmNumber),
+    /// As a mirror, it has been refused a write.
+    Stopped,
     Replaced,
 }
 
@@ -226,12 +228,8 @@ impl Vms {
         let to = from.number.exact::<usize>() + 1 + self.dice.below(self.gateways - 1);
         let target_kind =
             if kind == Kind::Bare { self.dice.pick(&[Kind::Token, Kind::Domain]) } else { kind };
-        // Only libvirt can be expected to migrate a VM that is known to have been replaced.
-        if kind != Kind::Domain && self.writers.is_replaced(source) {
-            return None;
-        }
-        // An operator who has started a successor knows that too, though it may have yet to write.
-        if target_kind == Kind::Token && self.entitled.is_some_and(|it| it != source) {
+        // Nothing names a bare VM, so nobody can be expected to migrate one that is known to have been replaced.
+        if kind == Kind::Bare && self.writers.is_replaced(source) {
             return None;
         }
         let (target, mut steps) = self.add(target_kind, gateway((to % self.gateways).exact()));
@@ -256,7 +254,7 @@ impl Vms {
                 steps.extend([
                     Step::Await(source, Sign::Mapped, seconds(3)),
                     Step::Set(target, Activity::Mirroring),
-                    Step::Await(target, Sign::Stopped(source), seconds(6)),
+                    Step::Await(target, Sign::Stopped, seconds(6)),
                     Step::Done(deed),
                 ]);
                 steps.extend(is_entitled.then_some(Step::Entitle(source)));
@@ -272,11 +270,23 @@ impl Vms {
                 steps.extend([
                     Step::CopyMemory { from: source, to: target },
                     Step::Set(target, Activity::Running),
-                    Step::Done(deed),
-                    pause,
                 ]);
+                // `--force` would end a successor, where a confirmation is refused.
+                if (kind, target_kind) == (Kind::Bare, Kind::Token)
+                    && self.entitled.is_some_and(|it| it != source)
+                {
+                    let confirm = self.about(VolumeOrder::Confirm(Some(self.holder(target))));
+                    let end = Step::End(source, DomainStep::Release);
+                    steps.extend([
+                        pause,
+                        end,
+                        Step::Order(confirm, Ends::Nobody),
+                        Step::Done(deed),
+                    ]);
+                    return Some((steps, self.shut_down(target)));
+                }
+                steps.extend([Step::Done(deed), pause]);
                 steps.extend(self.leave_source(source, target));
-                steps.extend(is_entitled.then_some(Step::Entitle(target)));
             }
         }
         Some((steps, give_up))
@@ -285,21 +295,36 @@ impl Vms {
     /// Its QEMU may outlive the migration, and be told by mistake to go on.
     fn leave_source(&mut self, source: VmNumber, target: VmNumber) -> Vec<Step> {
         let (kind, lingers) = (self.all[source].kind, self.dice.chance(0.4));
+        if lingers && self.all[target].kind == Kind::Domain {
+            return self.strand_target(source, target);
+        }
         let depart = DomainStep::Depart { was_attached: kind == Kind::Domain };
         let end = if self.all[target].kind == Kind::Domain { depart } else { DomainStep::Release };
         let mut steps = Vec::from_iter((!lingers).then_some(Step::End(source, end)));
         match (kind, self.all[target].kind) {
             (Kind::Token, _) => steps.extend(self.detach(source)),
             (_, Kind::Token) => steps.push(Step::Attach(target, AttachMode::Force)),
-            // A domain that may have come from one that was replaced waits for its source's end.
-            _ if lingers => steps.push(Step::Await(target, Sign::Written, seconds(8))),
             _ => {}
         }
         if lingers {
             steps.push(Step::Await(source, Sign::Replaced, seconds(8)));
             steps.push(Step::Set(source, Activity::Running));
         }
+        steps.extend((self.entitled == Some(source)).then_some(Step::Entitle(target)));
         steps
+    }
+
+    /// libvirt loses touch with the target after it has let the guest run, and resumes the source too.
+    fn strand_target(&mut self, source: VmNumber, target: VmNumber) -> Vec<Step> {
+        let pause = Step::Pause(self.dice.any_scale(millis(1), seconds(8)));
+        let mut steps =
+            vec![Step::Strand(target), Step::Set(source, Activity::Running), pause.clone()];
+        if self.dice.chance(0.5) {
+            steps.extend([Step::End(source, DomainStep::Release), pause]);
+        } else if self.entitled == Some(source) {
+            steps.push(Step::Entitle(source));
+        }
+        [steps, self.shut_down(target)].concat()
     }
 
     fn shut_down(&self, vm: VmNumber) -> Vec<Step> {

@@ -18,7 +18,7 @@ use ballast_wire::control::{AttachError, DomainStep};
 use ballast_wire::origin::{Origin, Origins};
 
 use self::deeds::{Deed, Ends, Sign, Step, delete};
-use self::steps::{Copying, Progress};
+use self::steps::Progress;
 use self::vm::{Activity, Kind, Vm};
 use super::heal::{PATIENCE, revive};
 use super::mix::some_of;
@@ -58,7 +58,6 @@ pub(super) struct Vms {
     steps: VecDeque<Step>,
     otherwise: Vec<Step>,
     progress: Progress,
-    copying: Copying,
     /// Events that wait for a paused gateway.
     put_off: Vec<(Call, Event)>,
     remedies: Agenda<Remedy>,
@@ -91,7 +90,6 @@ impl Vms {
             steps: VecDeque::new(),
             otherwise: Vec::new(),
             progress: Progress::default(),
-            copying: Copying::default(),
             put_off: Vec::new(),
             remedies: Agenda::default(),
             due: cluster.now(),

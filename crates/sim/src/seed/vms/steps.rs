@@ -1,6 +1,6 @@
 //! Carries out the steps of a deed, one at a time, and tells the checker what each has meant.
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::Time;
 use ballast_monitor::admin::{AttachMode, Error, Key, Order, Reply, Request, VolumeOrder};
 use ballast_wire::control::DomainStep;
 
@@ -24,13 +24,6 @@ struct Given {
     key: Key,
     last_sent: Time,
     ends: Vec<VmNumber>,
-}
-
-/// Changes when a mirror's source loses its connection by any fault but the mirror's.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Copying {
-    breaks: u64,
-    gateway: Option<Incarnation>,
 }
 
 impl Vms {
@@ -72,7 +65,7 @@ impl Vms {
                         self.all[vm].ask_for_map(cluster);
                     }
                 }
-                let outcome = self.look_for(cluster, vm, sign);
+                let outcome = self.look_for(vm, sign);
                 return outcome.or((elapsed >= patience).then_some(false));
             }
             Step::Pause(length) => return (elapsed >= length).then_some(true),
@@ -81,6 +74,7 @@ impl Vms {
                 self.all[to].has_been_served = true;
                 self.entitled = None;
             }
+            Step::Strand(vm) => self.writers.replace(vm, "its migration has failed"),
             Step::Entitle(vm) => self.entitled = Some(vm),
             Step::Done(deed) => {
                 self.otherwise.clear();
@@ -96,11 +90,8 @@ impl Vms {
             vm.cut_off_until = now + vm.start_up;
         }
         vm.activity = activity;
-        match (activity, vm.kind) {
-            (Activity::Mirroring, Kind::Domain) => self.writers.replace(number, "it is a mirror"),
-            // It wins if its source has lost its connection.
-            (Activity::Mirroring, _) => self.entitled = None,
-            _ => {}
+        if activity == Activity::Mirroring {
+            self.writers.replace(number, "it is a mirror");
         }
     }
 
@@ -117,29 +108,20 @@ impl Vms {
         self.entitled.take_if(|it| *it == number);
     }
 
-    fn look_for(&mut self, cluster: &Cluster, number: VmNumber, sign: Sign) -> Option<bool> {
+    fn look_for(&self, number: VmNumber, sign: Sign) -> Option<bool> {
         let (vm, is_replaced) = (&self.all[number], self.writers.is_replaced(number));
         let is_there = match sign {
             Sign::Room => !self.notes.contains_key(&vm.gateway),
             Sign::Open => vm.is_open(),
-            Sign::ReadyToLeave if is_replaced && vm.kind != Kind::Domain => return Some(false),
+            Sign::ReadyToLeave if is_replaced && vm.kind == Kind::Bare => return Some(false),
             Sign::Idle | Sign::ReadyToLeave => vm.is_idle(),
             Sign::Replaced => is_replaced,
-            Sign::Mapped => {
-                self.copying = copying(cluster, vm);
-                vm.link.is_some_and(|it| it.has_mapped)
-            }
+            Sign::Mapped => vm.link.is_some_and(|it| it.has_mapped),
             // QEMU gives up if it cannot open its disk at all.
             Sign::Written if self.entitled != Some(number) && vm.refused > 1 => return Some(false),
             Sign::Written if vm.denied > 0 && vm.written == 0 => return Some(false),
             Sign::Written => vm.written > self.progress.written,
-            Sign::Stopped(source) if vm.written > 0 => {
-                let was_served = self.copying == copying(cluster, &self.all[source])
-                    && self.copying.gateway.is_some();
-                assert!(!was_served, "a mirror wrote while its source ran: VM {number}");
-                return Some(false);
-            }
-            Sign::Stopped(_) => vm.denied > 0,
+            Sign::Stopped => vm.denied > 0,
         };
         is_there.then_some(true)
     }
@@ -202,8 +184,4 @@ impl Vms {
         self.progress.hook = Some((call, None));
         None
     }
-}
-
-fn copying(cluster: &Cluster, source: &Vm) -> Copying {
-    Copying { breaks: source.breaks, gateway: cluster.map().gateways.get(&source.gateway).copied() }
 }

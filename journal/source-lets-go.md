@@ -1,0 +1,30 @@
+# A migration's source lets go, and its target takes nothing
+
+**The problem.** A target's first write used to take the volume, if [a witness or a guess](hand-over.md) called it the guest's. Six losses of data came of that, such as [attach-1](bugs/attach-1-a-failed-migrations-target-took-the-volume.md)
+and [k-3](bugs/k-3-a-copier-beat-an-idle-source.md). The question was wrong: a write can be a guest's while another copy of that guest still runs. Only the source or an operator knows that it does not.
+
+| option | outcome |
+| --- | --- |
+| The target's gateway reports its guest's arrival, and a later write of the source refuses it | Not built. An idle source still loses, and any gateway can make that report ([k-17](bugs/k-17-any-gateway-could-pose-as-a-target.md)). |
+| The witness admits a write only in post-copy | Not built. It is still the target's word. |
+| A witness on the source says when post-copy has begun | Not built. No hook runs on a source, so every domain would need a process for its whole life. It would spare post-copy its wait. |
+| A target takes over from a source whose gateway is silent | Not built. A failed migration and a gateway's restart would then lose data. |
+| Only a detach frees an operator's target | Not built. A closed source has always been promised to be enough. |
+| **The source departs, closes the volume or is detached, or an operator confirms** | Built. The witness and the questions to the source remain, and can only refuse. |
+
+Most of this is the leader declining to propose, so it holds in format 8 too. Candidates, readers, the doubt about replaced VMs and the end of targets at a save need format 9.
+
+## Smaller choices
+
+- **A close is a positive word.** An empty list of holders used to count as consent. Now the lane must have known of the target, and have seen a client that can be the source say goodbye. A local NBD client that is killed has not.
+- **`volume confirm` is refused while another gateway has the volume open.** The command also vouches for images and for suspended attachments, and is given for lists of volumes, so it must not rob a running source.
+- **A domain has one target at a time,** so that a departure can mean only that one. A dead target delays the next migration until its gateway has been silent for five seconds.
+- **A reader is no role.** The plan had a role `Reader`. But a restore recalls every attachment that is no owner as a target, two readers on one gateway would have shared a door, and every test for "has an attachment" would have needed an exception. A separate record has none of those faults.
+- **`--migrating` does not name its source.** An optional flag would have left the default unsafe, and a required one would break every script. The detach that ends a migration names the source already.
+  Our first version doubted only the direct target of a holder that it knew to have been replaced. Seed 62500000202 migrated such a VM a second time, and it inherited the volume. So the doubt now passes on, and a holder that is unknown raises it too.
+- **The refusal of a detach is narrow.** Refusing whenever any write waits would break Cinder, and each script that detaches before it ends the source.
+
+## What is left
+
+Without libvirt, a failed migration and a completed one look alike to the block store. If the target of a failed one is left running, and its source is later shut down or detached, that target can write. It is refused only if the source has written while the target's write waited.
+The same goes for a copier with small writes that still waits at that moment. A new leader knows of a waiting copy only once its gateway has repeated the request, so a detach just after an election is not refused.
