@@ -14,6 +14,18 @@ and [k-3](bugs/k-3-a-copier-beat-an-idle-source.md). The question was wrong: a w
 
 Most of this is the leader declining to propose, so it holds in format 8 too. Candidates, readers, the doubt about replaced VMs and the end of targets at a save need format 9.
 
+## The pause
+
+A guest wrote one block after another during six runs of `virsh migrate --live` on each transport, the last two with `--p2p`. The table has the longest gap between two writes in each, in seconds by the guest's clock.
+That was under libvirt 9.0 with no KVM, on four cores of a machine that was busy with other tests. The new program was a debug build, and the old one a release build.
+
+| | 0.3 | now |
+| --- | --- | --- |
+| NBD | 0.22, 0.23, 0.20, 0.33, 0.19, 0.34 | 0.32, 0.23, 0.22, 0.19, 0.38, 0.25 |
+| vhost-user-blk | 0.19, 0.15, 0.15, 0.16, 0.30, 0.17 | 0.37, 0.38, 0.39, 0.37, 0.23, 0.23 |
+
+Neither a real post-copy migration nor Nova was run.
+
 ## Smaller choices
 
 - **A close is a positive word.** An empty list of holders used to count as consent. Now the lane must have known of the target, and have seen a client that can be the source say goodbye. A local NBD client that is killed has not.

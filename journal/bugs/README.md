@@ -119,6 +119,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-11](attach-11-a-reader-was-a-target.md): of two domains that read one volume, only the first could migrate
 - [attach-17](attach-17-a-dead-target-spoilt-an-image.md): a dead migration target made a later saved image useless
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
+- [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
+- [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death

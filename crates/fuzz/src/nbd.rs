@@ -136,6 +136,6 @@ fn answer(Request { ticket, command }: Request, replies: &mut Replies) {
         }
         Command::BlockStatus => replies.extents(ticket, &[Extent { len: ticket.len, hole: true }]),
         Command::Answer(result) => replies.done(ticket, result),
-        Command::Zero | Command::Fill | Command::Disconnect => {}
+        Command::Zero | Command::Trim | Command::Fill | Command::Disconnect => {}
     }
 }

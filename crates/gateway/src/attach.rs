@@ -18,6 +18,7 @@ use crate::limit::Throttle;
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
 use crate::source::Parting;
+use crate::suspects::Suspicion;
 use crate::volume::{Client, Opening, State, Volume};
 use crate::{Gateway, catalogue, layers};
 
@@ -82,6 +83,7 @@ impl Gateway {
             self.lane.volumes[volume].note_parting(entry, parting);
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.lane.volumes[volume].precedence.remove(client);
+            self.lane.volumes[volume].doors.suspects.remove(&client);
             self.commands.abandon_jobs(client);
             // Those that wait for the limits need not any more.
             self.commands.wake_volume(&mut self.lane, volume);
@@ -139,6 +141,14 @@ impl Gateway {
         let announced = self.lane.volumes.all.iter().find(|(_, it)| it.arrivals.awaits(token));
         if let Some((slot, _)) = announced {
             return self.handle_announced(now, VolumeSlot(slot), token, result);
+        }
+        if let Some(client) = self.wiper_awaiting(token) {
+            self.lane.volumes.due = now;
+            return match result {
+                Ok(_) => self.suspect(client, None),
+                Err(AttachError::NoQuorum) => {}
+                Err(_) => self.suspect(client, Some(Suspicion::Copy)),
+            };
         }
         let is_asked_again = |it: &Volume| it.again.as_ref().is_some_and(|it| it.token == token);
         if let Some((slot, _)) = self.lane.volumes.all.iter().find(|(_, it)| is_asked_again(it)) {
@@ -221,6 +231,7 @@ impl Gateway {
                     self.announce(now, incarnation, slot);
                 }
                 self.attach_again(now, incarnation, slot);
+                self.look_into_suspects(now, incarnation, slot);
                 self.ask_to_write(now, incarnation, slot);
                 self.report_made_way(incarnation, slot);
                 self.ask_monitor(now, incarnation, slot);

@@ -6,7 +6,7 @@
 //!
 //! A write through a door that is not yet open for writing is parked while the monitors are asked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
@@ -16,6 +16,7 @@ use crate::guest::{ClientId, Event};
 use crate::session::ASK_AGAIN;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::source::Source;
+use crate::suspects::Suspicion;
 use crate::volume::{Client, Volume};
 
 /// QEMU's mirror and `qemu-img` begin with requests of at least this size, even through encryption.
@@ -30,6 +31,7 @@ pub struct Doors {
     pub last_write: u64,
     asking: Option<Asking>,
     pub source: Source,
+    pub suspects: BTreeMap<ClientId, Suspicion>,
     /// The serials of the writes whose clients had gone when a door closed.
     pub draining: BTreeSet<u64>,
 }
@@ -55,7 +57,7 @@ struct Asking {
 #[derive(Clone, Copy)]
 pub struct Entry {
     pub door: u64,
-    /// As its door has it.
+    /// As its door has it, unless it is [suspected](crate::suspects).
     pub may_write: bool,
     /// The revision under which it opened the volume, if its door had another client then.
     pub joined_at: Option<u64>,
@@ -123,6 +125,10 @@ impl Gateway {
         let Some(&Client { volume: slot, .. }) = self.lane.volumes.clients.get(&client) else {
             return;
         };
+        if self.lane.volumes[slot].doors.suspects.get(&client) == Some(&Suspicion::AwaitsWitness) {
+            self.suspect(client, (writer == Writer::Mirror).then_some(Suspicion::Copy));
+            self.lane.volumes.due = now;
+        }
         let asking = self.lane.volumes[slot].doors.asking.as_mut();
         if let Some(asking) = asking.filter(|it| it.first.client == client) {
             asking.writer.get_or_insert(writer);
@@ -139,6 +145,8 @@ impl Gateway {
                 self.lane.events.push_back(Event::Dropped { client });
                 continue;
             };
+            let may_write =
+                may_write && !self.lane.volumes[slot].doors.suspects.contains_key(&client);
             self.lane.volumes.clients.entry(client).and_modify(|it| it.entry.may_write = may_write);
         }
         self.note_readers(slot);
@@ -154,7 +162,8 @@ impl Gateway {
     pub(crate) fn ask_to_write(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         for parked in std::mem::take(&mut self.lane.volumes[slot].doors.parked) {
             let volume = &mut self.lane.volumes[slot];
-            let may_go = volume.door(parked.door).is_some_and(|door| door.may_write);
+            let may_go = volume.door(parked.door).is_some_and(|door| door.may_write)
+                && !volume.doors.suspects.contains_key(&parked.client);
             if may_go && volume.doors.draining.is_empty() || self.commands.has_failed(parked.job) {
                 self.commands.enqueue_unless_held(&mut self.lane, parked.job);
             } else {

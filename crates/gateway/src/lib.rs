@@ -39,6 +39,7 @@ mod session;
 mod slot;
 mod source;
 mod stats;
+mod suspects;
 mod tempo;
 mod trail;
 mod view;

@@ -20,6 +20,7 @@ use ballast_wire::control::{Grant, split_token};
 use crate::Gateway;
 use crate::guest::{ClientId, Command, Event};
 use crate::slot::VolumeSlot;
+use crate::suspects::Suspicion;
 
 /// How many ranges are remembered for a volume, at about 40 bytes each. Beyond that they are joined.
 const MAX_RANGES: usize = 4096;
@@ -230,7 +231,9 @@ impl Gateway {
         if volume.precedence.readers.contains(&client) {
             return Some("the volume is attached, or has been while this client had its bare name");
         }
-        self.is_self_copy(client, command).then_some("a migration would copy a volume onto itself")
+        let is_copy = volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
+        (is_copy || self.is_self_copy(client, command))
+            .then_some("a migration would copy a volume onto itself")
     }
 
     /// Whether this command would begin to copy a volume onto itself, through its bare name.
@@ -244,9 +247,11 @@ impl Gateway {
         let volume = &self.lane.volumes[own.volume];
         let is_remote =
             |it| matches!(volume.precedence.ranks.get(it), Some((_, Yields::OnOverlap)));
-        let is_source = |it: &ClientId| clients[it].entry.is_copying_to(client);
+        let is_source = |it: &ClientId| {
+            clients[it].entry.is_copying_to(client)
+                && (is_remote(&client) || volume.presence.are_apart(*it, client))
+        };
         volume.grant().is_some_and(|it| it.exclusive)
-            && is_remote(&client)
             && volume.clients.iter().any(|it| *it < client && is_source(it))
     }
 

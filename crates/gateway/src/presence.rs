@@ -50,6 +50,12 @@ impl Presence {
         })
     }
 
+    /// Whether these two connections are known to be of different processes.
+    pub fn are_apart(&self, one: ClientId, other: ClientId) -> bool {
+        let identity = |client| self.origins.get(&client)?.identity;
+        identity(one).zip(identity(other)).is_some_and(|(one, other)| one != other)
+    }
+
     /// Whether the monitors know that no client is here.
     pub fn is_clear(&self) -> bool {
         self.known.is_empty() && self.under_way.is_none()

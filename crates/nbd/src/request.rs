@@ -71,6 +71,8 @@ pub enum Command {
     Write(Bytes),
     /// Make it read as zeroes, and free its space.
     Zero,
+    /// The same, asked for as a trim.
+    Trim,
     /// Make it read as zeroes, and keep space for it so that a later write cannot fail.
     Fill,
     /// Say which parts of it are holes.
@@ -220,6 +222,7 @@ impl Session {
             (kind::WRITE, _) => Command::Write(input.split_to(header.payload_len()).freeze()),
             (kind::BLOCK_STATUS, _) => Command::BlockStatus,
             _ if header.has(flag::NO_HOLE) => Command::Fill,
+            (kind::TRIM, _) => Command::Trim,
             _ => Command::Zero,
         };
         Ok(Some(Request { ticket: self.ticket(header), command }))

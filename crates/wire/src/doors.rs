@@ -95,6 +95,8 @@ pub enum Writer {
     Unknown,
     /// The same, but it is as large as those with which a copy of the disk begins. Format 9 only.
     Bulk,
+    /// Its door may write, but it begins to zero a shared volume as a copy would. Format 9 only.
+    Wipe,
 }
 
 /// What a lane tells the leader about a volume's doors.

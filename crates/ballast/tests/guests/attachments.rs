@@ -273,6 +273,27 @@ print(source.pread(5, 0).decode())"
     assert_eq!(sh(cluster, &format!("/usr/bin/python3 -c \"{script}\"")).trim(), "EPERM\nnewer");
 }
 
+#[test]
+fn qemu_may_not_begin_by_zeroing_a_volume_that_another_has_open_but_may_trim_it() {
+    for gateway in [0, 1] {
+        let cluster = &start();
+        if gateway == 1 {
+            cluster.run("volume share disk").unwrap();
+        }
+        let uri = cluster.uri(gateway, "disk");
+        let qemu =
+            |orders: &str| sh(cluster, &format!("qemu-io -f raw {orders} {uri} 2>&1 || true"));
+        assert!(!qemu("-c 'write -zu 0 32M'").contains("failed"));
+        let mut source = open(cluster, 0, "disk");
+        assert_eq!(source.write(32 * MIB, b"kept"), 0);
+        let said = qemu("-c 'write -zu 0 32M' -c 'write -zu 32M 32M'");
+        assert_eq!(said.matches("not permitted").count(), 2, "{said}");
+        source.assert_holds(32 * MIB, b"kept");
+        qemu("-c 'discard 0 64M'");
+        source.assert_holds(32 * MIB, &[0; 4]);
+    }
+}
+
 fn nbd_device(cluster: &Cluster, gateway: usize, export: &str) -> String {
     let uri = cluster.uri(gateway, export);
     format!("-drive if=none,id=disk,format=raw,file={uri} -device virtio-blk-pci,drive=disk")

@@ -136,6 +136,8 @@ fn a_migration_copies_no_shared_volume_and_moves_a_domain_whose_disk_is_marked_s
 
     let disk = &disk.replace("</disk>", "<shareable/></disk>");
     here.boot(&cluster, disk).run(WRITE_PASSES);
+    let named = "--copy-storage-all --migrate-disks vda";
+    refused(&mut here.migrate_with(&cluster, &there, disk, named), "migration of disk vda failed");
     output_of(&mut here.migrate_with(&cluster, &there, disk, "--copy-storage-all")).unwrap();
     there.console().run(AWAIT_PASSES);
 }

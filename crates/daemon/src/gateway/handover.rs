@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use ballast_wire::control::Writer;
+use ballast_wire::control::{Writer, split_token, with_token};
 
 use super::notes;
 
 const ARRIVED: &str = "arrived";
+const OPENING: &str = ".opening";
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// How far a domain has come on its target.
@@ -33,6 +34,27 @@ pub enum Stage {
 
 fn note(directory: &Path, volume: &str) -> PathBuf {
     directory.join(format!("{volume}.arrival"))
+}
+
+/// Tells the gateway that whoever opens the volume from now on may be this arriving domain. That matters
+/// for a shared volume, whose target has no door of its own.
+pub fn begin_opening(directory: &Path, volume: &str, uuid: &str) -> io::Result<()> {
+    notes::write(&directory.join(own_name(volume, uuid) + OPENING), "yes")
+}
+
+/// The domain has opened the volume, or never will.
+pub fn end_opening(directory: &Path, volume: &str, uuid: &str) {
+    _ = fs::remove_file(directory.join(own_name(volume, uuid) + OPENING));
+}
+
+/// Stands for the volume's name where a witness speaks only for the connection of one domain.
+pub fn own_name(volume: &str, uuid: &str) -> String {
+    with_token(volume, uuid.replace('/', ""))
+}
+
+/// That name of each domain that may be opening the volume now.
+pub(super) fn openers(directory: &Path, volume: &str) -> Vec<String> {
+    notes::list(directory, OPENING).into_iter().filter(|it| split_token(it).0 == volume).collect()
 }
 
 /// Makes a witness's socket, for the gateway that serves `directory`.

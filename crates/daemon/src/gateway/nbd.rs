@@ -120,10 +120,17 @@ impl Connection {
 
     fn start(&mut self, intake: &mut Intake, Request { ticket, command }: Request, cost: usize) {
         let Ticket { offset, len, .. } = ticket;
+        // QEMU always asks for block status as it connects, and a copier with several connections does not.
+        if offset == 0
+            && matches!(command, nbd::Command::Zero | nbd::Command::Fill)
+            && self.session.wants_allocation()
+        {
+            intake.gateway.note_wipe(intake.now, intake.client, len.into());
+        }
         let command = match command {
             nbd::Command::Read => Command::Read { offset, len },
             nbd::Command::Write(data) => Command::Write { offset, data },
-            nbd::Command::Zero => Command::Zero { offset, len: len.into() },
+            nbd::Command::Zero | nbd::Command::Trim => Command::Zero { offset, len: len.into() },
             nbd::Command::Fill => Command::Fill { offset, len: len.into() },
             nbd::Command::BlockStatus if !self.session.wants_allocation() => {
                 return self.session.answer_changes(&mut self.replies, ticket);

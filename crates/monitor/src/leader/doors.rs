@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
-use ballast_wire::control::{AttachError, DomainStep, DoorRequest, Grant, Listing, ToGateway};
+use ballast_wire::control::{
+    AttachError, DomainStep, DoorRequest, Grant, Listing, ToGateway, Writer,
+};
 
 use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
 use super::handover::{SourceAnswer, Write};
@@ -173,6 +175,17 @@ impl Turn<'_, '_> {
         let volume = held.ok_or(AttachError::Unknown)?;
         let grant = state.grant(lane, life, id, volume);
         if grant.doors.iter().find(|it| it.id == door).ok_or(AttachError::Ended)?.may_write {
+            let other = state.users_of(volume).find(|it| it.number != lane.number);
+            if let Some(other) =
+                other.filter(|_| write.writer == Writer::Wipe && volume.is_shared())
+            {
+                let refusal = AttachError::InUse(state.name_of(Peer::Gateway(other)));
+                return if self.world.now - write.since < CLOSING {
+                    Ok(None)
+                } else {
+                    Err(refusal)
+                };
+            }
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }

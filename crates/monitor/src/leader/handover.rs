@@ -25,7 +25,7 @@ type Life = (GatewayId, Incarnation);
 pub struct Write {
     pub token: u64,
     pub since: Time,
-    writer: Writer,
+    pub writer: Writer,
     /// When the lane last said that it waits.
     heard: Time,
     only_zeroes: bool,

@@ -132,6 +132,8 @@ impl Domain<'_> {
             exports::await_start(&disk.directory);
             if disk.transport == Transport::Vhost {
                 exports::order(&disk.directory, &Order::Add(disk.export.clone()))?;
+            } else if step == DomainStep::Arrive && disk.is_writable() {
+                handover::begin_opening(&disk.directory, disk.volume(), self.uuid)?;
             }
         }
         if let DomainStep::Restore { written_ms: Some(written_ms) } = step {
@@ -148,16 +150,24 @@ impl Domain<'_> {
 
     /// QEMU runs by now, and a migration's source has yet to send it anything.
     fn watch_arrival(&self) -> anyhow::Result<()> {
+        self.disks
+            .iter()
+            .for_each(|it| handover::end_opening(&it.directory, it.volume(), self.uuid));
         let Some(record) = self.arrival().confirm()? else { return Ok(()) };
-        for disk in self.disks.iter().filter(|it| it.is_copied() && record.copies_storage()) {
+        let copies_storage = record.copies_storage();
+        for disk in self.disks.iter().filter(|it| it.is_copied() && copies_storage) {
             let used = Use { volume: disk.volume().into(), ..self.use_of(disk) };
             used.begin(&disk.directory, DomainStep::Copy)?;
         }
         let Record { path, pid } = record;
         // The gateway is another user. The directory decides who may connect.
         rustix::process::umask(Mode::empty());
-        for disk in self.disks.iter().filter(|it| it.transport == Transport::Nbd) {
-            let listener = handover::listen(&disk.directory, disk.volume())?;
+        let on_nbd = self.disks.iter().filter(|it| it.transport == Transport::Nbd);
+        let may_be_named =
+            on_nbd.clone().filter(|it| copies_storage && it.is_writable() && !it.is_copied());
+        let own = may_be_named.map(|it| (it, handover::own_name(it.volume(), self.uuid)));
+        for (disk, name) in on_nbd.map(|it| (it, it.volume().to_owned())).chain(own) {
+            let listener = handover::listen(&disk.directory, &name)?;
             let mut witness = Command::new("/proc/self/exe");
             witness.arg0("ballast").args(["vhost", "witness"]).arg(&path).arg(&pid);
             // libvirt reads until the hook's output is closed.
@@ -175,7 +185,11 @@ impl Domain<'_> {
 
     fn release(&self) -> anyhow::Result<()> {
         self.arrival().forget();
-        self.disks.iter().for_each(|disk| handover::forget(&disk.directory, disk.volume()));
+        for disk in self.disks {
+            handover::end_opening(&disk.directory, disk.volume(), self.uuid);
+            handover::forget(&disk.directory, disk.volume());
+            handover::forget(&disk.directory, &handover::own_name(disk.volume(), self.uuid));
+        }
         let note = self.note("stopped");
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());

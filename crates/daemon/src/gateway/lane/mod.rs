@@ -50,6 +50,8 @@ struct Reservation {
 }
 
 struct Seat {
+    /// The witnesses of the arriving domains of which it may be one.
+    openers: Vec<String>,
     guest: Box<dyn Guest>,
     volume: String,
     standing: Standing,
@@ -339,6 +341,7 @@ impl Lane {
         let holding = self.accounts.join(split_token(&volume).0, client);
         self.gateway.rank(client, &volume, guest.yields(), standing.rank);
         let seat = Seat {
+            openers: self.find_openers(client, &volume),
             guest,
             volume,
             standing,

@@ -85,9 +85,18 @@ impl Lane {
     }
 
     fn save(&mut self, client: ClientId) -> Option<Kept> {
-        // The next program counts its memory again, and gives it a turn.
-        let Seat { guest, volume, standing, holding: _, was_refused: _, pulled: _, dirty: _ } =
-            self.seats.get_mut(&client)?;
+        // The next program counts its memory again, and gives it a turn. It suspects nobody who has
+        // opened already, so a copy passes if the reload falls just between its opening and its first write.
+        let Seat {
+            guest,
+            volume,
+            standing,
+            holding: _,
+            was_refused: _,
+            pulled: _,
+            dirty: _,
+            openers: _,
+        } = self.seats.get_mut(&client)?;
         if !guest.is_drained() {
             tracing::warn!(volume, "a guest still has requests in flight, and must reconnect");
             return None;

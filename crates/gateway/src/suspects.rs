@@ -1,0 +1,124 @@
+//! Connections that may be the far end of a copy of a volume onto itself, through a door that may write.
+//!
+//! Both ends of a migration can write a shared volume, or one gateway's bare name. A connection is
+//! suspected if libvirt's hook has announced it as a target, or if it begins as QEMU's mirror does, by
+//! zeroing the disk. Its writes wait until that is settled, and a copy's are refused for good.
+
+use ballast_map::{Format, Incarnation, Time};
+use ballast_wire::control::{DoorRequest, FromGateway, Writer};
+
+use crate::Gateway;
+use crate::guest::{ClientId, Event};
+use crate::session::ASK_AGAIN;
+use crate::slot::VolumeSlot;
+use crate::volume::Client;
+
+/// The least that a mirror zeroes with one request.
+const WIPE: u64 = 32 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Suspicion {
+    /// It is a migrating domain's, and has yet to write.
+    Arriving,
+    /// The transport has been asked whether that domain's guest has come.
+    AwaitsWitness,
+    /// It would zero a shared volume, and the monitors are asked whether another gateway has that open.
+    Wiping {
+        token: u64,
+        due: Time,
+    },
+    Copy,
+}
+
+impl Gateway {
+    /// This client has opened its volume as a domain arrives. Its first write leads to [`Event::TakingOver`].
+    pub fn note_arriving(&mut self, client: ClientId) {
+        self.suspect(client, Some(Suspicion::Arriving));
+    }
+
+    /// This client may be QEMU, and is about to write zeroes to the first `len` bytes of its volume.
+    pub fn note_wipe(&mut self, now: Time, client: ClientId, len: u64) {
+        let (Some(door), Some(grant)) = (self.door_of(client), self.grant_of(client)) else {
+            return;
+        };
+        let clients = &self.lane.volumes.clients;
+        let Client { volume, entry, .. } = clients[&client];
+        let volume = &self.lane.volumes[volume];
+        if door.is_target
+            || entry.has_written
+            || len < WIPE.min(grant.size)
+            || volume.doors.suspects.contains_key(&client)
+        {
+            return;
+        }
+        let is_source = |it: &ClientId| *it < client && clients[it].entry.door == door.id;
+        if door.token.is_none() && volume.clients.iter().any(is_source) {
+            self.suspect(client, Some(Suspicion::Copy));
+        } else if !grant.exclusive
+            && !volume.layers.is_read_only()
+            && self.lane.feed.map().settings.format >= Format::NINE
+        {
+            let token = self.lane.next_number();
+            self.suspect(client, Some(Suspicion::Wiping { token, due: now }));
+        }
+    }
+
+    pub(crate) fn look_into_suspects(
+        &mut self,
+        now: Time,
+        incarnation: Incarnation,
+        slot: VolumeSlot,
+    ) {
+        for (client, suspicion) in self.lane.volumes[slot].doors.suspects.clone() {
+            let is_waiting =
+                self.lane.volumes[slot].doors.parked.iter().any(|it| it.client == client);
+            let door = self.door_of(client).filter(|door| door.may_write && is_waiting);
+            let Some((door, grant)) = door.zip(self.grant_of(client)) else { continue };
+            let (door, volume) = (door.id, grant.volume);
+            match suspicion {
+                Suspicion::Arriving => {
+                    self.suspect(client, Some(Suspicion::AwaitsWitness));
+                    self.lane.events.push_back(Event::TakingOver { client });
+                }
+                Suspicion::Wiping { token, due } if now >= due => {
+                    self.suspect(client, Some(Suspicion::Wiping { token, due: now + ASK_AGAIN }));
+                    let (writer, marks) = (Writer::Wipe, Vec::new());
+                    let request = DoorRequest::Write {
+                        token,
+                        volume,
+                        door,
+                        writer,
+                        only_zeroes: true,
+                        marks,
+                    };
+                    self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The client about which the monitors have been asked with this token.
+    pub(crate) fn wiper_awaiting(&self, asked: u64) -> Option<ClientId> {
+        let mut all = self.lane.volumes.all.iter().flat_map(|(_, it)| &it.doors.suspects);
+        let found =
+            all.find(|(_, it)| matches!(it, Suspicion::Wiping { token, .. } if *token == asked));
+        found.map(|(client, _)| *client)
+    }
+
+    /// With no suspicion, it clears the client.
+    pub(crate) fn suspect(&mut self, client: ClientId, suspicion: Option<Suspicion>) {
+        let is_open = self.door_of(client).is_some_and(|door| door.may_write);
+        let Some(own) = self.lane.volumes.clients.get_mut(&client) else { return };
+        own.entry.may_write = is_open && suspicion.is_none();
+        let doors = &mut self.lane.volumes.all[own.volume.0].doors;
+        match suspicion {
+            Some(suspicion) => doors.suspects.insert(client, suspicion),
+            None => doors.suspects.remove(&client),
+        };
+        if suspicion == Some(Suspicion::Copy) {
+            let parked = doors.parked.iter().filter(|it| it.client == client);
+            parked.for_each(|it| self.commands.deny(it.job));
+        }
+    }
+}
