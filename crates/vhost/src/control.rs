@@ -161,6 +161,13 @@ impl Device {
         self.answer(message).map(|()| true)
     }
 
+    /// Answers a message that has been read and put off, since a saved device has no record of it.
+    pub(crate) fn answer_what_is_due(&mut self) -> Result<(), ControlError> {
+        while self.memory.report_more() {}
+        self.finish_stopping()?;
+        self.postponed.take().map_or(Ok(()), |message| self.answer(message))
+    }
+
     /// For a device that takes no request, and so never has to drain.
     pub(crate) fn answer_at_once(&mut self, message: Message) -> Result<(), ControlError> {
         self.answer(message)?;

@@ -39,6 +39,7 @@ impl Device {
     /// Fails unless every request has been answered, and the front end is not in the middle of a
     /// message. The device must not be used afterwards.
     pub fn save(&mut self) -> io::Result<Vec<Step>> {
+        self.answer_what_is_due().map_err(io::Error::other)?;
         if !self.is_drained() || self.stopping.is_some() || !self.inbox.is_empty() {
             return Err(io::Error::other("the device is in the middle of something"));
         }

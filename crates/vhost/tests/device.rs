@@ -234,3 +234,15 @@ fn a_disk_that_is_plugged_in_again_on_its_old_socket_is_served() {
     offer(&guest, 0, request::READ, 2);
     assert_eq!(take(&mut device).1, Command::Read { offset: 1024, len: 512 });
 }
+
+#[test]
+fn a_front_end_that_waits_for_the_size_is_told_before_its_device_is_saved() {
+    let (mut socket, theirs) = UnixStream::pair().unwrap();
+    let mut device = Device::unopened(theirs.into(), "disk".into(), ballast_vhost::Slots::Offered);
+    tell(&socket, message::GET_CONFIG, &[0, 8, 0, 0, 0].map(u32::to_ne_bytes).concat(), None);
+    while device.handle_message().unwrap() {}
+    device.resize(1 << 30);
+    device.save().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    std::io::Read::read_exact(&mut socket, &mut [0; 32]).unwrap();
+}

@@ -231,7 +231,7 @@ impl Guest for Connection {
     }
 
     fn is_drained(&self) -> bool {
-        self.device.is_drained()
+        self.device.is_drained() && self.succession != Succession::Begun
     }
 
     fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
