@@ -28,7 +28,7 @@ A lane that has saved parks its thread. When it ended instead, it dropped the qu
 
 Handing over a handshake would mean saving TLS and every step of three protocols, so the reload waits for it. One wait with the gate shut would let an idle connection keep every VM from starting for its whole length.
 So the long wait is made with the gate open, and covers only those that were there at the signal. The wait with the gate shut is at most a second.
-A client that comes during the trial and then needs over a second to open its volume is still disconnected.
+If an NBD client or an order needs longer, the gate opens and the reload tries again. Only its eighth attempt goes ahead regardless.
 
 ## Size
 

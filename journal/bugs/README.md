@@ -313,6 +313,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [path-1](path-1-block-status-of-a-clone-flooded-the-nodes.md): block status of a clone with scattered writes flooded the nodes
 - [leads-20](leads-20-a-limit-froze-a-pausing-qemu.md): pausing a limited vhost guest froze its QEMU
 - [reload-1](reload-1-a-starting-vm-was-never-told-its-size.md): a vhost guest that started during a reload hung for ever
+- [tools1-4](tools1-4-a-resized-volume-opened-at-its-old-size.md): a client that connected after a resize got the old size
+- [snaps-2](snaps-2-deleting-clones-stopped-the-monitors.md): deleting clones of a much-cloned volume stopped the monitors
+- [mons-6](mons-6-usage-questions-shut-out-other-commands.md): abandoned `volume usage` questions shut out other commands
+- [disks-2](disks-2-a-full-file-system-ended-the-monitors.md): a full file system ended the monitors, so no volume could be deleted
+- [leads-19](leads-19-an-import-could-not-be-undone.md): after 4,095 rollbacks, an import that was cut short could not be undone
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again

@@ -3,7 +3,7 @@
 //! A layer is numbered above every layer that lies beneath it. So a set of numbers says all that a
 //! node needs to know: each block comes from the highest layer of the set that has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -119,10 +119,24 @@ impl ReclaimPlan {
     pub fn new(last: u32, views: &[&LayerSet]) -> Self {
         let all = LayerSet::up_to(last);
         let mut classes = BTreeMap::<_, LayerSet>::new();
+        // Monitors do this as they apply a deletion, and a volume may have a view for each of its
+        // clones. So the readers are followed in one sweep, from where each begins and ceases to read.
+        let mut borders = Vec::new();
+        for (reader, view) in views.iter().enumerate() {
+            borders.extend(
+                view.0.iter().flat_map(|&(first, last)| [(first, reader), (last + 1, reader)]),
+            );
+        }
+        borders.sort_unstable();
+        let (mut borders, mut readers) = (borders.into_iter().peekable(), BTreeSet::new());
         for (first, last) in LayerSet::pieces(views.iter().copied().chain([&all])) {
+            while let Some((_, reader)) = borders.next_if(|(layer, _)| *layer <= first) {
+                if !readers.remove(&reader) {
+                    readers.insert(reader);
+                }
+            }
             // In a tree, two sets of readers that share one are nested: one and a count name a set.
-            let mut readers = views.iter().enumerate().filter(|(_, view)| view.contains(first));
-            let class = readers.next().map(|(reader, _)| (reader, readers.count()));
+            let class = readers.first().map(|reader| (*reader, readers.len()));
             classes.entry(class).or_default().extend(first, last);
         }
         let dead = classes.remove(&None).unwrap_or_default();
@@ -144,6 +158,42 @@ mod tests {
         assert_eq!(one.differing(&other), set(&[(2, 3), (5, 6)]));
         assert_eq!(other.without(&one), set(&[(5, 6)]));
         assert!(other.contains(5) && !other.contains(4) && !other.contains(7));
+    }
+
+    /// A plan is part of the monitors' state, so it must be release 0.3's, down to the order of its runs.
+    #[test]
+    fn the_sweep_gives_the_plan_that_counting_each_layers_readers_does() {
+        for seed in 0..2000 {
+            let dice =
+                |step: u32| usize::try_from(crate::mix(seed << 8 | u64::from(step)) >> 40).unwrap();
+            let mut tree = vec![LayerSet::up_to(0)];
+            for layer in 1..30 {
+                let mut view = tree[tree.len() - 1 - dice(layer) % tree.len().min(4)].clone();
+                view.extend(layer, layer);
+                tree.push(view);
+            }
+            let views = Vec::from_iter(
+                (100..100 + seed % 9).map(|it| &tree[dice(it.try_into().unwrap()) % 30]),
+            );
+            let mut classes = BTreeMap::<_, LayerSet>::new();
+            for layer in 0..30 {
+                let mut readers = (0..views.len()).filter(|it| views[*it].contains(layer));
+                let class = readers.next().map(|first| (first, readers.count()));
+                classes.entry(class).or_default().extend(layer, layer);
+            }
+            let dead = classes.remove(&None).unwrap_or_default();
+            let runs = classes.into_values().filter(|run| run.bottom() < run.top()).collect();
+            assert_eq!(ReclaimPlan::new(29, &views), ReclaimPlan { dead, runs });
+        }
+    }
+
+    /// Counting would take 90 billion steps.
+    #[test]
+    fn a_plan_for_very_many_views_is_made_at_once() {
+        let views = Vec::from_iter((0..300_000).map(|it| LayerSet::up_to(2 * it + 1)));
+        let began = std::time::Instant::now();
+        assert_eq!(ReclaimPlan::new(599_999, &Vec::from_iter(&views)).runs.len(), views.len());
+        assert!(began.elapsed().as_secs() < 20);
     }
 
     #[test]

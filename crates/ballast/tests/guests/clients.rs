@@ -193,3 +193,14 @@ fn qemu_reconnects_to_a_gateway_that_was_killed_and_goes_on() {
     fs::write(cluster.scratch("enough"), "").unwrap();
     assert!(client.wait().unwrap().success() && !printed().contains("failed"), "{}", printed());
 }
+
+#[test]
+fn a_client_that_connects_after_a_resize_has_returned_gets_the_new_size() {
+    let cluster = crate::start();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let _holder = crate::raw::Raw::open(&uri).unwrap();
+    for size in 2..40 {
+        cluster.run(&format!("volume resize disk --size {size}M")).unwrap();
+        assert_eq!(crate::raw::Raw::open(&uri).unwrap().write(size * MIB - 4, b"last"), 0);
+    }
+}

@@ -36,7 +36,6 @@ mod raw;
 mod reconnect;
 mod reload;
 mod reload_phases;
-mod reload_storm;
 mod restart;
 mod rings;
 mod serials;

@@ -146,3 +146,19 @@ fn every_node_hands_over_in_a_rolling_restart() {
         assert!(cluster.log(&name).contains("relieved=true"), "{}", cluster.log(&name));
     }
 }
+
+#[test]
+fn questions_that_wait_for_stalled_groups_are_all_answered_and_keep_no_order_out() {
+    let cluster =
+        ballast_verify::cluster::Options { nodes: 3, ..crate::options() }.start().unwrap();
+    cluster.create_volume("vm", crate::MIB).unwrap();
+    cluster.wait_healthy(crate::LIMIT).unwrap();
+    cluster.strike(&cluster.names("node")).unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..64 {
+            scope
+                .spawn(|| refused(&mut cluster.command("volume usage vm"), "see `ballast status`"));
+        }
+        cluster.create_volume("other", crate::MIB).unwrap();
+    });
+}

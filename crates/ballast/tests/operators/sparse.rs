@@ -86,3 +86,29 @@ fn deleting_a_volume_frees_the_file_system_that_sparse_disks_have_filled() {
 fn so_does_deleting_it_while_the_nodes_are_down() {
     deleting_makes_room(true);
 }
+
+#[test]
+fn a_monitor_whose_file_system_is_full_goes_on_taking_orders() {
+    if !has_namespaces() {
+        return crate::needs::skip("it needs namespaces");
+    }
+    let cluster = Options { nodes: 3, monitors: 1, ..options() }.start().unwrap();
+    let (pool, path) =
+        (Pool::new(&cluster.scratch("pool")), crate::config_of(&cluster, "monitor-0"));
+    cluster.terminate("monitor-0").unwrap();
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let (old, new) =
+        (path.with_file_name(config["state"].as_str().unwrap()), pool.path.join("state"));
+    sh(&cluster, &format!("cp -r --sparse=always {old:?} {new:?}"));
+    config["state"] = new.to_str().unwrap().into();
+    fs::write(&path, config.to_string()).unwrap();
+    cluster.restart("monitor-0").unwrap();
+    eventually("the monitor", || cluster.create_volume("doomed", MIB).ok());
+    for round in 0..20 {
+        sh(&cluster, &format!("! cat /dev/zero >>{:?}", pool.path.join("filler")));
+        let names =
+            Vec::from_iter((0..100).map(|it| format!("a-volume-with-a-long-name-{round}-{it}")));
+        cluster.run(&format!("volume create {} --size 1M", names.join(" "))).unwrap();
+    }
+    cluster.run("volume delete doomed --yes").unwrap();
+}

@@ -47,27 +47,26 @@ impl Gate {
         Pass(self.passes.clone(), key)
     }
 
-    /// Waits for those that have been accepted so far, but for no longer than `limit`.
-    pub async fn await_admissions(&self, limit: Duration) {
+    /// Waits for those that have been accepted so far, but for no longer than `limit`. Says whether
+    /// each is in, or has had its time.
+    pub async fn await_admissions(&self, limit: Duration) -> bool {
         let (began, mut passes) = (Instant::now(), self.passes.subscribe());
         let deadline = |all: &Slab<(Instant, Duration)>| {
             let earlier = all.iter().filter(|(_, (accepted, _))| *accepted <= began);
-            earlier.map(|(_, &(accepted, patience))| (accepted + patience).min(began + limit)).max()
+            earlier.map(|(_, &(accepted, patience))| accepted + patience).max()
         };
         loop {
-            let Some(deadline) = deadline(&passes.borrow_and_update()) else { return };
-            if timeout_at(deadline, passes.changed()).await.is_err() {
-                return;
+            let Some(deadline) = deadline(&passes.borrow_and_update()) else { return true };
+            if timeout_at(deadline.min(began + limit), passes.changed()).await.is_err() {
+                return deadline <= began + limit;
             }
         }
     }
 
-    /// Accepts no more, and waits for the last few.
-    pub async fn shut(&self) -> Shut {
+    /// Accepts no more.
+    pub fn shut(&self) -> Shut {
         self.is_shut.send_replace(true);
-        let shut = Shut(self.is_shut.clone());
-        self.await_admissions(SHORT).await;
-        shut
+        Shut(self.is_shut.clone())
     }
 }
 

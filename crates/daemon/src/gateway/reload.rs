@@ -173,16 +173,20 @@ impl Invocation {
 
     /// Succeeds with every guest paused and answered, unless that has failed too often.
     async fn prepare(&self, lanes: &Lanes) -> anyhow::Result<Prepared> {
-        lanes.gate.await_admissions(gate::LONG).await;
         let mut limits = PAUSES_MS.map(Duration::from_millis).into_iter().peekable();
         loop {
+            lanes.gate.await_admissions(gate::LONG).await;
             // The files may have changed since the last attempt.
             let checked = self.check(lanes).await?;
             let (_, _, monitors) = newest_map(lanes).await;
-            let shut = lanes.gate.shut().await;
+            let limit = limits.next().expect("the last attempt goes ahead");
+            let shut = lanes.gate.shut();
+            if !lanes.gate.await_admissions(gate::SHORT).await && limits.peek().is_some() {
+                tracing::info!("a client is slow to come in, so the reload is put off");
+                continue;
+            }
             let listeners = listening_sockets()?;
             check_descriptors(lanes).await?;
-            let limit = limits.next().expect("the last attempt goes ahead");
             if timeout(limit, pause(lanes)).await.is_ok() || limits.peek().is_none() {
                 return Ok(Prepared { listeners, checked, monitors, _shut: shut });
             }

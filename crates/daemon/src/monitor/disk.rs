@@ -13,6 +13,8 @@ use bytes::Bytes;
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
 
+use super::spare_room::WithSpareRoom;
+
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const PROMISES: &str = "promises";
@@ -30,8 +32,11 @@ impl StateFile {
     pub fn open(dir: &Path) -> Result<(Self, Stored), redb::Error> {
         fs::create_dir_all(dir)?;
         // It holds the cluster's secrets.
-        fs::File::options().append(true).create(true).mode(0o600).open(path_in(dir))?;
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path_in(dir))?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let backend = WithSpareRoom::new(options.open(path_in(dir))?, dir)?;
+        let database =
+            Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?;
         fs::File::open(dir)?.sync_all()?;
         let stored = Self::read(&database)?;
         Ok((Self(database), stored))

@@ -3,6 +3,7 @@
 mod credential;
 mod disk;
 mod founded;
+mod spare_room;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;

@@ -46,6 +46,12 @@ struct UnderWay {
     due: Time,
 }
 
+pub fn too_many() -> Error {
+    let why =
+        "too many questions are waiting for nodes or gateways; see `ballast status`, and ask again";
+    Error::Refused(why.into())
+}
+
 impl Censuses {
     pub fn new(term: u64) -> Self {
         Self { last_token: term << 40, under_way: BTreeMap::new(), for_gateways: BTreeMap::new() }
@@ -91,6 +97,20 @@ impl Censuses {
             };
             world.tell_gateway(gateway, ToGateway::Diffed { token, result });
         }
+    }
+
+    /// As [`Censuses::pursue`], for a query that came at `since`. One that gets no turn soon is refused,
+    /// since its asker would have given up before the answer.
+    pub fn answer_operator(
+        &mut self,
+        world: &World,
+        key: Key,
+        query: &Query,
+        since: Time,
+    ) -> Option<Result<Reply, Error>> {
+        let answer = self.pursue(world, key, query).transpose();
+        let is_overdue = world.now - since >= PATIENCE / 2 && !self.under_way.contains_key(&key);
+        answer.or_else(|| is_overdue.then(|| Err(too_many())))
     }
 
     /// Nothing until every group has answered. The names are looked up anew each time, so an answer

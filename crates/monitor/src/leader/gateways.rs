@@ -526,6 +526,17 @@ impl Gateways {
         self.to_ask.extend(obstacles.iter().map(|&(volume, life)| (life, volume)));
     }
 
+    /// Whether a gateway that is up could still give a new client the volume as it was before a change.
+    /// One whose older requests are stalled has the change long before it says so, so this lasts only
+    /// for a lease from when the change was asked for.
+    pub fn awaits_heeding(&self, world: &World, id: VolumeId, since: Time) -> bool {
+        let Some(volume) = world.state.catalogue.get(id) else { return false };
+        let is_behind = |(lane, holder): (GatewayId, Holder)| {
+            holder.heeded < volume.revision && self.is_up(world.now, (lane, holder.incarnation))
+        };
+        world.now - since < LEASE && world.state.live_holders(volume).any(is_behind)
+    }
+
     pub fn volume_changed(&mut self, volume: VolumeId) {
         self.changed.iter_mut().for_each(|changed| changed.add(volume));
         self.last_reminder = Time(0);

@@ -50,6 +50,16 @@ impl Operator {
                 AdminMessage::Answer(key, Err(Error::key_reused()))
             };
             world.admin_messages.push((from, reply));
+        } else if self.waiting.len() >= MAX_WAITING / 2
+            && matches!(
+                request,
+                Request::Query(Query::Diff { .. } | Query::Usage { .. } | Query::Latency { .. })
+            )
+        {
+            // These wait for nodes or gateways, and must leave room for orders and `status`.
+            world
+                .admin_messages
+                .push((from, AdminMessage::Answer(key, Err(super::census::too_many()))));
         } else if self.waiting.len() < MAX_WAITING {
             let since = self.first_arrival(key).unwrap_or(world.now);
             self.waiting.insert((key, from), (since, request, giver));
@@ -85,7 +95,7 @@ impl Leader {
                     leader.gather_latencies(world, key, volume)
                 }
                 Request::Query(query @ (Query::Diff { .. } | Query::Usage { .. })) => {
-                    leader.censuses.pursue(world, key, query).transpose()
+                    leader.censuses.answer_operator(world, key, query, since)
                 }
                 Request::Query(query) => leader.answer(world, key, query),
                 Request::Order(order) | Request::OrderBy(_, order) => {
@@ -226,6 +236,12 @@ impl Leader {
             {
                 return is_overdue.then_some(Err(delay));
             }
+            if let (Some(id), Order::Volume { order: VolumeOrder::Resize(_), .. }, Ok(_)) =
+                (volume, order, &*answer)
+                && self.gateways.awaits_heeding(world, id, since)
+            {
+                return None;
+            }
             if answer.is_ok()
                 && needs_receipt(order)
                 && let Some(waited) = self.await_receipt(world, key)
@@ -291,6 +307,9 @@ impl Leader {
             Order::Volume { name, order: VolumeOrder::Detach(Some(holder)) } => {
                 self.check_detach(world, name, holder)
             }
+            Order::Import {
+                volume, step: crate::admin::ImportStep::Begin { base, .. }, ..
+            } => world.state.check_import_can_be_undone(volume, *base),
             Order::RevokeHolder { name } => check_revocation(world, name),
             Order::Revoke { serial } => world
                 .state

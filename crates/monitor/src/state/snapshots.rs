@@ -35,6 +35,18 @@ impl State {
         Ok((owner, id, &self.forest.trees[&owner].snapshots[&id]))
     }
 
+    /// Fails if an import that builds on the snapshot `base` could not be undone by rolling back to it.
+    pub fn check_import_can_be_undone(&self, volume: &str, base: u64) -> Result<(), Error> {
+        let mut snapshots = self.snapshots_of(self.catalogue.find(volume)?.0);
+        if snapshots.any(|(id, _, it)| id.0 == base && it.layers.ranges().len() >= MAX_RANGES) {
+            return Err(Error::Refused(format!(
+                "an import into {volume} could not be undone, since it has been rolled back too \
+                 often; clone the snapshot, flatten the clone, and import into that"
+            )));
+        }
+        Ok(())
+    }
+
     /// Whether `order` cannot be judged yet: the volume's last snapshot is still being taken, or
     /// some node might still serve a holder that has ended.
     pub fn must_wait(&self, order: &Order) -> bool {

@@ -93,3 +93,23 @@ fn a_wall_clock_that_leaps_a_year_and_comes_back_shuts_no_order_out_and_repeats_
         assert!(matches!(quorum.answer(key), Some(Ok(_))));
     }
 }
+
+#[test]
+fn an_import_that_could_not_be_undone_is_refused() {
+    use ballast_monitor::admin::ImportStep;
+    let mut quorum = Quorum::new(1, 33);
+    quorum.ask(1, create("db")).unwrap();
+    // The volume has the first number, and each snapshot the next.
+    let mut base = 2;
+    quorum.ask(1, snapshot("db", "base", SnapshotOrder::Create)).unwrap();
+    while quorum.ask(1, snapshot("db", "base", SnapshotOrder::Rollback)).is_ok() {
+        for order in [SnapshotOrder::Delete, SnapshotOrder::Create] {
+            quorum.ask(1, snapshot("db", "base", order)).unwrap();
+        }
+        base += 1;
+    }
+    let step = ImportStep::Begin { base, uses: base - 2 };
+    let begun =
+        quorum.ask(1, Request::Order(Order::Import { volume: "db".into(), token: 1, step }));
+    assert!(begun.unwrap_err().to_string().contains("could not be undone"));
+}
