@@ -25,6 +25,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
 | | [restore](restore.md) | restoring them from a backup | |
 | | [restore-gaps](restore-gaps.md) | what a restore makes of the rights that it cannot know | |
+| | [salvage-ranking](salvage-ranking.md) | choosing among old copies | |
 | | [vouching](vouching.md) | giving nothing out until nodes have confirmed their history | |
 | | [placement](placement.md) | quotas and tickets | |
 | | [machines](machines.md) | knowing a machine by more than its name | |

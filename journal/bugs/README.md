@@ -53,6 +53,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-15](rescue-15-a-restore-revived-a-refused-target.md): a restore revived a migration's target that had been refused
 - [rescue-17](rescue-17-a-renamed-volumes-attachment-was-stranded.md): a renamed volume's attachment never worked after a restore
 - [attach-16](attach-16-a-restore-shut-an-nvme-host-out.md): after a restore, an NVMe host was refused its own attachment
+- [rescue-6, k-1](rescue-6-work-went-on-across-a-salvage.md): a flattening or an import that spanned a salvage succeeded with holes
+- [rescue-11, k-48](rescue-11-a-salvage-passed-over-an-absent-node.md): a salvage passed over the best node while that was down
+- [rescue-14](rescue-14-returned-holders-could-not-be-salvaged.md): real holders that returned after `--give-up-lost-groups` could not be salvaged
+- [core1-4](core1-4-status-listed-an-older-disk-first.md): `status` advised salvaging an older disk than another that it listed
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

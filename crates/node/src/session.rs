@@ -13,6 +13,7 @@ use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
 };
 use ballast_wire::layers::CensusAnswer;
+use ballast_wire::old_disks::Remnant;
 use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
 
 use crate::config::Config;
@@ -150,6 +151,14 @@ impl Session {
                     .into_iter()
                     .for_each(|(wanted, segments)| cx.quotas.hear(cx.now, wanted, segments));
             }
+            ToNode::AskRemnants(groups) if self.is_serving() => {
+                let remnant = |id| cx.store.log(id).map(|log| Remnant::of(log.state, log.last()));
+                let all =
+                    groups.into_iter().map(|id| (id, remnant(id).unwrap_or(Remnant::Nothing)));
+                let (incarnation, remnants) = (cx.incarnation, all.collect());
+                cx.tell_monitor(FromNode::Remnants { incarnation, remnants });
+            }
+            ToNode::AskRemnants(_) => {}
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {
                 cx.feed.want(cx.now, census.epoch, cx.feed.monitor());

@@ -78,6 +78,13 @@ pub enum FromNode {
     Back(Back),
     /// Its path to this peer silently drops long packets. It is only shown to operators.
     NarrowPath(ballast_map::Peer),
+    /// Answers [`ToNode::AskRemnants`].
+    Remnants {
+        /// The life in which the node has looked.
+        incarnation: Incarnation,
+        /// What it holds of each group.
+        remnants: Vec<(GroupId, crate::old_disks::Remnant)>,
+    },
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -399,6 +406,8 @@ pub enum ToNode {
         /// The epoch of the last fact about it. A later one withdraws this.
         touched: Epoch,
     },
+    /// These groups have no current copy, so the node is to say what it holds of each. From format 9 on.
+    AskRemnants(Vec<GroupId>),
 }
 
 /// Why the cluster will not have a node's process.

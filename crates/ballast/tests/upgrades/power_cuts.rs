@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::Command;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use ballast_map::{BLOCK_SIZE, Format, Map, Span};
+use ballast_map::{BLOCK_SIZE, Epoch, Format, Map, NodeId, Span};
 use ballast_monitor::admin::{Query, Reply, Request};
 use ballast_monitor::{Inventory, Stored};
 use ballast_store::device::Device;
 use ballast_store::testing::SimDisk;
 use ballast_store::{Config, ReadId, Segment, Store, Want};
 use ballast_verify::cluster::output_of;
-use ballast_wire::Blocks;
+use ballast_wire::{Blocks, MapMessage, Message};
 use bytes::Bytes;
 use redb::{Database, ReadableTable, TableDefinition};
 use tempfile::TempDir;
@@ -99,7 +100,20 @@ fn elect(quorum: &mut Quorum) -> Map {
     panic!("no monitor has come to lead");
 }
 
+/// The first words of two nodes of the crashed cluster, by which they vouch for its monitors.
+static VOUCHERS: LazyLock<[(NodeId, MapMessage); 2]> = LazyLock::new(|| {
+    let record = Record::unpack("crashed");
+    [0, 1].map(|node| {
+        let store = open(&mut record.disk(node));
+        let seen = store.signature().unwrap().clone();
+        (store.label().node, MapMessage::Subscribe { have: Epoch(0), lost: false, seen })
+    })
+});
+
 fn volumes(quorum: &mut Quorum, at: u64) -> BTreeSet<String> {
+    for (node, message) in VOUCHERS.clone() {
+        quorum.deliver(quorum.leader().unwrap(), node.into(), Message::Map(message));
+    }
     let answer = quorum.ask(at, Request::Query(Query::Volumes));
     let Ok(Reply::Volumes(volumes)) = answer else { panic!("{answer:?}") };
     volumes.into_iter().map(|volume| volume.name).collect()

@@ -32,6 +32,7 @@ mod publish;
 mod receipts;
 mod refusals;
 mod reminders;
+mod remnants;
 mod roll_call;
 mod stale;
 mod stalls;
@@ -152,6 +153,7 @@ pub struct Leader {
     overrule: overrule::Overrule,
     receipts: receipts::Receipts,
     refusals: refusals::Refusals,
+    remnants: remnants::Remnants,
     marks: marks::Marks,
     publisher: publish::Publisher,
     errands: errands::Errands,
@@ -197,6 +199,7 @@ impl Leader {
             overrule: Default::default(),
             receipts: Default::default(),
             refusals: Default::default(),
+            remnants: Default::default(),
             marks: Default::default(),
             publisher: Default::default(),
             errands: Default::default(),
@@ -364,6 +367,9 @@ impl Leader {
             }
             FromNode::Accepted(answer) => {
                 self.has_news |= self.acceptances.hear(world, node, answer)
+            }
+            FromNode::Remnants { incarnation, remnants } => {
+                self.remnants.hear(world.state, (node, incarnation), remnants);
             }
             FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {
@@ -565,7 +571,9 @@ impl Leader {
             self.next_sweep = world.now + SWEEP_EVERY;
             self.gateways.retire_idle(world, &mut commands);
             self.gateways.stale.decide(world, &mut commands);
+            self.remnants.ask(world);
         }
+        self.remnants.decide(&mut commands);
         self.deposits.decide(&mut commands);
         self.writers.decide(world, &self.marks, self.boots.latest, &mut commands);
         self.doors.decide(world, &mut self.gateways, &mut commands);

@@ -10,9 +10,10 @@ use super::holders_in_format_8::{check_in_format_8, obstacles_in_format_8, seque
 use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
 use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
 use super::vouching::VOUCHING_WAIT;
-use super::{Leader, World, outdated};
+use super::{Leader, World, outdated, remnants};
 use crate::admin::{
-    Answer, Error, HostOrder, Key, MonitorState, Order, Query, Reply, Request, VolumeOrder,
+    Answer, Error, HostOrder, Key, MonitorState, NodeOrder, Order, Query, Reply, Request,
+    VolumeOrder,
 };
 use crate::forward::AdminMessage;
 use crate::state::{Command, Fate};
@@ -282,6 +283,14 @@ impl Leader {
         if !holders.is_empty() && (user.is_none() || !all_answer) {
             return None;
         }
+        if matches!(order, Order::Node { order: NodeOrder::Salvage, .. })
+            && let Some((node, _)) = remnants::questions(state).pop_first()
+        {
+            let name = state.name_of(node.into());
+            return fail_if_overdue(&format!(
+                "{name} has yet to say what it holds; try again, or stop it"
+            ));
+        }
         if commands.iter().any(|command| must_follow(order, command)) {
             return None;
         }
@@ -310,6 +319,10 @@ impl Leader {
             Order::Import {
                 volume, step: crate::admin::ImportStep::Begin { base, .. }, ..
             } => world.state.check_import_can_be_undone(volume, *base),
+            // Format 8 has no such rule of its own.
+            Order::Node { name, order: NodeOrder::Salvage } => {
+                world.state.groups_to_salvage(world.state.find_node(name)?).map(drop)
+            }
             Order::RevokeHolder { name } => check_revocation(world, name),
             Order::Revoke { serial } => world
                 .state

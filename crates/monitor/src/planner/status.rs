@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
 use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
-use ballast_wire::control::DiskAge;
 use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -64,7 +63,7 @@ impl Planner {
             awaited: names(state, state.awaited()),
             last_copies: names(state, self.last_copies(state)),
             disks_to_keep: names(state, disks_to_keep(state, &alive)),
-            salvageable: names(state, salvageable(state)),
+            salvageable: names(state, state.ranked_for_salvage()),
             narrow_paths: self.remarks.narrow_paths.clone(),
             stale_guests: self.remarks.stale_guests.clone(),
             lost_blocks: self.lost_blocks(state),
@@ -232,49 +231,6 @@ fn disks_to_keep(state: &State, alive: &FxHashSet<NodeId>) -> BTreeSet<NodeId> {
     let groups = state.without_live_copy(|node| alive.contains(&node));
     let holders = groups.flat_map(|(id, group)| state.salvageable(id, group));
     holders.filter(|node| state.nodes.contains_key(node) && !alive.contains(node)).collect()
-}
-
-fn salvageable(state: &State) -> impl Iterator<Item = NodeId> {
-    let mut best = BTreeMap::new();
-    for (id, group) in state.stranded() {
-        let (former, remnant) = (state.doubts[id.0 as usize].former, state.best_remnant(id));
-        for node in state.salvageable(id, group).filter(|node| state.map.is_alive(*node)) {
-            let is_sidelined = state.map.state_of(node) == NodeState::Sidelined;
-            let prospect = match former.filter(|former| former.node == node) {
-                _ if state.nodes[&node].age == DiskAge::Blank => Prospect::Blank,
-                _ if remnant == Some(node) => Prospect::PutBack,
-                _ if remnant.is_some() && !state.doubts[id.0 as usize].remnants.contains(&node) => {
-                    Prospect::Blank
-                }
-                _ if remnant.is_some() => Prospect::LongGone,
-                Some(former) if former.may_be_needed || is_sidelined => Prospect::JustDropped,
-                Some(_) => Prospect::LongGone,
-                None if state.nodes[&node].stale_as == DiskAge::Blank => Prospect::Blank,
-                None => match (group.acting.contains(&node), state.nodes[&node].is_put_back) {
-                    (true, true) => Prospect::PutBack,
-                    (false, true) => Prospect::JustDropped,
-                    (true, false) => Prospect::Member,
-                    (false, false) => Prospect::LongGone,
-                },
-            };
-            let known = best.entry(node).or_insert(prospect);
-            *known = prospect.min(*known);
-        }
-    }
-    let ranked: BTreeSet<_> = best.into_iter().map(|(node, prospect)| (prospect, node)).collect();
-    ranked.into_iter().map(|(_, node)| node)
-}
-
-/// How new a copy of a stranded group is likely to be, from best to worst.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Prospect {
-    /// A member whose current disk is back, or the best that a restore has found.
-    PutBack,
-    /// Or it has followed the log since.
-    JustDropped,
-    Member,
-    LongGone,
-    Blank,
 }
 
 fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {

@@ -115,6 +115,8 @@ pub enum NodeCommand {
     Rebuild,
     /// See [`NodeInfo::shareable_segments`](ballast_map::NodeInfo::shareable_segments).
     Shareable(u32),
+    /// What it holds of some groups that have no current copy. From format 9 on.
+    Remnants(Vec<(GroupId, ballast_wire::old_disks::Remnant)>),
 }
 
 /// What is worth keeping of a node's heartbeats.

@@ -18,6 +18,7 @@ pub struct Tail {
     pub lost_names: super::bars::LostNames,
     pub(super) evicted: super::handover::Evicted,
     pub(super) readers: super::readers::Readers,
+    pub salvage: super::salvage::Salvage,
 }
 
 impl State {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{COPIES, Change, Epoch, Group, GroupId, Members, NodeId, NodeState};
-use ballast_wire::control::{DiskAge, Promotion};
+use ballast_wire::control::Promotion;
 use ballast_wire::old_disks::Continuity;
 use rustc_hash::FxHashSet;
 
@@ -310,40 +310,6 @@ impl State {
             let doubts = &self.doubts[id.0 as usize];
             !group.acting.iter().any(|node| is_up(*node) && !doubts.stale.contains(node))
         })
-    }
-
-    /// Those from whose copy a stranded group could go on.
-    pub fn salvageable(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
-        let doubts = &self.doubts[id.0 as usize];
-        let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
-        let outside = doubts
-            .remnants
-            .iter()
-            .copied()
-            .filter(|node| !group.acting.contains(node) && !group.acting.is_full());
-        dropped.into_iter().chain(outside).chain(group.acting.clone())
-    }
-
-    /// Whether another node is known to hold more of a stranded group than `node` does.
-    pub(super) fn is_outdone(&self, id: GroupId, node: NodeId) -> bool {
-        let has_something = |it| self.nodes.get(it).is_some_and(|it| it.stale_as != DiskAge::Blank);
-        if self.doubts[id.0 as usize].dropped_stale == Some(node) {
-            let members = &self.map.groups[id.0 as usize].acting;
-            return !self.nodes[&node].is_put_back && members.iter().any(has_something);
-        }
-        self.best_remnant(id).is_some_and(|best| best != node)
-    }
-
-    /// The node that a restore has found to hold the most of a stranded group, unless disks have been changed since.
-    pub fn best_remnant(&self, id: GroupId) -> Option<NodeId> {
-        let remnants = &self.doubts[id.0 as usize].remnants;
-        remnants.first()?;
-        let all = remnants.iter().chain(&self.map.groups[id.0 as usize].acting);
-        let all = all.filter_map(|id| Some((*id, self.nodes.get(id)?)));
-        let with_data = all.filter(|(id, node)| {
-            node.stale_as != DiskAge::Blank && (node.is_put_back || remnants.contains(id))
-        });
-        with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::admin::{Error, ImportStep, NewVolume, Order, SnapshotOrder, VolumeOrd
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Import {
-    /// Nothing if the monitors have been restored from before it began.
+    /// Nothing if the monitors have been restored from before it began, or writes have been given up since.
     pub token: Option<u64>,
     /// The snapshot that it builds on, unless it has made the volume.
     pub base: Option<VolumeId>,
@@ -81,6 +81,15 @@ impl State {
             return Ok(Cow::Borrowed(order));
         }
         let (id, found) = self.catalogue.find(volume)?;
+        if self.has_format_9()
+            && found.import.is_some_and(|import| import.token.is_none())
+            && let Some(remedy) = self.import_remedy(found)
+        {
+            return Err(Error::Refused(format!(
+                "this import no longer has {volume}, since a salvage, a lost node or a restore may have \
+                 undone some of its writes. Run `{remedy}`, and import again"
+            )));
+        }
         let import = found.import.filter(|import| import.token == Some(*token));
         let import =
             import.ok_or_else(|| Error::Refused(format!("this import no longer has {volume}")))?;

@@ -44,6 +44,7 @@ mod reserve;
 mod restore;
 mod review;
 mod rights;
+mod salvage;
 mod saves;
 mod settle;
 mod snapshots;
@@ -236,6 +237,7 @@ impl State {
             self.change(Change::Layers(self.catalogue.last_id()));
         }
         self.plan_groups();
+        self.forget_remnants_of_current_groups();
         self.settle_leaves();
         self.review_reserve();
         let changes = std::mem::take(&mut self.step.changes);

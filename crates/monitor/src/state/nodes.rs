@@ -343,6 +343,7 @@ impl State {
             NodeCommand::Rebuild if node.state() != NodeState::Up && !node.in_maintenance => {
                 self.rebuild(id)
             }
+            NodeCommand::Remnants(remnants) => self.note_remnants(id, remnants),
             NodeCommand::Shareable(shareable_segments) => {
                 let info = NodeInfo { shareable_segments, ..self.map.nodes[&id].clone() };
                 if info != self.map.nodes[&id] {

@@ -6,7 +6,7 @@ use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, Rewrite, 
 
 use super::catalogue::check_size;
 use super::nodes::Sideline;
-use super::{Doubts, Fate, GroupCommand, Presence, State, Volume};
+use super::{Doubts, Fate, Presence, State, Volume};
 use crate::admin::{
     Answer, AttachMode, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
     SnapshotOrder, VolumeOrder,
@@ -284,7 +284,7 @@ impl State {
                 self.touch(id, EventKind::Ordered, "declared lost");
                 self.rebuild(id);
             }
-            NodeOrder::Salvage => self.salvage(id).map_err(|why| refusal("salvage", why.into()))?,
+            NodeOrder::Salvage => self.salvage(id)?,
             NodeOrder::Sideline => {
                 self.sideline(
                     id,
@@ -316,34 +316,14 @@ impl State {
         Err(Error::Refused(why))
     }
 
-    fn salvage(&mut self, id: NodeId) -> Result<(), &'static str> {
-        if !self.map.is_alive(id) {
-            return Err("it is down");
-        }
-        let held = self
-            .stranded()
-            .filter(|(group, it)| self.salvageable(*group, it).any(|node| node == id));
-        let orders = held.map(|(group, it)| (group, it.interval, GroupCommand::Salvage(id)));
-        let mut orders: Vec<_> = orders.collect();
-        // Groups of which another node is known to have more are left, until they are all that is.
-        let is_best = |group| !self.is_outdone(group, id);
-        if orders.iter().any(|(group, ..)| is_best(*group)) {
-            orders.retain(|(group, ..)| is_best(*group));
-        }
-        if orders.is_empty() {
-            return Err("each of its groups has a member that may be current; \
-                        start those that are down, or declare them lost");
-        }
-        self.touch(id, EventKind::Ordered, format!("{} groups go on from it", orders.len()));
-        self.give_up_writes(Some(orders.iter().map(|(group, ..)| *group).collect()));
-        self.step.groups.extend(orders);
-        Ok(())
-    }
-
     /// Tells the gateways not to hold what they have seen acknowledged against the copies that are left,
     /// in these `groups` or else in all.
     pub(super) fn give_up_writes(&mut self, groups: Option<Vec<ballast_map::GroupId>>) {
         self.void_proofs(groups);
+        if self.has_format_9() {
+            self.restart_flattenings();
+            self.fail_imports();
+        }
     }
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {

@@ -5,7 +5,7 @@ use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
 use super::bars::Changer;
-use super::tree::{Parent, Pending, Snapshot, Tree, flattening_name};
+use super::tree::{Parent, Pending, Snapshot, Tree};
 use super::{State, Volume};
 use crate::admin::{
     Error, ImportStep, Key, NewVolume, Order, SnapshotOrder, VolumeOrder, check_name,
@@ -234,7 +234,7 @@ impl State {
             let size = self.forest.trees[&parent.volume].snapshots[&parent.snapshot].size;
             let limits = Limits { weight: FLATTENING_WEIGHT, ..Limits::default() };
             // Every copy writes the same bytes, so a silent gateway need not be ended to hand its work on.
-            let (name, shared_since) = (flattening_name(id), Some(0));
+            let (name, shared_since) = (self.flattening_name(id), Some(0));
             let export = Volume { name, size, limits, shared_since, ..Volume::default() };
             let export = self.catalogue.add_export(id, export)?;
             self.forest.flattening.insert(export, 0);
@@ -298,7 +298,7 @@ impl State {
         }
     }
 
-    fn remove_export(&mut self, id: VolumeId) {
+    pub(super) fn remove_export(&mut self, id: VolumeId) {
         let export = self.catalogue.get(id).expect("it is in the catalogue");
         let (has_chunks, name) = (export.owner.is_none(), export.name.clone());
         for gateway in export.holders.keys().copied().collect::<Vec<_>>() {

@@ -245,7 +245,7 @@ impl State {
 
     /// The export through which `volume` is being flattened.
     pub fn flattening_of(&self, volume: VolumeId) -> Option<VolumeId> {
-        self.catalogue.find_export(&flattening_name(volume)).map(|(id, _)| id)
+        self.catalogue.find_export(&self.flattening_name(volume)).map(|(id, _)| id)
     }
 
     /// Everything that a gateway can hold in order to read the volume's layers: itself first.
@@ -254,11 +254,6 @@ impl State {
         let snapshots = self.snapshots_of(volume).map(|(id, ..)| id);
         own.into_iter().chain(snapshots).chain(self.flattening_of(volume)).collect()
     }
-}
-
-/// No guest can open a name that begins like this, and no volume is flattened twice.
-pub(super) fn flattening_name(volume: VolumeId) -> String {
-    format!("@flatten-{volume}")
 }
 
 #[cfg(test)]

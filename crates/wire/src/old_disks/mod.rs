@@ -21,6 +21,7 @@ mod gaps;
 mod judge;
 mod marker;
 mod proofs;
+mod remnant;
 mod witness;
 
 pub use doubts::{Doubts, Former};
@@ -28,4 +29,5 @@ pub use gaps::{Gaps, Restart};
 pub use judge::{Continuity, LastSeen, judge};
 pub use marker::Marker;
 pub use proofs::{Deposit, KeptProof, KeptProofs, Proof};
+pub use remnant::Remnant;
 pub use witness::{is_witness, suffices};

@@ -1,0 +1,87 @@
+//! A salvage passes over no better copy, and no work goes on across it.
+
+use ballast_wire::old_disks::Remnant;
+
+use super::*;
+use crate::state::NodeCommand;
+
+fn in_format_9(mut state: State) -> State {
+    give(&mut state, [Order::RaiseFormat { format: Format::NINE, without: Vec::new() }]);
+    state
+}
+
+fn tell(state: &mut State, node: u32, command: NodeCommand) {
+    let life = state.incarnation_of(NodeId(node)).unwrap();
+    state
+        .apply(Proposal { unix_ms: 0, commands: vec![Command::Node(NodeId(node), life, command)] });
+}
+
+pub fn order_node(state: &mut State, node: u32, order: NodeOrder) {
+    let name = state.name_of(NodeId(node).into());
+    give(state, [Order::Node { name, order }]);
+}
+
+/// Every member of the first group has been found stale.
+pub fn strand_a_group(state: &mut State) {
+    let mut group = state.map.groups[0].clone();
+    group.pin();
+    state.doubts[0].stale = group.acting.clone();
+    state.change(Change::Group(GroupId(0), group));
+}
+
+#[test]
+fn a_better_copy_that_is_away_is_waited_for_until_it_is_declared_lost() {
+    let mut state = in_format_9(restore_with_two_remnants(cluster()));
+    tell(&mut state, 2, NodeCommand::Down { reason: String::new() });
+    order_node(&mut state, 0, NodeOrder::Salvage);
+    assert_eq!(state.stranded().count(), 2);
+    assert!(
+        state.groups_to_salvage(NodeId(0)).unwrap_err().to_string().contains("n2 may hold more")
+    );
+    order_node(&mut state, 2, NodeOrder::DeclareLost);
+    order_node(&mut state, 0, NodeOrder::Salvage);
+    assert_eq!(state.stranded().count(), 0);
+}
+
+#[test]
+fn holders_are_ranked_by_what_they_have_though_the_best_is_no_member() {
+    let mut state = in_format_9(cluster());
+    boot(&mut state, NodeId(3), FOUND);
+    let mut group = state.map.groups[0].clone();
+    group.former_holders.extend(Some(NodeId(3)).filter(|it| !group.informs(*it)));
+    state.change(Change::Group(GroupId(0), group));
+    strand_a_group(&mut state);
+    for (node, sequence) in [(0, 2), (1, 0), (2, 5), (3, 9)] {
+        assert_eq!(state.ranked_for_salvage(), []);
+        let remnant = if sequence == 0 { Remnant::Nothing } else { Remnant::Whole(at(sequence)) };
+        tell(&mut state, node, NodeCommand::Remnants(vec![(GroupId(0), remnant)]));
+    }
+    assert_eq!(state.ranked_for_salvage(), [3, 2, 0, 1].map(NodeId));
+    assert!(state.groups_to_salvage(NodeId(1)).is_err());
+    order_node(&mut state, 3, NodeOrder::Salvage);
+    assert_eq!(state.map.groups[0].primary(), NodeId(3));
+}
+
+#[test]
+fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
+    let mut state = in_format_9(cluster());
+    let import = |step| Order::Import { volume: "image".into(), token: 7, step };
+    give(&mut state, [snapshot("a", "s", SnapshotOrder::Create)]);
+    give(&mut state, [snapshot("a", "s", SnapshotOrder::Clone(vec!["vm".into()]))]);
+    give(
+        &mut state,
+        [change("vm", VolumeOrder::Flatten), import(ImportStep::Create { size: 512 })],
+    );
+    let export = *state.forest.flattening.keys().next().unwrap();
+    let name = state.catalogue.get(export).unwrap().name.clone();
+    state.note_flattened(export, 4096);
+    let backup = state.clone();
+    strand_a_group(&mut state);
+    order_node(&mut state, 0, NodeOrder::Salvage);
+    assert!(state.catalogue.get(export).is_none() && state.catalogue.find_export(&name).is_none());
+    for mut state in [restore(backup, &state).unwrap().0, state] {
+        assert!(state.forest.flattening.values().eq(&[0]));
+        give(&mut state, [import(ImportStep::Finish(None))]);
+        assert!(state.catalogue.find("image").unwrap().1.admits(None).is_err());
+    }
+}

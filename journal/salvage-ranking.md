@@ -1,0 +1,17 @@
+# One ranking of a stranded group's holders
+
+**The problem.** `status` and `node salvage` each had rules of their own for which old copy is best, and both guessed from the nodes' pasts. Six earlier bugs had each added a case.
+Three more showed: [rescue-11](bugs/rescue-11-a-salvage-passed-over-an-absent-node.md), [rescue-14](bugs/rescue-14-returned-holders-could-not-be-salvaged.md) and [core1-4](bugs/core1-4-status-listed-an-older-disk-first.md).
+
+| option | verdict |
+| --- | --- |
+| Offer every learner too. | Not built. Most hold nothing, and a salvage of one would overwrite the real copies. |
+| Remember which nodes have returned after a restore. | Not built. It is one more guess, and leaves core1-4. |
+| Rank by the logs alone, and refuse any but the longest. | Not built. A damaged disk has a whole log, and an old copy that has led for a moment has a later entry than the current disk. |
+| **Ask the holders, and keep the past for those that cannot answer and for disks that were put back.** | Chosen. No existing test of the simulator's protocol or of the state had to change. |
+
+`state/salvage.rs` now has the only ranking, for `status`, `salvage` and `remove`. The leader asks four times a second while a group is stranded, and logs the answers, so that a node's copy still counts once it is down.
+A salvage is refused where a better holder is away, where the node has nothing, or where a restore or a drop has shown it to be worse. Where its log is merely shorter than a live node's, those groups are left until they are all that it has, so that an operator can still choose one disk for all.
+
+**The seeded test.** `state/restore/tests/histories.rs` plays 500 histories of 149 steps on the real state: orders, writes, backups, forks, restores and salvages. It checks every volume's and snapshot's bytes after each step, and sizes, names, sharing, grants, tokens and revocations after each restore.
+The same search fails within its first ten seeds under the rules of format 8. It plays no real node, and frees no layer.
