@@ -57,6 +57,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-11, k-48](rescue-11-a-salvage-passed-over-an-absent-node.md): a salvage passed over the best node while that was down
 - [rescue-14](rescue-14-returned-holders-could-not-be-salvaged.md): real holders that returned after `--give-up-lost-groups` could not be salvaged
 - [core1-4](core1-4-status-listed-an-older-disk-first.md): `status` advised salvaging an older disk than another that it listed
+- [rescue-10](rescue-10-one-old-disk-was-enough-with-trust-disks.md): with `trust-disks`, one old disk made the monitors forget a confirmed order
+- [tools1-1](tools1-1-removed-monitors-answered-commands.md): monitors that a restore had removed confirmed orders
+- [tools1-5, tools1-6](tools1-5-a-restore-did-not-know-later-nodes.md): after a restore, `node remove` revoked nothing, and a running node had "never started"
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

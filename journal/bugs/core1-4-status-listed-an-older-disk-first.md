@@ -10,4 +10,4 @@ Found by an independent check of the core.
 
 **Test.** `holders_are_ranked_by_what_they_have_though_the_best_is_no_member`.
 
-**Cost.** It needs format 9. If different nodes are best in different groups, each needs a salvage.
+**Cost.** It needs format 9.

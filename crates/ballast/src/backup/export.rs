@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::Client;
-use ballast_monitor::admin::{Extent, SnapshotSummary};
+use ballast_monitor::admin::{EventFilter, Extent, SnapshotSummary};
 use indicatif::ProgressBar;
 
 use super::stream::Writer;
@@ -23,6 +23,7 @@ pub fn export(
     output: impl Write,
     bar: &ProgressBar,
 ) -> anyhow::Result<u64> {
+    let latest = route.client.events(&EventFilter { last: Some(1), ..EventFilter::default() })?;
     // While it is open it cannot be deleted, so the extents are of the same snapshot.
     let mut connection = route.open(&snapshot.to_string())?;
     let (client, size) = (route.client, connection.size());
@@ -53,7 +54,22 @@ pub fn export(
         bar.inc(data.len() as u64);
         Ok(())
     })?;
+    check_nothing_given_up(client, latest.last().map_or(0, |event| event.number))?;
     writer.finish().context(UNWRITABLE).map(|()| bytes)
+}
+
+/// The snapshot may have lost blocks if writes have been given up `after` the event with this number.
+fn check_nothing_given_up(client: &Client, after: u64) -> anyhow::Result<()> {
+    let events = client.events(&EventFilter { after, ..EventFilter::default() });
+    let events = events.context("cannot tell whether a node was salvaged during the export")?;
+    match events.iter().find(|event| event.gives_up_writes()) {
+        Some(event) => bail!(
+            "{} was salvaged or declared lost during the export, so the stream might mix old and new \
+             bytes, and is left unfinished. Check the volume, and export again",
+            event.subject
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Where the snapshot may differ from `from`, which a rollback can have left the larger of the two.

@@ -79,5 +79,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         seen: store.signature().map(|it| it.reach().epoch).unwrap_or_default(),
         last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
         top_layers,
+        serial: Some(identity.serial),
     })
 }

@@ -21,6 +21,17 @@ pub struct Event {
     pub by: Option<String>,
 }
 
+impl Event {
+    pub(crate) const DECLARED_LOST: &str = "declared lost";
+    pub(crate) const SALVAGED: &str = "groups go on from it";
+
+    /// Whether it is an order about a node after which even a snapshot may read older bytes.
+    pub fn gives_up_writes(&self) -> bool {
+        self.kind == EventKind::Ordered
+            && (self.detail == Self::DECLARED_LOST || self.detail.ends_with(Self::SALVAGED))
+    }
+}
+
 /// The sorts of event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -93,9 +93,16 @@ impl Consensus {
             return;
         }
         let round = self.reviewing.take().unwrap_or_else(|| self.new_round(now));
-        let floor = rejoin::floor(self.id, &self.report(), &round.reports);
+        let floor = self.floor_from(&round.reports);
         self.floor = floor.map_or(self.floor, |floor| floor.last.min(self.floor));
         self.reviewing = Some(round);
+    }
+
+    /// `trust-disks` says only that no two disks go back together. This monitor's may be the one, so
+    /// that word counts for the others' disks alone.
+    fn floor_from(&self, reports: &BTreeMap<MonitorId, Report>) -> Option<rejoin::Floor> {
+        let own = Report { is_sound: self.is_proved_sound(), ..self.report() };
+        rejoin::floor(self.id, &own, reports)
     }
 
     /// Even those who have answered: they may since have become sound, or heard from an operator.
@@ -182,7 +189,7 @@ impl Consensus {
         let Some(rejoining) = self.rejoining.as_ref().filter(|_| !self.is_superseded) else {
             return;
         };
-        let floor = rejoin::floor(self.id, &self.report(), &rejoining.reports);
+        let floor = self.floor_from(&rejoining.reports);
         let is_patient = !rejoining.reports.is_empty() || now - rejoining.started >= LONE_WAIT;
         let Some(floor) = floor.filter(|_| is_patient) else { return };
         if !self.has_life {

@@ -21,6 +21,11 @@ impl Consensus {
         self.was_vouched_for
     }
 
+    pub(super) fn is_proved_sound(&self) -> bool {
+        self.raft.store().promises.sound_in == Some(self.marker.lineage)
+    }
+
+    /// By its marker, or by the operator's trust.
     pub(super) fn is_sound(&self) -> bool {
         let promises = &self.raft.store().promises;
         promises.sound_in.is_some_and(|it| it == self.marker.lineage || promises.trust_disks)

@@ -205,6 +205,20 @@ impl State {
         self.record(EventKind::Ordered, name, "removed");
     }
 
+    /// A restore has found this node, which may have joined or been renewed after the backup.
+    pub(super) fn recall_node(&mut self, id: NodeId, name: &str, serial: Option<u64>) {
+        self.members.enrolled.entry((Role::Node, name.to_owned())).and_modify(|it| *it = id.0);
+        let is_known = |serial: u64| {
+            serial == first_serial(name)
+                || self.members.certificates.iter().any(|it| it.serial == serial)
+        };
+        if let Some(serial) = serial.filter(|serial| !is_known(*serial)) {
+            let certificate =
+                Certificate { serial, ..first_certificate(Role::Node.as_str(), name) };
+            self.members.certificates.push(certificate);
+        }
+    }
+
     /// Its machine may go anywhere, and its credential would still be a member's.
     pub(super) fn revoke_removed_node(&mut self, name: &str) {
         self.revoke_since(0, Role::Node, name);

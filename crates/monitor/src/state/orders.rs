@@ -8,8 +8,8 @@ use super::catalogue::check_size;
 use super::nodes::Sideline;
 use super::{Doubts, Fate, Presence, State, Volume};
 use crate::admin::{
-    Answer, AttachMode, Error, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role, Setting,
-    SnapshotOrder, VolumeOrder,
+    Answer, AttachMode, Error, Event, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role,
+    Setting, SnapshotOrder, VolumeOrder,
 };
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -281,7 +281,7 @@ impl State {
             NodeOrder::DeclareLost => {
                 self.node_mut(id).presence = Presence::Lost;
                 self.give_up_writes(Some(self.groups_that_rely_on(id)));
-                self.touch(id, EventKind::Ordered, "declared lost");
+                self.touch(id, EventKind::Ordered, Event::DECLARED_LOST);
                 self.rebuild(id);
             }
             NodeOrder::Salvage => self.salvage(id)?,

@@ -14,7 +14,7 @@ use ballast_wire::old_disks::Remnant;
 use serde::{Deserialize, Serialize};
 
 use super::{GroupCommand, State};
-use crate::admin::{Error, EventKind};
+use crate::admin::{Error, Event, EventKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Salvage {
@@ -66,18 +66,21 @@ impl Holder {
 }
 
 impl State {
-    /// The live nodes from which stranded groups could go on, the likeliest first.
+    /// The live nodes from which stranded groups could go on, the likeliest first: by their best place in
+    /// any group, and then by how often they are outranked.
     pub fn ranked_for_salvage(&self) -> Vec<NodeId> {
-        let mut best = BTreeMap::new();
+        let mut ranks = BTreeMap::<NodeId, Vec<(usize, Prospect)>>::new();
         for (id, group) in self.stranded().filter(|(id, it)| self.unasked(*id, it).is_empty()) {
             let holders = self.holders_of(id, group);
             for holder in holders.iter().filter(|it| self.map.is_alive(it.node)) {
                 let betters = holders.iter().filter(|other| other.outranks(*holder)).count();
-                let rank = (betters, holder.prospect);
-                best.entry(holder.node).and_modify(|it| *it = rank.min(*it)).or_insert(rank);
+                ranks.entry(holder.node).or_default().push((betters, holder.prospect));
             }
         }
-        let ranked = BTreeSet::from_iter(best.into_iter().map(|(node, rank)| (rank, node)));
+        let ranked = BTreeSet::from_iter(ranks.into_iter().map(|(node, all)| {
+            let outranked: usize = all.iter().map(|(betters, _)| betters).sum();
+            ((all.into_iter().min(), outranked), node)
+        }));
         ranked.into_iter().map(|(_, node)| node).collect()
     }
 
@@ -182,24 +185,28 @@ impl State {
         with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
     }
 
-    /// The groups that a salvage of this node would take.
-    pub fn groups_to_salvage(&self, node: NodeId) -> Result<Vec<GroupId>, Error> {
-        let (mut best_in, mut outranked_in, mut betters) =
-            (Vec::new(), Vec::new(), BTreeSet::new());
+    /// The groups that a salvage of this node would take, each with the node that it would go on from.
+    /// That is another if its log is longer. But to name a node that is the best in no group is the
+    /// operator's own choice, since a longer log may be on a damaged disk.
+    pub fn groups_to_salvage(&self, node: NodeId) -> Result<Vec<(GroupId, NodeId)>, Error> {
+        let (mut groups, mut betters, mut is_ever_best) = (Vec::new(), BTreeSet::new(), false);
         for (id, group) in self.stranded() {
             let holders = self.holders_of(id, group);
             let Some(&own) = holders.iter().find(|it| it.node == node) else { continue };
-            let above = Vec::from_iter(holders.iter().filter(|it| it.outranks(own)));
-            // A longer log is no proof by itself, since its disk may be damaged.
+            let above = Vec::from_iter(holders.into_iter().filter(|it| it.outranks(own)));
             let is_worse = own.remnant == Some(Remnant::Nothing) || self.is_outdone(id, node);
-            let needed = above.iter().filter(|it| is_worse || !self.map.is_alive(it.node));
-            match Vec::from_iter(needed.map(|it| it.node)) {
-                needed if !needed.is_empty() => betters.extend(needed),
-                _ if above.is_empty() => best_in.push(id),
-                _ => outranked_in.push(id),
+            let is_needed = |it: &&Holder| is_worse || !self.map.is_alive(it.node);
+            if above.iter().any(|it| is_needed(&it)) {
+                betters.extend(above.iter().filter(is_needed).map(|it| it.node));
+                continue;
             }
+            is_ever_best |= above.is_empty();
+            let longer = above.into_iter().filter(|it| it.remnant > own.remnant);
+            groups.push((id, longer.max_by_key(|it| it.remnant).unwrap_or(own).node));
         }
-        let groups = if best_in.is_empty() { outranked_in } else { best_in };
+        if !is_ever_best {
+            groups.iter_mut().for_each(|(_, source)| *source = node);
+        }
         if groups.is_empty() && !betters.is_empty() {
             let names = Vec::from_iter(betters.into_iter().map(|it| self.name_of(it.into())));
             return Err(self.refuse_salvage(node, &format!(
@@ -227,19 +234,19 @@ impl State {
         let groups = if self.has_format_9() {
             self.groups_to_salvage(node)?
         } else {
-            self.groups_to_salvage_in_format_8(node)
+            self.groups_to_salvage_in_format_8(node).into_iter().map(|id| (id, node)).collect()
         };
         if groups.is_empty() {
             let why = "each of its groups has a member that may be current; \
                        start those that are down, or declare them lost";
             return Err(self.refuse_salvage(node, why));
         }
-        self.touch(node, EventKind::Ordered, format!("{} groups go on from it", groups.len()));
-        for &id in &groups {
+        self.touch(node, EventKind::Ordered, format!("{} {}", groups.len(), Event::SALVAGED));
+        for &(id, source) in &groups {
             let interval = self.map.groups[id.0 as usize].interval;
-            self.step.groups.push((id, interval, GroupCommand::Salvage(node)));
+            self.step.groups.push((id, interval, GroupCommand::Salvage(source)));
         }
-        self.give_up_writes(Some(groups));
+        self.give_up_writes(Some(groups.into_iter().map(|(id, _)| id).collect()));
         Ok(())
     }
 

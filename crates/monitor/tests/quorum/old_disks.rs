@@ -6,7 +6,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{Epoch, MonitorId, NodeId, Peer};
 use ballast_monitor::Stored;
-use ballast_monitor::admin::{Error, Key, MonitorState, Order, Reply, Request};
+use ballast_monitor::admin::{Error, Key, MonitorState, Order, Reply, Request, Setting};
 use ballast_wire::{Chain, MapKey, MapMessage, Message, Reach, Signer};
 
 use crate::consensus::{remove, volumes};
@@ -321,4 +321,21 @@ fn a_node_with_another_foundings_map_is_sent_none_of_this_one() {
     quorum.deliver(quorum.leader().unwrap(), Peer::Node(NodeId(1)), poll);
     assert_eq!(quorum.ask(1, create("c")), Ok(Reply::Done));
     assert_eq!(quorum.sent, []);
+}
+
+#[test]
+fn one_old_disk_loses_no_order_though_the_disks_are_trusted() {
+    let mut quorum = Quorum::new(3, 28);
+    quorum.ask(1, Request::Order(Order::Set(Setting::TrustDisks(true)))).unwrap();
+    quorum.run(seconds(1));
+    quorum.kill(3);
+    quorum.run(seconds(2));
+    let old = quorum.seat(2).disk.clone();
+    quorum.ask(1, create("kept")).unwrap();
+    quorum.kill(1);
+    start_on(&mut quorum, 2, &old);
+    quorum.start(3);
+    assert_eq!(volumes(&mut quorum, 2), Err(Error::NoQuorum));
+    quorum.start(1);
+    assert_eq!(volumes(&mut quorum, 2), names(&["kept"]));
 }

@@ -4,7 +4,7 @@ use ballast_wire::control::AttachError;
 
 use super::attachments::{attach, detach, open};
 use super::*;
-use crate::admin::{AttachMode, Setting};
+use crate::admin::{AttachMode, Enrolment, Setting};
 use crate::state::bars::Changer;
 use crate::state::{Role, Volume};
 
@@ -145,4 +145,22 @@ fn an_nvme_host_keeps_an_attachment_that_is_later_than_the_backup() {
     let number = a.attachments.numbers(|_| true).pop();
     assert!(state.allows_host(a, number, "nqn.own") && !state.allows_host(a, number, "nqn.other"));
     assert_eq!(state.export_for_host(a, 1, "nqn.own"), Some(export));
+}
+
+#[test]
+fn a_node_that_has_joined_again_since_the_backup_is_on_record_with_its_certificate() {
+    let mut backup = cluster();
+    let role = crate::admin::Role::Node;
+    give(
+        &mut backup,
+        [Order::Enrol(Enrolment { join: None, role, name: "n200000".into(), serial: 8 })],
+    );
+    let mut state = backup.clone();
+    boot(&mut state, NodeId(200_000), Mark::default());
+    let mut inventories = inventories(&state);
+    inventories[3].serial = Some(9);
+    let (mut state, _) = restore_from(backup, &inventories, RestoreOptions::default()).unwrap();
+    assert_eq!(state.unstarted_nodes(), [""; 0]);
+    state.revoke_removed_node("n200000");
+    assert!(state.is_revoked(9));
 }

@@ -85,3 +85,23 @@ fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
         assert!(state.catalogue.find("image").unwrap().1.admits(None).is_err());
     }
 }
+
+#[test]
+fn one_salvage_has_each_group_go_on_from_its_best_copy_unless_a_worse_node_is_named() {
+    let mut state = in_format_9(cluster());
+    for at in 0..2 {
+        let mut group = state.map.groups[at].clone();
+        group.pin();
+        state.doubts[at].stale = group.acting.clone();
+        state.change(Change::Group(GroupId(at.try_into().unwrap()), group));
+    }
+    for (node, sequences) in [(0, [9, 5]), (1, [5, 9]), (2, [1, 1])] {
+        let remnants = (0..).map(GroupId).zip(sequences.map(|it| Remnant::Whole(at(it))));
+        tell(&mut state, node, NodeCommand::Remnants(remnants.collect()));
+    }
+    for (named, sources) in [(0, [0, 1]), (2, [2, 2])] {
+        let mut state = state.clone();
+        order_node(&mut state, named, NodeOrder::Salvage);
+        assert_eq!([0, 1].map(|at| state.map.groups[at].primary().0), sources);
+    }
+}
