@@ -7,7 +7,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | on | page | about | superseded by |
 | --- | --- | --- | --- |
 | **bugs** | [their index](bugs/README.md) | one page for each bug | |
-| | [checks/](checks) | independent checks, with what held and the leads that they left | |
+| | [checks](checks/README.md) | independent checks, with what held and the leads that they left | |
 | **replication** | [peering](peering.md) | where it left the starting design | |
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
 | | [return](return.md) | a return that costs only what was missed | in part, [leaves](leaves.md) |

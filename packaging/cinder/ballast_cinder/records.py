@@ -36,7 +36,7 @@ class Records:
         return [it for it in self.placed if it.connector.get("nqn") == host]
 
     def are_of_one_instance(self) -> bool:
-        return len({it.instance_uuid or it.id for it in self.all}) == 1
+        return len({_instance(it) for it in self.all}) == 1
 
     def hosts_called(self, connector: Connector) -> set[str]:
         """An operator who forces a detach may name the host without its NQN."""
@@ -46,19 +46,28 @@ class Records:
     def staying_on(self, host: str, is_only_host: bool, leaving: Connector | None = None) -> list[Record]:
         """Those that will still need the host's connection after a detach with the connector `leaving`."""
         here = self.on(host) + (self.unplaced if is_only_host else [])
-        gone = self._record_of(leaving, host) if leaving else None
-        return [it for it in here if gone is None or not _goes_with(it, gone)]
+        gone = {it.id for it in self._ended_by(leaving, host)} if leaving else set()
+        return [it for it in here if it.id not in gone]
 
-    def _record_of(self, connector: Connector, host: str) -> Record | None:
+    def _ended_by(self, connector: Connector, host: str) -> list[Record]:
+        here = self.on(host)
         if TAG in connector:
             # There is none if the detach is a repeat.
-            candidates = [it for it in self.placed if it.connector.get(TAG) == connector[TAG]]
-        else:
-            candidates = self.unplaced + sorted(self.on(host), key=lambda it: it.connector != connector)
-        return next(iter(candidates), None)
+            meant = [it for it in here if it.connector.get(TAG) == connector[TAG]]
+        elif not (meant := self.unplaced + [it for it in here if it.connector == connector]):
+            # An operator has written the connector, to force an instance off the host.
+            return here if len({_instance(it) for it in here}) == 1 else []
+        if meant and self._is_moving(meant[0], host):
+            # Any other record that its instance has here is one whose deletion was lost.
+            return meant[:1] + [it for it in here if _instance(it) == _instance(meant[0])]
+        return meant[:1]
+
+    def _is_moving(self, record: Record, host: str) -> bool:
+        """Whether its instance has later records, and none of them is on the host."""
+        later = {it.id for it in self.all if _instance(it) == _instance(record) and it.created_at > record.created_at}
+        return bool(later) and later.isdisjoint(it.id for it in self.on(host))
 
 
-def _goes_with(record: Record, gone: Record) -> bool:
-    """An instance's older record on the same host is one whose deletion was lost."""
-    is_leftover = gone.instance_uuid and record.instance_uuid == gone.instance_uuid and record.created_at < gone.created_at
-    return bool(record.id == gone.id or is_leftover)
+def _instance(record: Record) -> str:
+    """A user that is no instance has one record."""
+    return str(record.instance_uuid or record.id)

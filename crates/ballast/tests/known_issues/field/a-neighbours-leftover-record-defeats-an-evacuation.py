@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+"""Two instances on host 0 share a multiattach volume. One migrates to host 1, and Nova's deletion of its first attachment is lost.
+Later host 0 hangs, its only instance is evacuated to host 2, and host 0 runs again. With `control` no deletion is lost."""
+
+import signal
+import time
+import uuid
+from contextlib import suppress
+
+from openstack import ADMIN, API, attach, cluster, connect, create, detach, holders, make_type
+from rig import CONTROL, Refused, finish
+
+instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_type("disks", multiattach=True))
+attachment, left = attach(volume, 0, instance), attach(volume, 0, neighbour)
+disk = connect(attachment, 0)
+disk.write("at first")
+moved = connect(attach(volume, 1, neighbour), 1)
+moved.write("the neighbour's", 1)
+if CONTROL:
+    detach(volume, left)
+
+cluster.signal("gateway-0", signal.SIGSTOP)
+reserved = API.attachment_create(ADMIN, volume, instance)
+try:
+    detach(volume, attachment)
+    rebuilt = attach(volume, 2, reserved=reserved)
+except Exception as error:
+    assert not CONTROL, error
+    finish(0, f"the evacuation was refused: {str(error).splitlines()[0]}")
+new = connect(rebuilt, 2)
+new.write("the evacuated instance's write")
+# The driver goes on watching a departure for 15 s.
+time.sleep(20)
+cluster.signal("gateway-0", signal.SIGCONT)
+time.sleep(3)
+if not disk.can_write("the late write"):
+    # Linux would connect again under the same name.
+    with suppress(Refused, OSError):
+        connect(attachment, 0).can_write("the late write")
+found = new.read()
+finish("late" in found, f"after the evacuation the holders are {holders(volume)}, and the block holds {found}")
