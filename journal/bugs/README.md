@@ -128,6 +128,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
 - [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself
+- [handover-1](handover-1-a-rightful-target-was-refused.md): a migrated guest could be refused its disk for good
+- [k-104](k-104-no-record-meant-a-guess.md): without libvirt's record, a hand-over was guessed
 - [clients-5](clients-5-a-source-was-locked-out.md): the source of a migration was locked out after its gateway had been down for a minute
 - [guests-7, guests-8a, guests-8b](guests-7-8-late-writes.md): a dead client's write landed on its successor's
 - [guests-8b](guests-8b-a-proxy-hides-a-death.md): a proxy hides a client's death

@@ -232,9 +232,14 @@ impl Gateway {
             return;
         };
         // A source's door may be waiting for a first write, like any other.
+        let doors = volume.grant().into_iter().flat_map(|it| &it.doors);
+        let has_owner = doors.filter(|it| !it.is_target).any(|it| it.token.is_some());
         let source = |client: &ClientId| {
             let entry = volumes.clients.get(client)?.entry;
-            volume.door(entry.door).filter(|door| !door.is_target).map(|_| entry)
+            volume
+                .door(entry.door)
+                .filter(|door| !door.is_target && door.token.is_some() == has_owner)
+                .map(|_| entry)
         };
         let still_runs = volume
             .clients

@@ -139,7 +139,7 @@ pub enum DoorRequest {
         target: Arrival,
         /// Whether a client has shown that its guest has not been handed over.
         still_runs: bool,
-        /// Changes with each write that it is sent.
+        /// Rises with each write that it is sent, and is zero if none has come since it was attached.
         last_write: u64,
         /// Whether the source has closed the volume itself. Release 0.3 means something else by it.
         #[serde(rename = "is_new_data")]

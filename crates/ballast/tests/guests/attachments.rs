@@ -247,6 +247,26 @@ fn neither_a_sources_death_nor_a_reader_that_leaves_afterwards_frees_its_target(
 }
 
 #[test]
+fn a_backup_beside_the_source_is_not_taken_for_a_copy_to_its_target() {
+    let cluster = &start();
+    let _source = open(cluster, 0, &attach(cluster, "source"));
+    let (bare, target) =
+        (cluster.uri(0, "disk"), cluster.uri(1, &attach(cluster, "target --migrating")));
+    let script = format!(
+        "import nbd
+backup, target = nbd.NBD(), nbd.NBD()
+backup.add_meta_context('base:allocation')
+backup.connect_uri('{bare}')
+target.connect_uri('{target}')
+backup.block_status(4096, 0, lambda *_: 0)
+target.aio_zero(4096, 0)
+target.poll(2000)"
+    );
+    sh(cluster, &format!("/usr/bin/python3 -c \"{script}\""));
+    assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
+}
+
+#[test]
 fn a_vm_from_afar_cannot_mirror_a_bare_name_onto_itself() {
     let cluster = &start();
     drop(Raw::open_from_afar(&cluster.uri(0, "disk")));

@@ -231,6 +231,8 @@ fn a_start_just_after_a_migration_that_failed_early_is_never_taken_for_its_targe
     assert_eq!(attachments(&cluster), ["gateway-0 writer"]);
     sh(&cluster, &format!("{migrate} <earlier >arrived; {prepare} <arrived"));
     assert_eq!(attachments(&cluster), ["gateway-0 migrating"]);
+    let said = sh(&cluster, &format!("! {} <arrived 2>&1", hook("started")));
+    assert!(said.contains("cannot read libvirt's record"), "{said}");
 }
 
 #[test]

@@ -70,8 +70,9 @@ impl Write {
     }
 
     pub fn hear_source(&mut self, source: Life, answer: SourceAnswer) {
-        let last = self.answers.insert(source, answer);
-        let has_written = last.is_some_and(|it| it.last_write != answer.last_write);
+        let known = self.answers.get(&source).map_or(answer.last_write, |it| it.last_write);
+        let has_written = answer.last_write > known;
+        self.answers.insert(source, SourceAnswer { last_write: known, ..answer });
         // A guest that is known to have arrived is no copy, and may have left writes behind.
         if has_written || answer.still_runs && self.writer != Writer::Guest {
             self.writer = Writer::Mirror;

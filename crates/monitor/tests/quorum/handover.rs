@@ -1,7 +1,7 @@
 //! A migration's target gets its volume only by an act of its source or of an operator.
 
 use ballast_monitor::admin::{AttachMode, Error, Query, Reply, Request, VolumeOrder};
-use ballast_wire::control::{DomainStep, DoorRequest, Grant, Writer};
+use ballast_wire::control::{Arrival, DomainStep, DoorRequest, Grant, Writer};
 
 use crate::attachments::{attachments, is_attached, migration};
 use crate::harness::Quorum;
@@ -60,6 +60,23 @@ fn a_source_that_is_shut_down_frees_no_target_but_a_confirmation_then_does() {
         target.renew_for(quorum, seconds(1));
         assert!(target.outcome(quorum, 3).unwrap().unwrap().doors[0].may_write);
     });
+}
+
+#[test]
+fn a_source_that_has_only_reconnected_is_not_taken_to_have_written() {
+    let quorum = &mut cluster();
+    let (source, target, grant) = migration(quorum);
+    target.write(quorum, 3, &grant, Writer::Guest);
+    for (last_write, state) in
+        [(7, "g2 Migrating"), (0, "g2 Migrating"), (7, "g2 Migrating"), (9, "g2 Refused")]
+    {
+        let target = Arrival { incarnation: target.1, token: 3 };
+        source.tell(
+            quorum,
+            DoorRequest::Source { target, still_runs: false, last_write, has_closed: false },
+        );
+        assert_eq!(attachments(quorum)[1], state);
+    }
 }
 
 #[test]

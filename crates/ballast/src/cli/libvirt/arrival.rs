@@ -78,14 +78,19 @@ impl<'a> Arrival<'a> {
     /// Once QEMU runs, libvirt's record shows the truth. Returns it if the domain is arriving. On an
     /// error libvirt stops the domain, and releases it.
     pub fn confirm(&self) -> anyhow::Result<Option<Record>> {
-        let record = fs::remove_file(&self.believed).ok().and_then(|()| Record::of(self.name));
+        if fs::remove_file(&self.believed).is_err() {
+            return Ok(None);
+        }
+        let record = Record::of(self.name).context(
+            "cannot read libvirt's record of the domain, which alone shows whether this migration copies the disk",
+        )?;
         ensure!(
-            record.as_ref().is_none_or(|it| it.stage() == Some(Stage::Absent)),
+            record.stage() == Some(Stage::Absent),
             "a migration of {} to this host has just failed, so it may be running elsewhere; if \
              it is not, start it again",
             self.name
         );
-        Ok(record)
+        Ok(Some(record))
     }
 }
 
