@@ -308,7 +308,7 @@ impl Gateway {
         let (held, ready): (_, Vec<_>) = opening.partition(|it| {
             volume.holds_back(it)
                 || volume.door_for(it.key.as_deref()).is_none()
-                || !volume.presence.covers(it.client)
+                || !volume.may_serve(it.client)
         });
         volume.opening = held;
         if ready.is_empty() {

@@ -50,7 +50,10 @@ impl Domains {
         }
         let Some(first) = self.steps.front().filter(|_| now >= self.due) else { return };
         self.due = now + ASK_AGAIN;
-        if let Some(incarnation) = lane.session.incarnation() {
+        // Only a map says which format the cluster has.
+        if let Some(incarnation) = lane.session.incarnation()
+            && lane.feed.map().gateways.values().any(|it| *it == incarnation)
+        {
             lane.tell_monitor(first.message(incarnation, lane.feed.map().settings.format));
         }
     }
@@ -62,10 +65,7 @@ impl Domains {
 
 impl Step {
     fn message(&self, incarnation: Incarnation, format: Format) -> FromGateway {
-        let step = match self.step {
-            DomainStep::ArriveToRead if format < Format::NINE => DomainStep::Arrive,
-            step => step,
-        };
+        let step = if format < Format::NINE { self.step.in_format_8() } else { self.step };
         let (name, holder) = (self.name.clone(), self.holder.clone());
         let request = DoorRequest::Domain { token: self.ticket.0, name, holder, step };
         FromGateway::Doors { incarnation, request }

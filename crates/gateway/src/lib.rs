@@ -395,6 +395,7 @@ impl Gateway {
             | ToGateway::Ended { incarnation }
             | ToGateway::Attached { incarnation, .. }
             | ToGateway::Done { incarnation, .. }
+            | ToGateway::Heard { incarnation, .. }
             | ToGateway::Changed { incarnation, .. }
             | ToGateway::Arrived { incarnation, .. }
             | ToGateway::HandOver(HandOver { incarnation, .. })
@@ -410,6 +411,9 @@ impl Gateway {
             ToGateway::Done { token, .. } => {
                 self.handle_reported(now, token);
                 self.handle_detached(now, token);
+            }
+            ToGateway::Heard { token, grant, refused, .. } => {
+                self.handle_heard(now, token, *grant, refused)
             }
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use ballast_map::{Incarnation, Time};
-use ballast_wire::control::{Door, FromGateway, Grant, split_token};
+use ballast_wire::control::{AttachError, Door, FromGateway, Grant, split_token};
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 
 use crate::Gateway;
 use crate::catalogue::Topic;
-use crate::guest::{ClientId, Opener, Ticket};
+use crate::guest::{ClientId, Event, Opener, Ticket};
 use crate::slot::VolumeSlot;
 use crate::volume::Volume;
 
@@ -97,6 +97,15 @@ impl Presence {
 }
 
 impl Volume {
+    /// Whether the monitors know of this client, and any door that they have shut for its sake is shut.
+    pub(crate) fn may_serve(&self, client: ClientId) -> bool {
+        let is_open = |it: &Grant| it.doors.iter().any(|door| door.is_bare && door.may_write);
+        let is_shutting = self.grant().is_some_and(is_open)
+            && self.offered.as_ref().is_some_and(|it| !is_open(it));
+        self.presence.covers(client)
+            && !(is_shutting && self.presence.origins.contains_key(&client))
+    }
+
     /// Counts as lost those who have gone without leaving.
     pub(crate) fn note_lost_clients(&mut self) {
         let Self { presence, clients, opening, .. } = self;
@@ -198,6 +207,29 @@ impl Gateway {
             self.lane.tell_monitor(FromGateway::Clients { incarnation, token, volume: id, report });
         }
         self.lane.volumes.due = self.lane.volumes.due.min(due);
+    }
+
+    pub(crate) fn handle_heard(&mut self, now: Time, token: u64, grant: Grant, refused: Origins) {
+        let awaits =
+            |it: &Volume| it.presence.under_way.as_ref().is_some_and(|it| it.token == token);
+        let Some((slot, _)) = self.lane.volumes.all.iter().find(|(_, it)| awaits(it)) else {
+            return;
+        };
+        self.handle_reported(now, token);
+        let volume = &mut self.lane.volumes.all[slot];
+        volume.offer(grant);
+        volume.presence.known.retain(|it| !refused.contains(it));
+        let replaced = volume.presence.origins.extract_if(.., |_, it| refused.contains(it));
+        for (client, origin) in Vec::from_iter(replaced) {
+            let event = match self.lane.volumes.clients.contains_key(&client) {
+                true => Event::Dropped { client },
+                false => {
+                    Event::Opened { client, result: Err(AttachError::Barred([origin].into())) }
+                }
+            };
+            self.close(now, client);
+            self.lane.events.push_back(event);
+        }
     }
 
     /// The monitors have done what had this `token`, which may have been a report.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accept::{Accept, Accepted};
 use crate::client::{Pass, PassKey};
-pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Writer};
+pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Save, Writer};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::leave::{Back, Leave};
 use crate::old_disks::{Deposit, Proof};
@@ -785,6 +785,17 @@ pub enum ToGateway {
         /// No newcomer has been let in under a later map.
         epoch: Epoch,
     },
+    /// Answers [`FromGateway::Clients`] in format 9, if the report names any as present.
+    Heard {
+        /// The life that asked.
+        incarnation: Incarnation,
+        /// Echoes the request's.
+        token: u64,
+        /// Whether their first write must be asked for depends on who they are.
+        grant: Box<Grant>,
+        /// Those of them that have been replaced, and must not be served.
+        refused: Origins,
+    },
 }
 
 /// What the monitors know of a lane's earlier lives, as it boots.
@@ -974,9 +985,9 @@ pub enum AttachError {
     BadHolder,
     /// Nothing shows that the image is of its domain's last save.
     #[error(
-        "this image may be older than the domain's last save, or another VM's, since its file's time \
-         is not known to be that save's; restore the latest image from its own file, or if this is \
-         it, run `ballast volume confirm`"
+        "the volume may have changed since this domain was saved to this image. Its file's time does \
+         not rule out that it is older than the domain's last save, or another VM's; restore the latest \
+         image from its own file, or if this is it, run `ballast volume confirm`"
     )]
     OldImage,
     /// Both sides of a migration can write a shared volume, so nothing else would stop a copy.

@@ -75,12 +75,67 @@ pub enum DomainStep {
     },
     /// As [`DomainStep::Arrive`], for a disk that it only reads. Format 9 only.
     ArriveToRead,
+    /// Takes the place of [`DomainStep::Save`] in format 9.
+    SaveImage(Save),
+    /// Its restore has failed before its guest ran, and may be tried again. Format 9 only.
+    FailRestore {
+        /// As in its [`DomainStep::Restore`].
+        written_ms: u64,
+    },
+    /// As [`DomainStep::Restore`], for a disk that it only reads. It changes nothing. Format 9 only.
+    RestoreToRead {
+        /// The same.
+        written_ms: u64,
+    },
+}
+
+/// What the hook knows of a domain's save, and of one of its disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    /// When libvirt began it, in milliseconds since 1970.
+    pub began_ms: u64,
+    /// When the domain had stopped. The image was last written between the two.
+    pub ended_ms: u64,
+    /// As for [`DomainStep::Save`].
+    pub was_attached: bool,
+    /// The domain only reads the volume.
+    pub is_read_only: bool,
+    /// Its guest expects others to write the volume.
+    pub is_shareable: bool,
+    /// The gateway could not report it at once, so only an attachment can have kept other writers out.
+    pub is_late: bool,
 }
 
 impl DomainStep {
+    /// The nearest step that release 0.3 understands.
+    #[must_use]
+    pub fn in_format_8(self) -> Self {
+        match self {
+            Self::RestoreToRead { .. }
+            | Self::SaveImage(Save { is_read_only: true, .. })
+            | Self::SaveImage(Save { is_late: true, was_attached: false, .. })
+            | Self::FailRestore { written_ms: 0 } => Self::Release,
+            Self::SaveImage(Save { was_attached, began_ms, .. }) => {
+                Self::Save { was_attached, began_ms }
+            }
+            Self::FailRestore { written_ms } => {
+                Self::Save { was_attached: true, began_ms: written_ms }
+            }
+            Self::ArriveToRead => Self::Arrive,
+            step => step,
+        }
+    }
+
     /// Whether the domain has ended on the gateway's machine.
     pub fn is_end(self) -> bool {
-        matches!(self, Self::Release | Self::Save { .. } | Self::Depart { .. })
+        matches!(
+            self,
+            Self::Release
+                | Self::Save { .. }
+                | Self::Depart { .. }
+                | Self::SaveImage(_)
+                | Self::FailRestore { .. }
+        )
     }
 }
 

@@ -1,11 +1,13 @@
 //! A guest that has lost its connection never comes back to a name that leads to other data.
 
+use std::io::Write;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use ballast_verify::cluster::{Cluster, Error, Options};
 
+use crate::hypervisor::{example, hook_without_libvirt};
 use crate::initiator::Entry;
 use crate::raw::{self, Raw, header};
 use crate::reload::{configure, reload};
@@ -119,9 +121,10 @@ fn so_is_one_behind_a_declared_proxy_unless_it_is_ballasts_own() {
 
 /// A process that has the volume open through the Unix socket, and is idle.
 fn idle_process(cluster: &Cluster) -> Child {
-    let uri = format!("nbd+unix:///disk?socket={}", path_of(cluster, "gateway-0", "nbd_socket"));
+    let socket = path_of(cluster, "gateway-0", "nbd_socket");
+    let disk = format!("driver=nbd,path={socket},export=disk,reconnect-delay=5");
     let mut command = Command::new("qemu-io");
-    command.args(["-f", "raw", &uri]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.args(["--image-opts", &disk]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut process = command.spawn().unwrap();
     // Its prompt comes once it has the volume.
     std::io::Read::read_exact(process.stdout.as_mut().unwrap(), &mut [0; 8]).unwrap();
@@ -266,4 +269,67 @@ fn a_vhost_guest_is_kept_from_a_rollback_and_named_until_it_is_forgotten() {
     assert_barred(&cluster, 0);
     cluster.run("volume forget-guests disk").unwrap();
     open(&cluster).assert_holds(0, &[0; 4]);
+}
+
+/// A process on the Unix socket, which reconnects when it next has a request.
+struct Sleeper(Child);
+
+impl Sleeper {
+    /// Its gateway has lost it.
+    fn lost(cluster: &Cluster) -> Self {
+        let sleeper = Self(idle_process(cluster));
+        restart(cluster, Cluster::terminate);
+        sleeper
+    }
+
+    /// Returns whether its write was served.
+    fn wake(mut self) -> bool {
+        writeln!(self.0.stdin.take().unwrap(), "write -P 88 0 4k").unwrap();
+        String::from_utf8(self.0.wait_with_output().unwrap().stdout).unwrap().contains("wrote")
+    }
+}
+
+#[test]
+fn a_lost_process_is_refused_once_another_client_has_written_through_its_own_gateway() {
+    let cluster = with_volume();
+    let old = Sleeper::lost(&cluster);
+    open(&cluster).assert_holds(0, &[0; 4]);
+    assert!(old.wake(), "a reader replaces nobody");
+
+    let old = Sleeper::lost(&cluster);
+    let mut successor = open(&cluster);
+    assert_eq!(successor.write(0, b"new"), 0);
+    assert!(!old.wake());
+    successor.assert_holds(0, b"new");
+    assert!(Sleeper(idle_process(&cluster)).wake(), "any other process is served");
+}
+
+#[test]
+fn a_shared_volumes_lost_process_is_replaced_by_a_newcomer_and_not_by_a_peer() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    let old = Sleeper::lost(&cluster);
+    let mut other = eventually("the volume", || Raw::open(&cluster.uri(1, "disk")).ok());
+    assert_eq!(other.write(0, b"new"), 0);
+    assert!(!old.wake());
+    other.assert_holds(0, b"new");
+
+    let peer = Sleeper::lost(&cluster);
+    assert_eq!(other.write(0, b"newer"), 0);
+    assert!(peer.wake());
+}
+
+#[test]
+fn a_domains_start_and_end_lift_no_bar_on_another_process() {
+    let cluster = with_volume();
+    let disk = example("protocol='nbd'").replace("vm1", "disk");
+    let hook = hook_without_libvirt(&cluster, "gateway-0", &disk);
+    let old = [Sleeper(idle_process(&cluster)), Sleeper::lost(&cluster)];
+    roll_back(&cluster);
+    for (step, old) in ["prepare", "release"].into_iter().zip(old) {
+        sh(&cluster, &format!("{} <xml", hook(step)));
+        assert!(!old.wake());
+        assert_eq!(open(&cluster).write(0, b"new"), 0);
+    }
 }

@@ -450,3 +450,33 @@ fn a_domains_end_leaves_its_neighbour_on_a_shared_volume_connected() {
     sh(&cluster, &format!("{} <other", hook("prepare")));
     assert_eq!(neighbour.write(0, b"mine"), 0);
 }
+
+#[test]
+fn a_copy_of_an_older_image_is_refused_though_its_file_is_newer() {
+    let (cluster, host) = one_hypervisor();
+    let image = |name| cluster.scratch(name).display().to_string();
+    for name in ["older", "latest"] {
+        output_of(&mut host.create(&cluster, example("protocol='nbd'"))).unwrap();
+        host.run(&format!("save vm1 {}", image(name)));
+    }
+    sh(&cluster, "cp older copy && cp -p latest kept");
+    refused(&mut host.virsh(&format!("restore {}", image("copy"))), NOT_THE_LAST);
+    host.run(&format!("restore {}", image("kept")));
+}
+
+#[test]
+fn a_shared_or_read_only_disk_is_restored_only_onto_the_volume_that_it_was_saved_with() {
+    let (cluster, host) = one_hypervisor();
+    let image = cluster.scratch("image").display().to_string();
+    for (setting, order) in [("<shareable/>", "share"), ("<readonly/>", "unshare")] {
+        cluster.run(&format!("volume {order} vm1")).unwrap();
+        let disk = example("protocol='nbd'").replace("</disk>", &format!("{setting}</disk>"));
+        output_of(&mut host.create(&cluster, &disk)).unwrap();
+        for line in ["save vm1", "restore --running", "save vm1"] {
+            host.run(&format!("{line} {image}"));
+        }
+        cluster.run("volume delete vm1 --yes").unwrap();
+        cluster.create_volume("vm1", 64 * MIB).unwrap();
+        refused(&mut host.virsh(&format!("restore {image}")), CHANGED);
+    }
+}

@@ -7,14 +7,17 @@
 //!
 //! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
 //! note, `VOLUME~UUID.held`, says what the domain has been given.
+//!
+//! A gateway of release 0.3 drops a step that it does not know. So orders and notes hold only its steps,
+//! and a note beside each has the step in full.
 
-use std::fs;
 use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use ballast_wire::control::{AttachError, DomainStep, split_token, with_token};
+use ballast_wire::control::{AttachError, DomainStep, Save, split_token, with_token};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +30,8 @@ pub(super) const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const HEARD_POLL: Duration = Duration::from_millis(10);
 const HEARD_LIMIT: Duration = Duration::from_secs(8);
 const ENDED: &str = ".ended";
+const BEGIN_IN_FULL: &str = ".begin-in-full";
+const END_IN_FULL: &str = ".end-in-full";
 const HELD: &str = ".held";
 
 /// One domain's use of one volume.
@@ -49,7 +54,11 @@ impl Use {
 
     /// Has that gateway attach the volume.
     pub fn begin(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
-        order(directory, &Order::Begin(self, step)).map(drop)
+        let in_full = self.note(directory, BEGIN_IN_FULL)?;
+        let step = abridge(&in_full, step).context("has its gateway started?")?;
+        let outcome = order(directory, &Order::Begin(self, step)).map(drop);
+        _ = fs::remove_file(in_full);
+        outcome
     }
 
     /// Has it undo that: now, or if that fails, as soon as it can.
@@ -57,9 +66,14 @@ impl Use {
         let (note, Self { volume, uuid, .. }) = (self.note(directory, ENDED)?, &self);
         // If an earlier end is still on its way, the domain has not had the volume since.
         if notes::read(&note).is_none() {
-            notes::write(&note, &serde_json::to_string(&step)?).with_context(|| {
-                format!("run `ballast volume detach {volume} --holder {uuid}`: no note can be left")
-            })?;
+            let step = abridge(&self.note(directory, END_IN_FULL)?, step);
+            step.and_then(|it| notes::write(&note, &serde_json::to_string(&it)?)).with_context(
+                || {
+                    format!(
+                        "run `ballast volume detach {volume} --holder {uuid}`: no note can be left"
+                    )
+                },
+            )?;
         }
         _ = fs::remove_file(self.note(directory, HELD)?);
         order(directory, &Order::End(self)).map(drop).context("the gateway will try again")
@@ -87,13 +101,15 @@ impl Use {
         step: DomainStep,
         hook: BorrowedFd<'_>,
     ) -> anyhow::Result<()> {
+        let step = in_full(&self.note(directory, BEGIN_IN_FULL)?, step);
         self.detach(directory, lanes, None).await?;
         ensure!(is_waiting(hook), "the hook has given up");
         let is_reader = self.is_read_only && step == DomainStep::Arrive;
         let step = if is_reader { DomainStep::ArriveToRead } else { step };
         let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
         // The monitors may have heard, though no answer has come.
-        if step != DomainStep::Copy && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
+        let is_a_check = matches!(step, DomainStep::Copy | DomainStep::RestoreToRead { .. });
+        if !is_a_check && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
             notes::write(&self.note(directory, HELD)?, "yes")?;
         }
         outcome.with_context(|| format!("cannot attach {}", self.volume))
@@ -109,11 +125,9 @@ impl Use {
         let note = self.note(directory, ENDED)?;
         let Some(text) = notes::read(&note) else { return Ok(()) };
         if let Ok(step) = serde_json::from_str(&text) {
-            let step = match step {
-                // No attachment has kept others from writing meanwhile.
-                DomainStep::Save { was_attached: false, .. } if !hook.is_some_and(is_waiting) => {
-                    DomainStep::Release
-                }
+            let is_late = !hook.is_some_and(is_waiting);
+            let step = match in_full(&self.note(directory, END_IN_FULL)?, step) {
+                DomainStep::SaveImage(save) => DomainStep::SaveImage(Save { is_late, ..save }),
                 step => step,
             };
             let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
@@ -124,9 +138,21 @@ impl Use {
                 AttachError::NoQuorum
             );
         }
+        _ = fs::remove_file(self.note(directory, END_IN_FULL)?);
         _ = fs::remove_file(note);
         Ok(())
     }
+}
+
+/// Leaves the `step` in that `note`, and returns what to say in its place.
+fn abridge(note: &Path, step: DomainStep) -> io::Result<DomainStep> {
+    notes::write(note, &serde_json::to_string(&step)?).map(|()| step.in_format_8())
+}
+
+/// The reverse of [`abridge`].
+fn in_full(note: &Path, said: DomainStep) -> DomainStep {
+    let noted = notes::read(note).and_then(|it| serde_json::from_str(&it).ok());
+    noted.filter(|it: &DomainStep| it.in_format_8() == said).unwrap_or(said)
 }
 
 fn is_waiting(hook: BorrowedFd) -> bool {

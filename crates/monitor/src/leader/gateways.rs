@@ -333,10 +333,10 @@ impl Gateways {
                     let result = self.arrive(world, life, token, newcomer, *since, commands);
                     result.map(|result| ToGateway::Attached { incarnation, token, result })
                 }
-                Waiting::Clients { volume, .. }
+                Waiting::Clients { volume, report }
                     if state.has_heard(gateway, incarnation, *volume, token) =>
                 {
-                    Some(ToGateway::Done { incarnation, token })
+                    Some(self.stale.answer_report(world, life, token, *volume, &report.present))
                 }
                 Waiting::Clients { volume, report } => {
                     let (volume, report) = (*volume, report.clone());

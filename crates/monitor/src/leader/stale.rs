@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Peer, Time};
-use ballast_wire::control::{AttachError, split_token};
+use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
+use ballast_wire::control::{AttachError, ToGateway, split_token};
+use ballast_wire::origin::Origins;
 
 use super::World;
 use crate::admin::{MAX_NAME, ShutOut, StaleGuest};
@@ -63,10 +64,33 @@ impl StaleGuests {
         }
     }
 
+    /// The answer to a report of these clients, which has been heard.
+    pub fn answer_report(
+        &mut self,
+        world: &World,
+        (lane, incarnation): (GatewayId, Incarnation),
+        token: u64,
+        id: VolumeId,
+        present: &Origins,
+    ) -> ToGateway {
+        let state = world.state;
+        let held = state.holder(lane, incarnation, id).and(state.catalogue.get(id));
+        let Some(volume) = held.filter(|_| state.has_format_9() && !present.is_empty()) else {
+            return ToGateway::Done { incarnation, token };
+        };
+        let refused = state.refused_among(id, lane, present);
+        if !refused.is_empty() {
+            self.note(world.now, lane, &volume.name, &AttachError::Barred(refused.clone()));
+        }
+        let grant = Box::new(state.grant(lane, incarnation, id, volume));
+        ToGateway::Heard { incarnation, token, grant, refused }
+    }
+
     pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
         self.all.retain(|(gateway, name), it| {
-            let is_lifted =
-                it.reason == ShutOut::Barred && world.state.check_unbarred(name, *gateway).is_ok();
+            let is_lifted = it.reason == ShutOut::Barred
+                && world.state.check_unbarred(name, *gateway).is_ok()
+                && world.state.replaced_on(name, *gateway).is_empty();
             world.now - it.last < FORGOTTEN_AFTER && !is_lifted
         });
         let mut new = self.all.iter_mut().filter(|(_, it)| it.is_persistent() && !it.is_recorded);

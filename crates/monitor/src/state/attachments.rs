@@ -204,9 +204,10 @@ impl State {
             is_source_lost: false,
             is_suspended: false,
         };
+        let is_shared = self.volume_mut(id).is_shared();
         let attachments = &mut self.volume_mut(id).attachments;
         if new.is_owner() {
-            attachments.saved = Saved::Outdated;
+            attachments.saved.note_write(is_shared);
         }
         attachments.standing.insert(number, new);
         self.bar_for_owner(id, number);
@@ -261,6 +262,7 @@ impl State {
 
     pub(super) fn set_role(&mut self, id: VolumeId, number: u64, role: Role) {
         let has_format_9 = self.has_format_9();
+        let is_shared = self.volume_mut(id).is_shared();
         let attachments = &mut self.volume_mut(id).attachments;
         let Some(it) = attachments.standing.get_mut(&number).filter(|it| it.role != role) else {
             return;
@@ -270,7 +272,7 @@ impl State {
             it.may_be_stale = false;
         }
         if it.is_owner() {
-            attachments.saved = Saved::Outdated;
+            attachments.saved.note_write(is_shared);
         }
         self.revise_doors(id);
         self.bar_for_owner(id, number);

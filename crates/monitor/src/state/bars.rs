@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::restored::LostNames;
 use super::State;
+use super::replaced::Loser;
 use crate::admin::{Error, EventKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,7 +80,23 @@ impl Bars {
         lost.into_iter().flat_map(|it| it.origins.keys().copied()).chain(unknown).collect()
     }
 
-    fn present_on(&self, id: VolumeId, gateway: u32) -> impl Iterator<Item = Origin> {
+    pub(super) fn lost_on(&self, name: &str, gateway: &str) -> Origins {
+        let lost = self.lost.get(name).and_then(|it| it.get(gateway));
+        lost.into_iter().flat_map(|it| it.origins.keys().copied()).collect()
+    }
+
+    /// The lost clients that no bar keeps out, and that would be recognised if they returned.
+    pub(super) fn recognisable(&self, name: &str) -> Vec<Loser> {
+        let unbarred = self.lost.get(name).into_iter().flatten().filter(|(_, it)| !it.is_barred);
+        let all = unbarred.flat_map(|(at, lost)| lost.origins.keys().map(|it| (at.clone(), *it)));
+        all.filter(|(_, origin)| origin.identity.is_some()).collect()
+    }
+
+    pub(super) fn forget(&mut self, name: &str, (gateway, origin): &Loser) {
+        self.edit(name, gateway, |lost| _ = lost.origins.remove(origin));
+    }
+
+    pub(super) fn present_on(&self, id: VolumeId, gateway: u32) -> impl Iterator<Item = Origin> {
         let lane = |lane| (id, GatewayId { number: gateway, lane });
         self.present.range(lane(0)..=lane(u8::MAX)).flat_map(|(_, (_, origins))| origins).copied()
     }
@@ -273,11 +290,13 @@ impl State {
         let snapshots = found.iter().flat_map(|id| self.snapshots_of(*id));
         let mut names: Vec<_> = snapshots.map(|(_, name, _)| format!("{volume}@{name}")).collect();
         names.extend(family(&self.bars.lost, volume).into_iter().chain([volume.to_owned()]));
+        names.extend(family(&self.tail.replaced.clients, volume));
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
         let mut has_forgotten = self.tail.lost_names.forget(volume);
         for name in &names {
             let bars = recalled.extract_if((hash(name), 0)..=(hash(name), u32::MAX), |_| true);
             has_forgotten |= bars.count() > 0;
+            has_forgotten |= self.tail.replaced.clients.remove(name).is_some();
             has_forgotten |= lost.remove(name).is_some();
             has_forgotten |= doubted.remove(name).is_some();
         }
@@ -306,8 +325,11 @@ impl State {
         id: GatewayId,
         volume: VolumeId,
         token: u64,
-        ClientReport { present, lost, kept_from }: ClientReport,
+        mut report: ClientReport,
     ) {
+        self.sift_report(volume, id, &mut report);
+        let ClientReport { present, lost, kept_from } = report;
+        let has_newcomer = !present.is_subset(&self.bars.present_on(volume, id.number).collect());
         let name = self.catalogue.get(volume).expect("it is held").name.clone();
         let gateway = self.gateways[&id].name.clone();
         self.bars.edit(&name, &gateway, |record| {
@@ -321,10 +343,20 @@ impl State {
             }
         });
         self.bars.present.insert((volume, id), (token, present));
+        // No earlier grant may open the door again.
+        if has_newcomer && self.would_replace(self.catalogue.get(volume).expect("it is held"), id) {
+            self.volume_mut(volume).revision += 1;
+        }
+    }
+
+    /// Those of the `reported` clients that the lane must not serve, once its report has been heard.
+    pub fn refused_among(&self, id: VolumeId, lane: GatewayId, reported: &Origins) -> Origins {
+        reported - &self.bars.present_on(id, lane.number).collect()
     }
 
     /// The lane's hold on the volume is over, and whichever clients it still had are lost.
     pub(super) fn lose_clients(&mut self, id: GatewayId, volume: VolumeId) {
+        self.tail.replaced.forget_lane(volume, id);
         let Some((_, origins)) = self.bars.present.remove(&(volume, id)) else { return };
         let volume = self.catalogue.get(volume).expect("it is held");
         let life = Some(volume.holders[&id].incarnation);

@@ -38,6 +38,10 @@ impl State {
         holder: &str,
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
+        self.check_image(volume, holder, step)?;
+        if let DomainStep::RestoreToRead { .. } = step {
+            return Ok(Hindrances::default());
+        }
         if step == DomainStep::Copy {
             return if volume.is_shared() {
                 Err(AttachError::CopiesShared)
@@ -69,8 +73,9 @@ impl State {
             return Ok(Hindrances { attachments, holders: Vec::new() });
         }
         let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
-        if let (DomainStep::Restore { written_ms }, false) = (step, is_here) {
-            all.check_image(holder, gateway, written_ms)?;
+        if let (DomainStep::Restore { written_ms }, false) = (step, is_here || self.has_format_9())
+        {
+            all.check_image_in_format_8(holder, gateway, written_ms)?;
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
             lane.number != gateway && !it.is_beside && all.standing.is_empty()
@@ -109,14 +114,15 @@ impl State {
         let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
         match step {
-            DomainStep::Copy => return,
+            DomainStep::Copy | DomainStep::RestoreToRead { .. } => return,
             DomainStep::ArriveToRead => return self.add_reader(id, gateway, holder),
             _ => self.end_readers(id, |at, domain| at == gateway && domain == holder),
         }
-        self.volume_mut(id).attachments.track_images(step, gateway);
+        self.follow_step(id, gateway, &holder, step);
         // A domain is also released when it has failed to start, which says nothing of any other.
-        if !step.is_end() || own.is_some() || self.has_shut_out(&name, gateway, &holder) {
-            self.lift_bar(&name, gateway);
+        let has_been_here = own.is_some() || self.has_shut_out(&name, gateway, &holder);
+        if !step.is_end() || has_been_here {
+            self.lift_bar_for_domain(id, gateway, has_been_here);
         }
         match (step, own) {
             (_, None) if step.is_end() && was_barred => {}
@@ -154,6 +160,17 @@ impl State {
             None => is_free && is_alone && !was_attached,
         };
         match step {
+            DomainStep::SaveImage(save) if save.is_late && !was_owner => {}
+            DomainStep::SaveImage(save) if save.is_read_only || volume.is_shared() => {
+                self.vouch_for_image(id, gateway, &holder, step);
+            }
+            DomainStep::SaveImage(save) if was_the_writer(save.was_attached) => {
+                self.vouch_for_image(id, gateway, &holder, step);
+                self.end_targets(id);
+            }
+            DomainStep::FailRestore { .. } if was_the_writer(true) || volume.is_shared() => {
+                self.vouch_for_image(id, gateway, &holder, step);
+            }
             DomainStep::Save { was_attached, began_ms } if was_the_writer(was_attached) => {
                 volume.attachments.saved = Saved::Current(holder, gateway, began_ms);
                 // A lane that has it open must ask before it writes again.

@@ -177,15 +177,17 @@ impl State {
 
     /// Whether a write at this door would have consequences that must first be on record.
     fn must_ask(&self, volume: &Volume, lane: GatewayId, door: u64) -> bool {
-        volume.attachments.saved.is_current()
+        volume.attachments.saved.minds_write(volume.is_shared())
+            || self.would_replace(volume, lane)
             || volume.changer(lane, door).is_some_and(|it| self.would_bar(&volume.name, it))
             || !volume.is_shared() && volume.takers.would_take(lane.number)
     }
 
     /// Puts them on record, after which [`State::must_ask`] is false.
     fn note_first_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
+        self.replace_losers(id, lane);
         let volume = self.volume_mut(id);
-        volume.attachments.saved.outdate();
+        volume.attachments.saved.note_write(volume.is_shared());
         if !volume.is_shared() && volume.takers.would_take(lane.number) {
             volume.takers.note(lane.number, volume.revision + 1);
         }

@@ -19,6 +19,7 @@ pub struct Tail {
     pub(super) evicted: super::handover::Evicted,
     pub(super) readers: super::readers::Readers,
     pub salvage: super::salvage::Salvage,
+    pub(super) replaced: super::replaced::Replaced,
 }
 
 impl State {

@@ -125,7 +125,7 @@ impl State {
             Some(holder) if meant.is_empty() => {
                 return Err(Error::NotFound(format!("attachment of {name} to {holder}")));
             }
-            None if meant.is_empty() => self.volume_mut(id).attachments.saved = Saved::Unknown,
+            None => self.confirm_image(id),
             _ => {}
         }
         let standing = &mut self.volume_mut(id).attachments.standing;

@@ -3,12 +3,14 @@
 use std::fs;
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use ballast_daemon::gateway::handover::Stage;
 use roxmltree::{Document, Node};
 use serde::{Deserialize, Serialize};
 
 use super::disks::child;
+use super::image::unix_ms;
 
 /// The flags of a migration with `--copy-storage-all` or `--copy-storage-inc`.
 const COPIES_STORAGE: u64 = 0xc0;
@@ -37,8 +39,8 @@ pub struct Record {
 /// Why a domain has stopped.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 pub enum Ending {
-    /// Its memory is in a file, from which it may go on. The save began at this time.
-    Saved { began_ms: u64 },
+    /// Its memory is in a file, from which it may go on. The save lasted between these times.
+    Saved { began_ms: u64, ended_ms: u64 },
     /// Its guest has gone on to another host.
     Migrated,
     /// Its guest has run, and cannot go on here.
@@ -88,7 +90,7 @@ fn ending(status: Node) -> Option<Ending> {
     match (job("async"), job("phase"), began_ms) {
         (Some("start"), ..) => None,
         (Some("save" | "snapshot"), _, Some(began_ms)) if has_halted => {
-            Some(Ending::Saved { began_ms })
+            Some(Ending::Saved { began_ms, ended_ms: unix_ms(SystemTime::now()).unwrap_or(0) })
         }
         (Some("migration out"), Some("confirm3" | "confirm_resume"), _) => Some(Ending::Migrated),
         _ => Some(Ending::Final),

@@ -57,14 +57,21 @@ impl Disk<'_> {
     /// Otherwise it may be an image that many domains read.
     pub fn is_writable(&self) -> bool {
         let is_backing = self.source.ancestors().any(|it| it.has_tag_name("backingStore"));
-        !is_backing && self.setting("readonly").is_none() && !self.export.contains('@')
+        !is_backing && self.setting("readonly").is_none() && !self.is_snapshot()
     }
 
     /// Whether `--copy-storage-all` copies it, unless other disks are named.
     pub fn is_copied(&self) -> bool {
-        self.transport == Transport::Nbd
-            && self.is_writable()
-            && self.setting("shareable").is_none()
+        self.transport == Transport::Nbd && self.is_writable() && !self.is_shareable()
+    }
+
+    /// Whether its guest expects others to write it.
+    pub fn is_shareable(&self) -> bool {
+        self.setting("shareable").is_some()
+    }
+
+    pub fn is_snapshot(&self) -> bool {
+        self.export.contains('@')
     }
 
     /// Refuses a disk that would not survive a restart of the gateway. libvirt drops what it does not

@@ -7,7 +7,7 @@ mod daemon;
 mod disks;
 mod image;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use anyhow::Context;
 use ballast_daemon::gateway::domains::Use;
 use ballast_daemon::gateway::exports::{self, Order};
 use ballast_daemon::gateway::{handover, notes};
-use ballast_wire::control::DomainStep;
+use ballast_wire::control::{DomainStep, Save};
 use roxmltree::Document;
 use rustix::fs::Mode;
 
@@ -110,6 +110,11 @@ impl Domain<'_> {
         self.disks.iter().filter(|disk| disk.export == disk.volume())
     }
 
+    /// Those of them that it only reads, and that others can change.
+    fn read_volumes(&self) -> impl Iterator<Item = &Disk<'_>> {
+        self.bare_disks().filter(|it| !it.is_writable() && !it.is_snapshot())
+    }
+
     fn expect_restore(&self) -> anyhow::Result<()> {
         self.arrival().forget();
         Image::expect(self.directory, self.uuid).context("has its gateway started?")
@@ -137,6 +142,8 @@ impl Domain<'_> {
             }
         }
         if let DomainStep::Restore { written_ms: Some(written_ms) } = step {
+            let check = DomainStep::RestoreToRead { written_ms };
+            self.read_volumes().try_for_each(|it| self.use_of(it).begin(&it.directory, check))?;
             // An attachment that an earlier run has left here must not pass for this restore's own.
             let mut writable = self.bare_disks().filter(|it| it.is_writable());
             writable.try_for_each(|it| self.use_of(it).end(&it.directory, DomainStep::Release))?;
@@ -194,33 +201,38 @@ impl Domain<'_> {
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
         _ = fs::remove_file(note);
-        let loaded_ms =
-            notes::read(&self.note("loading")).and_then(|it| it.parse().ok()).unwrap_or(0);
+        let loaded_ms = notes::read(&self.note("loading")).and_then(|it| it.parse().ok());
         _ = fs::remove_file(self.note("loading"));
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
             Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
         }));
-        // A disk that has been unplugged is no longer in the XML.
+        // An unplugged disk is no longer in the XML.
         held.iter().for_each(|(directory, it)| handover::forget(directory, &it.volume));
-        let writable = self.bare_disks().filter(|it| it.is_writable());
-        let named = BTreeSet::from_iter(writable.map(|it| (&*it.directory, self.use_of(it))));
-        let end = |it: &(&Path, Use)| {
-            let was_attached = held.contains(it);
-            let step = match ending {
-                _ if !named.contains(it) => DomainStep::Release,
-                Some(Ending::Migrated) => DomainStep::Depart { was_attached },
-                Some(Ending::Saved { began_ms }) => DomainStep::Save { was_attached, began_ms },
-                // A restore that has failed may be tried again. A boot that has failed vouches for no image.
-                None if was_attached && loaded_ms != 0 => {
-                    DomainStep::Save { was_attached, began_ms: loaded_ms }
-                }
-                None | Some(Ending::Final) => DomainStep::Release,
+        let mut ends = BTreeMap::from_iter(held.iter().map(|it| (it.clone(), DomainStep::Release)));
+        for disk in self.read_volumes().chain(self.bare_disks().filter(|it| it.is_writable())) {
+            let used = (&*disk.directory, Use { is_read_only: false, ..self.use_of(disk) });
+            let is_read_only = !disk.is_writable();
+            let was_attached = held.contains(&used);
+            let step = match (ending, loaded_ms) {
+                (Some(Ending::Saved { began_ms, ended_ms }), _) => DomainStep::SaveImage(Save {
+                    began_ms,
+                    ended_ms,
+                    was_attached,
+                    is_read_only,
+                    is_shareable: disk.is_shareable(),
+                    is_late: false,
+                }),
+                _ if is_read_only => continue,
+                (Some(Ending::Migrated), _) => DomainStep::Depart { was_attached },
+                (None, Some(written_ms)) if was_attached => DomainStep::FailRestore { written_ms },
+                (None | Some(Ending::Final), _) => DomainStep::Release,
             };
-            it.1.clone().end(it.0, step)
-        };
+            ends.insert(used, step);
+        }
         // One volume's trouble must not leave the others attached.
-        held.union(&named).map(end).collect::<Vec<_>>().into_iter().collect()
+        let outcomes = ends.into_iter().map(|((directory, used), step)| used.end(directory, step));
+        Vec::from_iter(outcomes).into_iter().collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, GatewayId};
 use ballast_monitor::admin::{AttachMode, NewVolume, Order, SnapshotOrder, VolumeOrder};
-use ballast_wire::control::DomainStep;
+use ballast_wire::control::{DomainStep, Save};
 use ballast_wire::origin::{Identity, Origin};
 
 use super::vm::{Activity, BLOCKS, Kind, Vm};
@@ -144,7 +144,9 @@ impl Vms {
                 let (vm, mut steps) = self.add(Kind::Domain, anywhere);
                 steps.push(Step::Hook(
                     vm,
-                    image.map_or(DomainStep::Start, |_| DomainStep::Restore { written_ms: None }),
+                    image.map_or(DomainStep::Start, |it| DomainStep::Restore {
+                        written_ms: Some(it as u64),
+                    }),
                 ));
                 steps.extend(image.map(|from| Step::CopyMemory { from, to: vm }));
                 ([steps, self.boot(vm)].concat(), vec![Step::End(vm, DomainStep::Release)])
@@ -153,7 +155,10 @@ impl Vms {
             Deed::ShutDown => (self.shut_down(newest?), Vec::new()),
             Deed::Save => {
                 let vm = self.pick(|it| it.kind == Kind::Domain)?;
-                let save = Step::End(vm, DomainStep::Save { was_attached: true, began_ms: 0 });
+                // Its number stands for the time of its image.
+                let (began_ms, ended_ms) = (vm as u64, vm as u64);
+                let save = Save { began_ms, ended_ms, was_attached: true, ..Save::default() };
+                let save = Step::End(vm, DomainStep::SaveImage(save));
                 let [halt, wait] = halt(vm);
                 (vec![halt, wait, save], vec![Step::Set(vm, Activity::Running)])
             }

@@ -102,7 +102,7 @@ impl Vms {
         if vm.kind == Kind::Domain || matches!(step, DomainStep::Depart { .. }) {
             self.notes.entry(vm.gateway).or_insert(Note { step, call: None });
         }
-        if matches!(step, DomainStep::Save { .. }) {
+        if matches!(step, DomainStep::SaveImage(_)) {
             self.image = Some(number);
         }
         self.entitled.take_if(|it| *it == number);

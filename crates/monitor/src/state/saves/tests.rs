@@ -1,0 +1,204 @@
+//! Random histories of one domain and its volume, among replaced instances, tools and an operator.
+
+use std::collections::BTreeMap;
+
+use ballast_map::{Format, GatewayId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::admin::{Key, NewVolume, Order, VolumeOrder};
+use crate::state::{Command, DoorCommand, GatewayCommand, Proposal};
+
+const DOMAIN: &str = "vm";
+
+#[derive(Default)]
+struct History {
+    state: State,
+    /// Numbers keys and tokens, and serves as the clock.
+    count: u64,
+    /// Where the domain runs, and whether it was attached there.
+    running: BTreeMap<u32, bool>,
+    rightful: Option<u32>,
+    /// When each was written.
+    images: Vec<u64>,
+    /// The one that has seen the volume's last change.
+    fitting: Option<u64>,
+    is_confirmed: bool,
+    commands: Vec<Command>,
+}
+
+impl History {
+    fn new(shared: bool) -> Self {
+        let mut history = Self::default();
+        history.state.change_settings(|it| it.format = Format::NINE);
+        let new = NewVolume { name: "a".into(), size: 1 << 20, shared };
+        history.order(Order::CreateVolumes(vec![new]));
+        for number in 0..3 {
+            let (gateway, name) = (GatewayId { number, lane: 0 }, format!("g{number}"));
+            let (nonce, version) = (history.tick(), Default::default());
+            history.apply(Command::BootGateway {
+                gateway,
+                nonce,
+                name,
+                version,
+                machine_boot: None,
+            });
+        }
+        history
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.count += 1;
+        self.count
+    }
+
+    fn volume(&self) -> (VolumeId, &Volume) {
+        self.state.catalogue.find("a").unwrap()
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.commands.push(command.clone());
+        self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
+    }
+
+    fn order(&mut self, order: Order) {
+        let key = Key::dated(self.tick(), 1);
+        self.apply(Command::Order(key, order, None));
+    }
+
+    fn change(&mut self, name: &str, order: VolumeOrder) {
+        self.order(Order::Volume { name: name.into(), order });
+    }
+
+    fn step(&mut self, number: u32, step: DomainStep) {
+        let (lane, token) = (GatewayId { number, lane: 0 }, self.tick());
+        let (life, holder) = (self.state.map.gateways[&lane], DOMAIN.into());
+        let step = DoorCommand::Domain { lane, life, token, holder, step };
+        self.apply(Command::Doors(self.volume().0, step));
+    }
+
+    fn admits(&self, image: u64) -> bool {
+        let step = DomainStep::Restore { written_ms: Some(image) };
+        self.state.hindrances(self.volume().1, 0, DOMAIN, step).is_ok()
+    }
+
+    fn save(&mut self, gateway: u32, disk: Save) -> u64 {
+        let (began_ms, image, ended_ms) = (self.tick(), self.tick(), self.tick());
+        self.step(gateway, DomainStep::SaveImage(Save { began_ms, ended_ms, ..disk }));
+        self.images.push(image);
+        image
+    }
+
+    /// A tool on the third gateway asks only if its door is shut.
+    fn write(&mut self) {
+        let (lane, volume, token) =
+            (GatewayId { number: 2, lane: 0 }, self.volume().0, self.tick());
+        let life = self.state.map.gateways[&lane];
+        let attach = GatewayCommand::Attach { volume, token, resumes: None, attachment: None };
+        self.apply(Command::Gateway(lane, life, attach));
+        let door = self.state.doors(self.volume().1, lane).pop().unwrap();
+        if !door.may_write {
+            self.apply(Command::Doors(volume, DoorCommand::Write { lane, life, door: door.id }));
+        }
+        self.apply(Command::Gateway(lane, life, GatewayCommand::Detach { volume, token }));
+    }
+
+    fn rename_and_back(&mut self) {
+        self.change("a", VolumeOrder::Rename("b".into()));
+        self.change("b", VolumeOrder::Rename("a".into()));
+    }
+
+    fn act(&mut self, dice: &mut StdRng) {
+        let (gateway, is_private) = (dice.random_range(0..2), !self.volume().1.is_shared());
+        match (dice.random_range(0..8), self.running.get(&gateway).copied(), self.rightful) {
+            (choice @ 0..5, Some(was_attached), _) => {
+                self.running.remove(&gateway);
+                let was_rightful = self.rightful.take_if(|it| *it == gateway).is_some();
+                if choice == 0 {
+                    return self.step(gateway, DomainStep::Release);
+                }
+                let image = self.save(gateway, Save { was_attached, ..Save::default() });
+                self.fitting = was_rightful.then_some(image).or(self.fitting);
+            }
+            // A snapshot of its memory, or a copy of any image.
+            (5, ..) => {
+                let image = self.tick();
+                self.images.push(image);
+            }
+            (6, _, Some(_)) if is_private => {
+                self.change("a", VolumeOrder::Detach(None));
+                self.rightful = None;
+            }
+            (6, _, None) => {
+                self.change("a", VolumeOrder::Confirm(None));
+                self.is_confirmed = true;
+            }
+            (7, _, None) => {
+                if dice.random() {
+                    self.write()
+                } else {
+                    self.rename_and_back()
+                }
+                (self.fitting, self.is_confirmed) = (None, false);
+            }
+            (choice, None, None) => {
+                let image = self.images.iter().copied().find(|it| choice > 0 && self.admits(*it));
+                let restore = |it| DomainStep::Restore { written_ms: Some(it) };
+                self.step(gateway, image.map_or(DomainStep::Start, restore));
+                if let Some(written_ms) = image.filter(|_| choice == 1) {
+                    return self.step(gateway, DomainStep::FailRestore { written_ms });
+                }
+                self.running.insert(gateway, is_private);
+                (self.rightful, self.fitting, self.is_confirmed) = (Some(gateway), None, false);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn an_image_is_admitted_just_when_it_has_seen_the_last_change_or_is_confirmed() {
+    for seed in 0..1000 {
+        let (mut history, dice) = (History::new(seed % 3 == 0), &mut StdRng::seed_from_u64(seed));
+        for _ in 0..60 {
+            history.act(dice);
+            for &image in &history.images {
+                let fits = history.is_confirmed || history.fitting == Some(image);
+                assert_eq!(history.admits(image), fits, "{image} after {:#?}", history.commands);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_image_that_may_be_of_another_save_at_the_same_time_is_refused() {
+    let mut history = History::new(false);
+    for (gateway, began_ms, ended_ms) in [(0, 100, 200), (1, 150, 250)] {
+        history.step(gateway, DomainStep::Start);
+        let save = Save { began_ms, ended_ms, was_attached: true, ..Save::default() };
+        history.step(gateway, DomainStep::SaveImage(save));
+    }
+    assert_eq!([120, 190, 240, 260].map(|it| history.admits(it)), [false, false, true, false]);
+}
+
+#[test]
+fn a_guest_that_expects_other_writers_is_refused_only_other_data() {
+    let mut history = History::new(true);
+    let image = history.save(0, Save { is_shareable: true, ..Save::default() });
+    history.write();
+    assert!(history.admits(image));
+    history.rename_and_back();
+    assert!(!history.admits(image));
+}
+
+#[test]
+fn neither_a_late_save_with_no_attachment_nor_an_earlier_format_admits_an_image() {
+    let mut history = History::new(false);
+    let image = history.save(0, Save { is_late: true, ..Save::default() });
+    assert!(!history.admits(image));
+    for old in [Saved::Unknown, Saved::Current(DOMAIN.into(), 0, 0)] {
+        history.state.volume_mut(history.volume().0).attachments.saved = old;
+        assert!(!history.admits(image));
+    }
+}
