@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ballast_map::Time;
-use ballast_wire::control::{Grant, split_token};
+use ballast_wire::control::{Door, Grant, split_token};
 
 use crate::Gateway;
 use crate::guest::{ClientId, Command, Event};
@@ -207,6 +207,15 @@ impl Gateway {
         let &(Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
         let is_overtaken = is_overtaken || written.newest(&(0..u64::MAX)) > number;
         Some(Rank { number, is_overtaken, is_reader: readers.contains(&client) })
+    }
+
+    /// This client of a bare name is no domain. If that has led it to one's private volume, it only reads.
+    pub fn note_stranger(&mut self, client: ClientId) {
+        let Some(&Door { token: Some(_), is_target, .. }) = self.door_of(client) else { return };
+        let volume = &mut self.lane.volumes.all[self.lane.volumes.clients[&client].volume.0];
+        if is_target || volume.grant().is_some_and(|it| it.exclusive) {
+            volume.precedence.readers.insert(client);
+        }
     }
 
     /// To be called whenever the volume has new clients or a new grant.

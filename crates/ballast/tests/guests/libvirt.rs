@@ -480,3 +480,40 @@ fn a_shared_or_read_only_disk_is_restored_only_onto_the_volume_that_it_was_saved
         refused(&mut host.virsh(&format!("restore {image}")), CHANGED);
     }
 }
+
+#[test]
+fn no_other_client_writes_through_a_running_domains_attachment() {
+    let (cluster, host) = one_hypervisor();
+    let mut machine = host.boot(&cluster, example("vhostuser"));
+    for word in ["one", "two"] {
+        machine.run(&write(word));
+        let mut tool = Raw::open(&cluster.uri(0, "vm1")).unwrap();
+        assert_ne!(tool.write(0, b"tool"), 0);
+        tool.assert_holds(0, word.as_bytes());
+        cluster.kill("gateway-0").unwrap();
+        cluster.restart("gateway-0").unwrap();
+    }
+}
+
+#[test]
+fn another_gateways_volume_needs_a_token_and_any_other_server_is_left_unharmed() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", 64 * MIB).unwrap();
+    let prepare = |name: &str, address: &str| {
+        let socket = "transport='unix' socket='/run/ballast/nbd.sock'";
+        let disk = example("protocol='nbd'").replace(socket, address).replace("vm1", name);
+        let hook = hook_without_libvirt(&cluster, "gateway-0", &disk);
+        command(&cluster, &format!("{} <xml", hook("prepare")))
+    };
+    let uri = cluster.uri(1, "");
+    let parts = Vec::from_iter(uri.split([':', '/']));
+    let address = format!("name='{}' port='{}'", parts[3], parts[4]);
+    refused(&mut prepare("vm1", &address), "ballast volume attach");
+    output_of(&mut prepare("vm1~a1", &address)).unwrap();
+
+    // This server ends with its first client.
+    let socket = cluster.scratch("other").display().to_string();
+    sh(&cluster, &format!("qemu-nbd --fork -x vm1 -f raw -k {socket} null-co:// >log 2>&1"));
+    output_of(&mut prepare("vm1", &format!("transport='unix' socket='{socket}'"))).unwrap();
+    sh(&cluster, &format!("nbdinfo --size 'nbd+unix:///vm1?socket={socket}'"));
+}

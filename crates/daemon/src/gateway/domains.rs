@@ -8,6 +8,9 @@
 //! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
 //! note, `VOLUME~UUID.held`, says what the domain has been given.
 //!
+//! The bare name leads every client to the domain's attachment. So the gateway notes who connects while
+//! the domain starts, in `VOLUME~UUID.clients`. Once it has started, any other client only reads.
+//!
 //! A gateway of release 0.3 drops a step that it does not know. So orders and notes hold only its steps,
 //! and a note beside each has the step in full.
 
@@ -18,6 +21,7 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ballast_wire::control::{AttachError, DomainStep, Save, split_token, with_token};
+use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +36,8 @@ const HEARD_LIMIT: Duration = Duration::from_secs(8);
 const ENDED: &str = ".ended";
 const BEGIN_IN_FULL: &str = ".begin-in-full";
 const END_IN_FULL: &str = ".end-in-full";
+const STARTING: &str = ".starting";
+const CLIENTS: &str = ".clients";
 const HELD: &str = ".held";
 
 /// One domain's use of one volume.
@@ -61,6 +67,15 @@ impl Use {
         outcome
     }
 
+    /// QEMU has connected by now.
+    pub fn note_started(&self, directory: &Path) -> anyhow::Result<()> {
+        match fs::rename(self.note(directory, STARTING)?, self.note(directory, CLIENTS)?) {
+            // Another hook has been here, or the gateway is of release 0.3.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
     /// Has it undo that: now, or if that fails, as soon as it can.
     pub fn end(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
         let (note, Self { volume, uuid, .. }) = (self.note(directory, ENDED)?, &self);
@@ -75,7 +90,9 @@ impl Use {
                 },
             )?;
         }
-        _ = fs::remove_file(self.note(directory, HELD)?);
+        for suffix in [HELD, STARTING, CLIENTS] {
+            _ = fs::remove_file(self.note(directory, suffix)?);
+        }
         order(directory, &Order::End(self)).map(drop).context("the gateway will try again")
     }
 
@@ -111,6 +128,8 @@ impl Use {
         let is_a_check = matches!(step, DomainStep::Copy | DomainStep::RestoreToRead { .. });
         if !is_a_check && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
             notes::write(&self.note(directory, HELD)?, "yes")?;
+            _ = fs::remove_file(self.note(directory, CLIENTS)?);
+            notes::write(&self.note(directory, STARTING)?, "[]")?;
         }
         outcome.with_context(|| format!("cannot attach {}", self.volume))
     }
@@ -178,4 +197,28 @@ pub(super) async fn await_ends(directory: &Path, name: &str) -> Result<(), Attac
         }
     };
     timeout(HEARD_LIMIT, heard).await.map_err(|_| AttachError::NoQuorum)
+}
+
+/// Notes a new client of this bare name. Returns whether domains have that, and the client is none of them.
+pub(super) fn is_stranger(directory: &Path, name: &str, origin: Option<Origin>) -> bool {
+    let notes_of = |suffix| {
+        let all = Use::noted(directory, suffix).filter(|it| it.volume == name);
+        let read = |path: PathBuf| {
+            let clients: Origins = serde_json::from_str(&notes::read(&path)?).ok()?;
+            Some((path, clients))
+        };
+        Vec::from_iter(all.flat_map(|it| it.note(directory, suffix)).filter_map(read))
+    };
+    let starting = notes_of(STARTING);
+    for (path, clients) in &starting {
+        let clients =
+            Origins::from_iter(clients.iter().copied().take(MAX_IDENTIFIED).chain(origin));
+        // A list that lacked the domain would shut it out.
+        if notes::write(path, &serde_json::to_string(&clients).expect("it is plain data")).is_err()
+        {
+            _ = fs::remove_file(path);
+        }
+    }
+    let known = Origins::from_iter(notes_of(CLIENTS).into_iter().flat_map(|it| it.1));
+    starting.is_empty() && !known.is_empty() && origin.is_none_or(|it| !known.contains(&it))
 }

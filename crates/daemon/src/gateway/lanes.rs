@@ -258,6 +258,10 @@ impl Lanes {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
+        // Behind a proxy all clients look alike.
+        let notes = self.vhost.as_ref().filter(|_| self.route == Route::Direct);
+        let is_stranger = !matches!(opener, Opener::Resumed(_))
+            && notes.is_some_and(|it| super::domains::is_stranger(it, &volume, origin));
         let (reply, opened) = oneshot::channel();
         let (give, place) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
@@ -269,6 +273,9 @@ impl Lanes {
         drop(choosing);
         let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
+        if let Some(client) = place.client.filter(|_| is_stranger) {
+            place.lane_handle.tell(move |lane, _| lane.gateway.note_stranger(client));
+        }
         let standing =
             Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };
         Ok(Claim { size, standing, grant, place })

@@ -189,6 +189,9 @@ impl Turn<'_, '_> {
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }
+        if state.is_doubted(volume, lane.number, door) {
+            return Err(AttachError::Barred([Default::default()].into()));
+        }
         self.gateways.review_in_format_8(self.world, id, self.commands);
         let standing = &volume.attachments.standing;
         if let Some(number) = volume.in_the_way_of_write(lane, door).first() {

@@ -186,7 +186,7 @@ impl State {
             doors: self.doors(volume, gateway),
             watches_source: volume.has_watched_target() && !volume.is_mere_target(gateway),
             fence: volume.fence,
-            taken_at: volume.takers.taken_from(gateway.number),
+            taken_at: volume.taken_at(gateway.number),
             limits: volume.limits,
             hosts: self.catalogue.hosts_of(volume).to_vec(),
             view,

@@ -297,6 +297,7 @@ impl State {
             let bars = recalled.extract_if((hash(name), 0)..=(hash(name), u32::MAX), |_| true);
             has_forgotten |= bars.count() > 0;
             has_forgotten |= self.tail.replaced.clients.remove(name).is_some();
+            has_forgotten |= self.tail.doubted.remove(name).is_some();
             has_forgotten |= lost.remove(name).is_some();
             has_forgotten |= doubted.remove(name).is_some();
         }

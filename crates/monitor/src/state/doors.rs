@@ -179,6 +179,7 @@ impl State {
     fn must_ask(&self, volume: &Volume, lane: GatewayId, door: u64) -> bool {
         volume.attachments.saved.minds_write(volume.is_shared())
             || self.would_replace(volume, lane)
+            || self.is_doubted(volume, lane.number, door)
             || volume.changer(lane, door).is_some_and(|it| self.would_bar(&volume.name, it))
             || !volume.is_shared() && volume.takers.would_take(lane.number)
     }
@@ -226,7 +227,10 @@ impl State {
     fn let_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
         let volume = self.catalogue.get(id).expect("it is held");
         let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
-        if !is_shut || !volume.in_the_way_of_write(lane, door).is_empty() {
+        if !is_shut
+            || self.is_doubted(volume, lane.number, door)
+            || !volume.in_the_way_of_write(lane, door).is_empty()
+        {
             return;
         }
         match volume.attachments.standing.get(&door).map(|it| it.role) {

@@ -14,6 +14,7 @@ use super::State;
 /// What only format 9 stores. It keeps its default in format 8, where a snapshot would lose it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
+    pub(super) doubted: super::takers::Doubted,
     pub(super) unmarked: super::unheard::Unmarked,
     pub lost_names: super::bars::LostNames,
     pub(super) evicted: super::handover::Evicted,
@@ -39,6 +40,7 @@ impl State {
 
     /// Brings what format 8 has left into line with the new rules.
     fn enter_format_9(&mut self) {
+        self.doubt_taken_volumes();
         self.review_held_volumes();
         self.step.nodes.extend(self.nodes.keys());
     }

@@ -1,7 +1,7 @@
 //! Which of a domain's disks a gateway on this machine serves, however the XML spells their addresses.
 //!
 //! A disk that is overlooked gets no attachment, and nothing guards its migration. So addresses are compared
-//! by where they lead. Nothing is connected to: another server may take a visitor for its only client.
+//! by where they lead. Any other server is left to [`super::foreign`].
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
@@ -17,13 +17,13 @@ use roxmltree::{Document, Node};
 /// The package's gateway has these two side by side.
 const NBD_SOCKET: &str = "nbd.sock";
 const DIRECTORY: &str = "vhost";
-const NBD_PORT: u16 = 10809;
+pub const NBD_PORT: u16 = 10809;
 /// As in Linux.
 const MAX_LINKS: u8 = 40;
 
 /// A volume or snapshot that a domain uses.
 pub struct Disk<'a> {
-    source: Node<'a, 'a>,
+    pub source: Node<'a, 'a>,
     /// Its gateway's directory of vhost sockets.
     pub directory: PathBuf,
     /// Its name, with a token if the operator has attached it.
@@ -56,8 +56,7 @@ impl Disk<'_> {
 
     /// Otherwise it may be an image that many domains read.
     pub fn is_writable(&self) -> bool {
-        let is_backing = self.source.ancestors().any(|it| it.has_tag_name("backingStore"));
-        !is_backing && self.setting("readonly").is_none() && !self.is_snapshot()
+        is_writable(self.source) && !self.is_snapshot()
     }
 
     /// Whether `--copy-storage-all` copies it, unless other disks are named.
@@ -99,8 +98,18 @@ impl Disk<'_> {
     }
 
     fn setting(&self, name: &str) -> Option<Node<'_, '_>> {
-        child(self.source.ancestors().find(|it| it.has_tag_name("disk"))?, name)
+        setting(self.source, name)
     }
+}
+
+fn setting<'a>(source: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
+    child(source.ancestors().find(|it| it.has_tag_name("disk"))?, name)
+}
+
+/// Whether the domain means to write what this `<source>` names.
+pub fn is_writable(source: Node) -> bool {
+    let is_backing = source.ancestors().any(|it| it.has_tag_name("backingStore"));
+    !is_backing && setting(source, "readonly").is_none()
 }
 
 pub fn child<'a, 'b>(node: Node<'a, 'b>, name: &str) -> Option<Node<'a, 'b>> {

@@ -5,6 +5,7 @@
 mod arrival;
 mod daemon;
 mod disks;
+mod foreign;
 mod image;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,6 +70,9 @@ impl Hook {
         let (name, directory) = (&*self.domain, disks.first().map_or(usual, |it| &it.directory));
         let uuid = child(xml.root_element(), "uuid").and_then(|it| it.text()).unwrap_or(name);
         let domain = Domain { name, uuid, xml, disks, directory };
+        if self.operation == "prepare" {
+            foreign::check(xml, disks)?;
+        }
         match &*self.operation {
             // A migration's source is released if it succeeds, and its target if it fails after `prepare`.
             "release" => domain.release(),
@@ -81,6 +85,9 @@ impl Hook {
             "start" => disks.iter().try_for_each(Disk::check),
             "started" => {
                 _ = fs::remove_file(domain.note("loading"));
+                for disk in domain.bare_disks().filter(|it| it.is_writable()) {
+                    domain.use_of(disk).note_started(&disk.directory)?;
+                }
                 domain.watch_arrival()
             }
             _ => domain.note_ending(),

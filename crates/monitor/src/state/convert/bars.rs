@@ -151,6 +151,27 @@ mod tests {
         assert!(!grant(&state, lane, life).doors[0].may_write);
         state.command_doors(volume, DoorCommand::Write { lane, life, door: 0 });
         assert!(grant(&state, lane, life).doors[0].may_write);
-        assert_eq!(taken_at(&state), [9, 9, 7]);
+        assert_eq!(taken_at(&state), [u64::MAX; 3]);
+    }
+
+    #[test]
+    fn an_import_replaces_every_guest_that_has_waited_since_the_conversion() {
+        let mut state = moved_volume(NAMES, false);
+        state.set_import(VolumeId(1), None);
+        assert!(state.catalogue.get(VolumeId(1)).unwrap().taken_at(2) > 7);
+    }
+
+    #[test]
+    fn in_format_9_a_volume_that_had_moved_is_written_elsewhere_only_once_its_guests_are_forgotten()
+    {
+        let mut state = moved_volume(NAMES, false);
+        let writers = |state: &State| {
+            let volume = state.catalogue.get(VolumeId(1)).unwrap();
+            [1, 2, 3].map(|it| !state.is_doubted(volume, it, 0))
+        };
+        state.raise_format(ballast_map::Format::NINE);
+        assert_eq!(writers(&state), [false, true, false]);
+        state.forget_guests("disk").unwrap();
+        assert_eq!(writers(&state), [true; 3]);
     }
 }
