@@ -73,6 +73,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [repeated-writes](repeated-writes.md) | an owed vhost write that takes effect once, across a crash | |
 | | [reload-in-phases](reload-in-phases.md) | the order of a reload's steps | |
 | | [bare-names](bare-names.md) | a gateway that has lost a client is barred from its name | |
+| | [replaced-clients](replaced-clients.md) | single clients are refused where a bar will not do | |
+| | [saved-images](saved-images.md) | a saved image is restored only on a record | |
 | | [older-connections](older-connections.md) | an older NBD connection yields to a newer one | |
 | | [nvme](nvme.md) | NVMe over TCP: one controller for each host, and its speed | |
 | | [nvme-holder](nvme-holder.md) | a second process holds the NVMe sockets | |

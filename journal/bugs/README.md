@@ -106,6 +106,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-14](attach-14-a-late-save.md): a save that was reported late vouched for a changed volume
 - [leads-27](leads-27-a-refused-restores-note.md): a restore that libvirt refused made the hook refuse the next start
 - [clients1-2](clients1-2-two-restores-at-once.md): two restores at once let an outdated image in
+- [attach-5](attach-5-a-confirmation-lasted-for-ever.md): after `volume confirm`, no write outdated an image
+- [steps-2](steps-2-an-image-from-0.2.md): an image from release 0.2 was restored onto a newer disk
+- [attach-6](attach-6-a-remade-shared-volume.md): an image was restored onto a shared volume that had been made anew
+- [clients1-7](clients1-7-a-reader-was-restored-onto-another-volume.md): a domain with a read-only disk was restored onto another volume
+- [attach-15](attach-15-a-replaced-vms-image.md): a replaced VM's image was restored in place of its successor's
+- [leads-4](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock (k-5)
+- [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
+- [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
+- [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)
+- [k-7](k-7-no-bar-on-a-shared-volume.md): no bar covered a shared volume
+- [leads-11](leads-11-a-vm-replaced-under-0.2.md): an NBD client that was replaced under release 0.2 wrote after the step (upgrade-1)
+- [leads-15](leads-15-an-import-let-an-old-guest-in.md): an import did not keep out a vhost guest from release 0.2
+- [clients1-3](clients1-3-a-stranger-at-a-domains-door.md): a hot-plugged disk wrote through another domain's attachment
+- [mends3-1](mends3-1-notes-of-restores.md): the notes of restores refused the latest image, and let an outdated one in (mends3-6)
 - [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
 - [attach-3, steps-3](attach-3-a-dead-lane-was-the-successor.md): a migrated guest never wrote again if its volume had changed lanes
 - [attach-8](attach-8-a-dead-lane-was-asked.md): a target waited for a source that had closed

@@ -6,6 +6,6 @@
 
 **Cause.** Both left the same note, which the first used up.
 
-**Fix.** Each call leaves a note of its own. It stands for as long as libvirt holds the image, and every start meanwhile is checked as a restore.
+**Fix.** Each call leaves a note of its own. It counts for the definition that has its ticket ([mends3-1](mends3-1-notes-of-restores.md)).
 
 **Test.** `each_of_two_restores_at_once_is_checked`.

@@ -6,6 +6,6 @@
 
 **Cause.** libvirt calls no hook when it gives a restore up, so the note stayed.
 
-**Fix.** The note names the image's file, and counts only while libvirt has that open. Removing it at `release` was rejected: a restore that waits for the domain to end would then go unchecked. A refused restore through a pipe or with `--bypass-cache` still costs one start.
+**Fix.** A note counts only for the definition that has its ticket ([mends3-1](mends3-1-notes-of-restores.md)). Removing it at `release` was rejected: a restore that waits for the domain to end would then go unchecked.
 
 **Test.** `a_restore_that_libvirt_refuses_does_not_hinder_the_next_start`.

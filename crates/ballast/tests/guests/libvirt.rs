@@ -398,19 +398,31 @@ fn the_order_of_a_hook_that_has_given_up_attaches_nothing() {
 #[test]
 fn an_attachment_that_an_earlier_run_has_left_vouches_for_no_image() {
     let (cluster, hook) = without_libvirt();
-    sh(&cluster, &format!("{} <xml && {} <xml", hook("prepare"), hook("restore")));
-    refused(&mut command(&cluster, &format!("{} <xml", hook("prepare"))), CHANGED);
+    sh(&cluster, &format!("{} <xml && {} <xml >marked", hook("prepare"), hook("restore")));
+    refused(&mut command(&cluster, &format!("{} <marked", hook("prepare"))), CHANGED);
 }
 
 #[test]
 fn each_of_two_restores_at_once_is_checked() {
     let (cluster, hook) = without_libvirt();
-    sh(&cluster, &format!("{0} <xml && {0} <xml", hook("restore")));
-    for _ in 0..2 {
-        refused(&mut command(&cluster, &format!("{} <xml", hook("prepare"))), CHANGED);
-        sh(&cluster, &format!("{} <xml", hook("release")));
+    sh(&cluster, &format!("{0} <xml >first && {0} <xml >second", hook("restore")));
+    for xml in ["first", "second"] {
+        // Nor does a plain start take a restore's place.
+        sh(&cluster, &format!("{} <xml && {} <xml", hook("prepare"), hook("release")));
+        refused(&mut command(&cluster, &format!("{} <{xml}", hook("prepare"))), CHANGED);
+        sh(&cluster, &format!("{} <{xml}", hook("release")));
     }
-    sh(&cluster, &format!("{} <xml", hook("prepare")));
+}
+
+#[test]
+fn a_domain_is_saved_to_one_file_and_restored_from_it_again_and_again() {
+    let (cluster, host) = one_hypervisor();
+    let image = cluster.scratch("image").display().to_string();
+    output_of(&mut host.create(&cluster, example("protocol='nbd'"))).unwrap();
+    for _ in 0..3 {
+        host.run(&format!("save vm1 {image}"));
+        host.run(&format!("restore --running {image}"));
+    }
 }
 
 #[test]

@@ -14,14 +14,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ballast_daemon::gateway::handover::Stage;
-use roxmltree::{Document, Node};
+use roxmltree::Document;
 
 use super::daemon::{Record, definitions};
+use super::ticket::{ticket_of, with_ticket};
 
 /// The longest that libvirt is expected to take from one call to the next.
 const PREPARE_WITHIN: Duration = Duration::from_secs(30);
-/// Of the ticket, in a domain's `<metadata>`.
-const NAMESPACE: &str = "urn:ballast:arrival";
+const TICKET: &str = "arrival";
 
 /// What is known of a domain's arrival is kept in files, among the gateway's sockets.
 pub struct Arrival<'a> {
@@ -43,7 +43,7 @@ impl<'a> Arrival<'a> {
         File::create_new(&self.announced)
             .and_then(|mut note| note.write_all(ticket.as_bytes()))
             .with_context(|| format!("cannot make {}", self.announced.display()))?;
-        with_ticket(domain, &ticket).context("libvirt's XML describes no domain")
+        with_ticket(domain, TICKET, &ticket).context("libvirt's XML describes no domain")
     }
 
     pub fn forget(&self) {
@@ -54,8 +54,9 @@ impl<'a> Arrival<'a> {
     /// To be asked as the domain is prepared. A machine with two gateways may have two hooks, and both ask.
     pub fn is_believed(&self, domain: &Document) -> anyhow::Result<bool> {
         let has_ticket_in = |note| {
-            fs::read_to_string(note)
-                .is_ok_and(|ticket| ticket_of(domain).and_then(|it| it.text()) == Some(&ticket))
+            fs::read_to_string(note).is_ok_and(|ticket| {
+                ticket_of(domain, TICKET).and_then(|it| it.text()) == Some(&ticket)
+            })
         };
         if has_ticket_in(&self.believed) {
             return Ok(true);
@@ -91,50 +92,5 @@ impl<'a> Arrival<'a> {
             self.name
         );
         Ok(Some(record))
-    }
-}
-
-fn ticket_of<'a, 'b>(domain: &'a Document<'b>) -> Option<Node<'a, 'b>> {
-    domain.descendants().find(|it| it.tag_name().namespace() == Some(NAMESPACE))
-}
-
-/// It takes the place of an earlier migration's ticket. libvirt reads only one `<metadata>`.
-fn with_ticket(domain: &Document, ticket: &str) -> Option<String> {
-    let root = domain.root_element();
-    let before = |node: Node| node.range().start..node.range().start;
-    let ticket = format!("<ballast:arrival xmlns:ballast='{NAMESPACE}'>{ticket}</ballast:arrival>");
-    let alone = format!("<metadata>{ticket}</metadata>");
-    let (place, new) = match root.children().find(|it| it.has_tag_name("metadata")) {
-        None => (before(root.first_element_child()?), alone),
-        Some(metadata) => match (ticket_of(domain), metadata.first_element_child()) {
-            (Some(old), _) => (old.range(), ticket),
-            (None, Some(other)) => (before(other), ticket),
-            (None, None) => (metadata.range(), alone),
-        },
-    };
-    let mut xml = domain.input_text().to_owned();
-    xml.replace_range(place, &new);
-    Some(xml)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_domain_has_one_ticket_and_keeps_its_other_metadata() {
-        let theirs = "<metadata xmlns:a='urn:a'> <a:b>é</a:b> </metadata>";
-        for metadata in ["", "<metadata/>", theirs] {
-            let mut xml = format!("<domain><name>vm1</name>{metadata}</domain>");
-            for ticket in ["first", "second"] {
-                xml = with_ticket(&Document::parse(&xml).unwrap(), ticket).unwrap();
-            }
-            let domain = Document::parse(&xml).unwrap();
-            let ticket = ticket_of(&domain).unwrap();
-            assert!(ticket.text() == Some("second") && !xml.contains("first"), "{xml}");
-            assert!(ticket.parent().unwrap().has_tag_name("metadata"), "{xml}");
-            assert_eq!(xml.matches("<metadata").count(), 1);
-            assert_eq!(xml.contains("<a:b>é</a:b>"), metadata == theirs);
-        }
     }
 }

@@ -1,93 +1,63 @@
 //! The saved image that libvirt is about to restore. It does not name that, but has it open, or has a
 //! child read it past the cache.
 //!
-//! Nor does it say at `prepare` whether the domain is being restored. So each call with `restore` leaves
-//! a note of its own, and a start counts as a restore while any such note stands.
+//! Nor does it say at `prepare` whether the domain is being restored. So each call with `restore` gives
+//! its definition a [ticket](super::ticket), and leaves the image's time in a note of that name.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::io::Read;
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
-use std::{mem, process};
 
+use anyhow::Context;
 use ballast_daemon::gateway::notes;
-use serde::{Deserialize, Serialize};
+use roxmltree::Document;
 
+use super::ticket::{ticket_of, with_ticket};
+
+const TICKET: &str = "restore";
 /// How a saved image begins. The domain's XML follows a short header, with its UUID near the top.
 const MAGIC: &str = "LibvirtQemudSave";
 const HEAD: u64 = 4096;
 
-/// What the hook has seen of it. The default is one that it has not found, as in a pipe.
-#[derive(Default, Deserialize, Serialize)]
-pub struct Image {
-    /// When its file was last written. Zero, which fits no save, if that is not known.
-    written_ms: u64,
-    /// Its device and inode, if the daemon has it open itself. It then does until the restore is over.
-    held: Option<(u64, u64)>,
+/// To be called at `restore`. Returns the domain's XML with a new ticket.
+pub fn announce(domain: &Document, uuid: &str, directory: &Path) -> anyhow::Result<String> {
+    let (ticket, written_ms) = (rand::random(), find(uuid).unwrap_or(0));
+    notes::write(&note(directory, ticket), &written_ms.to_string())
+        .context("has its gateway started?")?;
+    with_ticket(domain, TICKET, &ticket.to_string()).context("libvirt's XML describes no domain")
 }
 
-impl Image {
-    /// Leaves the note of one restore.
-    pub fn expect(directory: &Path, uuid: &str) -> io::Result<()> {
-        let name = format!("{:020}-{}-", unix_ms(SystemTime::now()).unwrap_or(0), process::id());
-        notes::write(
-            &directory.join(name + &suffix(uuid)),
-            &serde_json::to_string(&Self::find(uuid))?,
-        )
-    }
-
-    /// If a restore may be under way, when its image was written.
-    ///
-    /// A note stands for as long as libvirt holds its image. Of the others, each start uses up one.
-    pub fn expected_ms(directory: &Path, uuid: &str) -> Option<u64> {
-        let mut names = notes::list(directory, &suffix(uuid));
-        names.sort();
-        let (mut times, mut has_used_one) = (BTreeSet::new(), false);
-        for note in names.into_iter().map(|it| directory.join(it + &suffix(uuid))) {
-            let image = notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
-            let image: Self = image.unwrap_or_default();
-            let is_over = image.is_over();
-            times.extend((!is_over).then_some(image.written_ms));
-            if is_over || image.held.is_none() && !mem::replace(&mut has_used_one, true) {
-                _ = fs::remove_file(note);
-            }
-        }
-        if times.len() > 1 { Some(0) } else { times.pop_first() }
-    }
-
-    /// Among several of different times there is no telling which is meant.
-    fn find(uuid: &str) -> Self {
-        let daemon = parent_id().to_string();
-        let threads = list(format!("/proc/{daemon}/task")).unwrap_or_default();
-        let children = threads.iter().flat_map(|it| fs::read_to_string(it.join("children")));
-        let children = String::from_iter(children);
-        let mut all = opened_by(&daemon, uuid).unwrap_or_default();
-        let held = all.first().and_then(|it| identity(it).ok());
-        all.extend(children.split_whitespace().filter_map(|it| opened_by(it, uuid)).flatten());
-        let mut times = Vec::from_iter(all.iter().map(|it| written_ms(it)));
-        times.dedup();
-        match times[..] {
-            [Some(written_ms)] => Self { written_ms, held },
-            _ => Self::default(),
-        }
-    }
-
-    /// Whether its restore is sure to be over. libvirt calls no hook when it refuses one.
-    fn is_over(&self) -> bool {
-        let Some(held) = self.held else { return false };
-        let is_other = |file: &PathBuf| match identity(file) {
-            Ok(found) => found != held,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        list(format!("/proc/{}/fd", parent_id())).is_some_and(|it| it.iter().all(is_other))
-    }
+/// To be called at `prepare`. If that is for a restore, returns when its image was written, or zero.
+///
+/// Another hook may have dropped the ticket, so a start is checked too while an image is open.
+pub fn expected_ms(domain: &Document, uuid: &str, directory: &Path) -> Option<u64> {
+    let noted = ticket(domain).map(|it| note(directory, it)).and_then(|note| {
+        let text = notes::read(&note)?;
+        _ = fs::remove_file(note);
+        Some(text.parse().unwrap_or(0))
+    });
+    noted.or_else(|| find(uuid))
 }
 
-fn suffix(uuid: &str) -> String {
-    format!("{}.restoring", uuid.replace('/', ""))
+/// That of the domain's last restore.
+pub fn ticket(domain: &Document) -> Option<u64> {
+    ticket_of(domain, TICKET)?.text()?.parse().ok()
+}
+
+fn note(directory: &Path, ticket: u64) -> PathBuf {
+    directory.join(format!("{ticket}.restoring"))
+}
+
+/// When the domain's open image was written, if it has one. Zero, which fits no save, among several times.
+fn find(uuid: &str) -> Option<u64> {
+    let daemon = parent_id().to_string();
+    let threads = list(format!("/proc/{daemon}/task"));
+    let children = threads.iter().flat_map(|it| fs::read_to_string(it.join("children")));
+    let children = String::from_iter(children);
+    let all = children.split_whitespace().chain([&*daemon]).flat_map(|it| opened_by(it, uuid));
+    all.filter_map(|it| written_ms(&it)).reduce(|one, other| if one == other { one } else { 0 })
 }
 
 /// In milliseconds since 1970.
@@ -99,17 +69,13 @@ fn written_ms(path: &Path) -> Option<u64> {
     unix_ms(path.metadata().and_then(|it| it.modified()).ok()?)
 }
 
-fn identity(path: &Path) -> io::Result<(u64, u64)> {
-    path.metadata().map(|it| (it.dev(), it.ino()))
+fn list(directory: String) -> Vec<PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()).collect()
 }
 
-fn list(directory: String) -> Option<Vec<PathBuf>> {
-    Some(fs::read_dir(directory).ok()?.flatten().map(|it| it.path()).collect())
-}
-
-/// The domain's images among a process's files, if those can be listed.
-fn opened_by(process: &str, uuid: &str) -> Option<Vec<PathBuf>> {
-    let mut files = list(format!("/proc/{process}/fd"))?;
+/// The domain's images among a process's files.
+fn opened_by(process: &str, uuid: &str) -> Vec<PathBuf> {
+    let mut files = list(format!("/proc/{process}/fd"));
     files.retain(|it| it.metadata().is_ok_and(|it| it.is_file() && it.len() > HEAD));
     files.retain(|path| {
         let mut head = Vec::new();
@@ -117,5 +83,5 @@ fn opened_by(process: &str, uuid: &str) -> Option<Vec<PathBuf>> {
         let head = String::from_utf8_lossy(&head);
         head.starts_with(MAGIC) && head.contains(&format!("<uuid>{uuid}</uuid>"))
     });
-    Some(files)
+    files
 }

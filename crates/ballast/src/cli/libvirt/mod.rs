@@ -7,6 +7,7 @@ mod daemon;
 mod disks;
 mod foreign;
 mod image;
+mod ticket;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
@@ -28,7 +29,6 @@ use arrival::Arrival;
 use daemon::Ending;
 pub use daemon::Record;
 use disks::{Disk, Transport, child};
-use image::Image;
 
 const OPERATIONS: [&str; 7] =
     ["migrate", "restore", "prepare", "start", "started", "stopped", "release"];
@@ -124,12 +124,17 @@ impl Domain<'_> {
 
     fn expect_restore(&self) -> anyhow::Result<()> {
         self.arrival().forget();
-        Image::expect(self.directory, self.uuid).context("has its gateway started?")
+        Ok(print(image::announce(self.xml, self.uuid, self.directory)?).map(drop)?)
     }
 
     /// Sockets are never removed: another domain may have the same snapshot, and need to reconnect.
     fn prepare(&self) -> anyhow::Result<()> {
-        let image = Image::expected_ms(self.directory, self.uuid);
+        let mut image = image::expected_ms(self.xml, self.uuid, self.directory);
+        // A machine with two gateways may have two hooks, and the first has used the image's record up.
+        let loading = image.map(|it| format!("{it} {}", image::ticket(self.xml).unwrap_or(0)));
+        if loading.is_some() && notes::read(&self.note("loading")) == loading {
+            image = None;
+        }
         for kind in ["stopped", "loading"] {
             _ = fs::remove_file(self.note(kind));
         }
@@ -154,7 +159,7 @@ impl Domain<'_> {
             // An attachment that an earlier run has left here must not pass for this restore's own.
             let mut writable = self.bare_disks().filter(|it| it.is_writable());
             writable.try_for_each(|it| self.use_of(it).end(&it.directory, DomainStep::Release))?;
-            notes::write(&self.note("loading"), &written_ms.to_string())?;
+            notes::write(&self.note("loading"), &loading.unwrap_or_default())?;
         }
         // What is only read needs no attachment, except to be open on both sides of a migration.
         let mut attached =
@@ -208,7 +213,8 @@ impl Domain<'_> {
         let ending: Option<Ending> =
             notes::read(&note).and_then(|it| serde_json::from_str(&it).ok());
         _ = fs::remove_file(note);
-        let loaded_ms = notes::read(&self.note("loading")).and_then(|it| it.parse().ok());
+        let loaded_ms =
+            notes::read(&self.note("loading")).and_then(|it| it.split(' ').next()?.parse().ok());
         _ = fs::remove_file(self.note("loading"));
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
