@@ -13,12 +13,14 @@ The crash tests and the simulator had only faults that stay on the medium, so no
 
 Only the last was built. The others were rejected by reasoning.
 
+**No pause is long enough,** since a disk can give the same wrong answer for minutes. So the pauses only spare a needless catch-up. What protects a last copy is that, from format 9 on, a store which lacks records stays unopened
+until the monitors know of a good copy of each of its groups, or an operator declares its node lost. The price is that a last copy with real rot in its records needs that one more order before its salvage.
+
 **Where else a read decides something.** The store's scrub rewrites from memory. Reclaiming frees a segment only on checksums that verify. A merge leaves a damaged segment where it is.
 A mend writes only bytes that verify, and a catch-up keeps what it marks. None of these needed a change. The gateway did give up too soon ([disks-4](bugs/disks-4-eio-after-one-error-on-each-member.md)).
 
 **What is left.**
 
-- A disk that reads its roots rightly, and gives the very same wrong answer for some of its records for over 5 s, is taken to be damaged. No pause can tell that from rot. To close it, a damaged store would
-  have to stay unopened until the monitors know of good copies of all its groups, or an operator gives the word.
+- A disk that reads its roots rightly, and gives the very same wrong answer for its journal's last batch each time, is taken to have a torn end. Its marker still shows that it has gone back.
 - After real damage to the image, the journal's sound batches are not replayed, since their records assume the index that was lost.
 - A checkpoint that has no room left for loose checksums writes a page as damaged if both of its twins read as garbage. The blocks stay, and any other member's checksums make them good again.

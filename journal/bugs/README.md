@@ -247,6 +247,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-5, k-47](rescue-5-a-stale-member-went-on.md): after a restore, a stale or empty member went on with no salvage
 - [rescue-20](rescue-20-a-restore-believed-old-disks.md): a restore served disks that its own backup proved to be old
 - [leads-29, k-65](leads-29-a-write-on-one-machine.md): a write was acknowledged by two nodes on one machine
+- [core1-1](core1-1-a-damaged-member-was-outvoted.md): one rotten bit on the only honest disk let two old disks win
+- [core1-2](core1-2-a-marker-was-not-heeded.md): a marker that remembered better did not stop a group that had gone back
+- [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged

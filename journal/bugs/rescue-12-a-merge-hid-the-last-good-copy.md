@@ -8,8 +8,10 @@ Where the two had lost only the checksums, `accept-old` gave the deleted snapsho
 **Cause.** Repair looked for a block only in the layer that now holds it. The returning node had it a layer up, and its catch-up freed that layer.
 
 **Fix.** A catch-up now takes a chunk's layers in order, and leaves the higher ones alone meanwhile. For a block that nobody can supply, it goes through them (`repair/chunk/merged.rs`). Bytes with the right checksum mend the block.
-If no member has the checksum, the copy merges that block itself, and keeps the result for `accept-old`. To put off merges while a node is away would have been simpler, but a full cluster with a dead node could then free nothing.
+If no member has the checksum, the copy merges that block itself, and keeps the result for `accept-old`. A holder that has been replaced never catches up, so from format 9 on, mends and `accept-old` ask it for its higher layers. To put off merges while a node is away would have been simpler, but a full cluster with a dead node could then free nothing.
 
 **Tests.** The simulator's `merges`.
 
 **Cost.** The layers of one chunk are caught up one after another, if the node holds them already.
+
+**Still open: a flattened clone.** The returning node frees a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. The monitors would have to keep the parent until each of the clone's groups is whole, and a mend would have to read it.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, GatewayId, GroupId, Map, Members, VolumeId, VolumeSet};
+use crate::{Epoch, GatewayId, GroupId, Map, Members, NodeId, NodeState, VolumeId, VolumeSet};
 
 /// The part of the map that format 9 has added.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +91,19 @@ impl Cautions {
 }
 
 impl Map {
+    /// Whether what the node holds may be written over: an operator has given it up, or each of its groups
+    /// is led by another, against whose copy nothing is known, and which `is_there`.
+    pub fn can_spare(&self, node: NodeId, is_there: impl Fn(NodeId) -> bool) -> bool {
+        let has_good_copy = |id: &GroupId| {
+            let primary = self.groups[id.0 as usize].primary();
+            primary != node
+                && self.is_alive(primary)
+                && is_there(primary)
+                && self.cautions.of(*id).behind.is_empty()
+        };
+        self.state_of(node) == NodeState::Lost || self.groups_of(node).iter().all(has_good_copy)
+    }
+
     /// When writes of this group may last have been given up. That voids all earlier proofs of them.
     pub fn given_up_in(&self, group: GroupId) -> Epoch {
         let own = self.cautions.groups.get(&group).map_or(Epoch(0), |it| it.given_up);

@@ -435,7 +435,10 @@ impl Machine for Monitor {
         if let Message::Map(MapMessage::Subscribe { have, seen, .. }) = &message {
             self.has_heard_of_cluster |= seen.reach().epoch.max(*have) > Epoch(0);
         }
-        if let Message::FromNode(FromNode::AskToOpen { seen, .. }) = &message {
+        if let Message::FromNode(
+            FromNode::AskToOpen { seen, .. } | FromNode::AskToOpenDamaged { seen, .. },
+        ) = &message
+        {
             self.has_heard_of_cluster |= *seen > Epoch(0);
         }
         let leader = self.consensus.leader();

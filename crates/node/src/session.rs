@@ -14,7 +14,7 @@ use ballast_wire::control::{
 };
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::old_disks::Remnant;
-use ballast_wire::{ChecksumKey, CopyState, Position, Requests};
+use ballast_wire::{ChecksumKey, CopyState, Mark, Marker, Position, Requests};
 
 use crate::config::Config;
 use crate::context::Context;
@@ -31,7 +31,7 @@ const LOST_BLOCKS_REPORTED: usize = 16;
 
 pub(crate) struct Session {
     config: Config,
-    pub lineage: Lineage,
+    lineage: Lineage,
     stage: Stage,
     leaving: bool,
     rejection: Option<Rejection>,
@@ -78,6 +78,24 @@ impl Session {
             told_lost: Vec::new(),
             told_sizes: Vec::new(),
         }
+    }
+
+    /// For a disk that has come as far as `mark`. One that has convicted it stays until the disk has the verdict.
+    pub fn marker(&self, mark: Mark) -> Marker {
+        let standing = self
+            .conviction()
+            .filter(|it| mark.incarnation <= it.mark.incarnation && !self.has_recorded_boot());
+        let standing = standing.and_then(|it| it.if_ahead_of(Mark::default()));
+        standing.unwrap_or(Marker { lineage: self.lineage, mark })
+    }
+
+    /// The marker that the disk was found to be behind.
+    fn conviction(&self) -> Option<Marker> {
+        self.config.marker.filter(|it| it.lineage != self.lineage)
+    }
+
+    fn has_recorded_boot(&self) -> bool {
+        matches!(self.stage, Stage::Serving | Stage::Stopping(_))
     }
 
     pub fn is_serving(&self) -> bool {
@@ -308,7 +326,7 @@ impl Session {
             capacity_segments: cx.store.capacity_segments(),
             mark: cx.store.mark(),
             lineage: self.lineage,
-            behind_marker: self.config.marker.is_some_and(|it| it.lineage != self.lineage),
+            behind_marker: self.conviction().is_some(),
             was_clean: cx.store.was_stopped_cleanly(),
             latest_interval: cx.store.latest_interval(),
             damaged: cx.store.was_damaged(),
@@ -371,6 +389,12 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
     cx.store.keep_signature(cx.feed.signature());
     let bits = cx.map().group_bits();
     if bits > cx.store.group_bits() {
+        // The split may be among the records that were lost, and later positions are then one child's alone.
+        for group in Vec::from_iter(cx.store.groups().filter(|_| cx.store.was_damaged())) {
+            if cx.store.log(group).is_some_and(|log| log.state == CopyState::Unfinished) {
+                cx.store.reset(group, CopyState::Unfinished, Position::ZERO, Requests::default());
+            }
+        }
         cx.store.split(bits);
     }
     if age != DiskAge::Current {

@@ -61,6 +61,11 @@ impl MarkerFile {
         marker
     }
 
+    /// The same for a disk that was `found` this far on. A marker that convicts it stays, and goes on doing so.
+    pub fn take_unless_ahead_of(&self, found: Mark) -> Option<Marker> {
+        self.read()?.if_ahead_of(found).inspect(|marker| self.keep(*marker)).or_else(|| self.take())
+    }
+
     /// The marker, which is left in place.
     pub fn read(&self) -> Option<Marker> {
         let words = self.0.as_ref()?.words();

@@ -85,6 +85,18 @@ pub enum FromNode {
         /// What it holds of each group.
         remnants: Vec<(GroupId, crate::old_disks::Remnant)>,
     },
+    /// As [`FromNode::AskToOpen`], for a store of format 9 or later in which records seem to be lost. Opening
+    /// makes that final, so the answer comes only once [the node can be spared](ballast_map::Map::can_spare).
+    AskToOpenDamaged {
+        /// As there.
+        nonce: u64,
+        /// As there.
+        seen: Epoch,
+        /// As there.
+        address: SocketAddr,
+        /// As there.
+        lineage: Option<Lineage>,
+    },
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.

@@ -302,6 +302,13 @@ pub enum Question {
         /// The blocks.
         span: Span,
     },
+    /// The same blocks of the next higher layer, from a holder that may have missed a merge. Only from format 9 on.
+    Above {
+        /// The layer to go on from.
+        key: ChunkKey,
+        /// The blocks.
+        span: Span,
+    },
 }
 
 /// A source's answer to an [`Ask`].
@@ -343,6 +350,15 @@ pub enum Finding {
         /// What the source had in memory.
         blocks: Blocks,
     },
+    /// Answers [`Question::Above`].
+    Above {
+        /// The layer that was read.
+        layer: u32,
+        /// What it has.
+        blocks: Blocks,
+    },
+    /// So does this, if there is no higher layer.
+    NoneAbove,
 }
 
 impl Body {
@@ -355,7 +371,10 @@ impl Body {
                 }
             }
             Self::Answer(Answer {
-                finding: Finding::Blocks { blocks, .. } | Finding::Unreadable { blocks, .. },
+                finding:
+                    Finding::Blocks { blocks, .. }
+                    | Finding::Unreadable { blocks, .. }
+                    | Finding::Above { blocks, .. },
                 ..
             }) => Some(&mut blocks.data),
             _ => None,

@@ -3,15 +3,16 @@
 //! Names of disks change places, and command lines are repeated. So nothing here erases a store of
 //! the node's own cluster, whatever it is told: that takes [`erase`], once the node has been removed.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
-use ballast_map::{ClusterId, DiskId, NodeId, VolumeSet};
+use ballast_map::{ClusterId, DiskId, Format, NodeId, VolumeSet};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
 use ballast_store::{Config, Contents, Label, OpenError, Recovered, Store};
+use ballast_wire::Mark;
 
 use super::signature;
 use crate::drive;
@@ -74,15 +75,32 @@ impl<'a> Claim<'a> {
         Ok(Self { found, label, config, format })
     }
 
+    /// Whether to take the disk would give records up, so that the monitors must agree. Those of format 8 cannot.
+    pub fn lacks_records(&self) -> bool {
+        self.found
+            .as_ref()
+            .is_some_and(|it| it.lacks_records() && it.store().format_in_use() >= Format::NINE)
+    }
+
+    /// How far the disk was found to have come.
+    pub fn mark_found(&self) -> Mark {
+        self.found.as_ref().map(|it| it.store().mark_found()).unwrap_or_default()
+    }
+
     /// If the disk has no space even for that, it first gives up what the `deleted` volumes take.
     pub fn take_or_shed(self, disk: &mut Disk, deleted: &VolumeSet) -> anyhow::Result<Store> {
         let (config, is_ours) = (self.config, self.found.is_some());
+        let was_whole = self.found.as_ref().is_some_and(|it| !it.lacks_records());
         match self.take(disk) {
             Err(error) if is_ours && lacks_space(&error) => {
                 // This forgets what the kernel has cached of the write that failed.
                 let disk = &mut disk.try_clone()?;
                 Store::recover(disk, config)?.shed(disk, deleted)?;
-                Ok(Store::open(disk, config)?)
+                let found = Store::recover(disk, config)?;
+                if found.lacks_records() && was_whole {
+                    bail!(OpenError::Io(io::Error::other("its records can no longer be read")));
+                }
+                Ok(found.open(disk)?)
             }
             outcome => outcome,
         }

@@ -22,11 +22,19 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
     let sizes = ballast_store::Config::for_disk(disk.size());
     let marker_file = MarkerFile::open(&identity, &config.disk);
-    let marker = marker_file.take();
-    let store = Store::open(&mut disk, &sizes)?;
-    if let Some(marker) = marker {
-        marker_file.keep(marker.moved_on(store.mark_found(), store.mark()));
-    }
+    let (found, opened);
+    found = Store::recover(&mut disk, &sizes)?;
+    let store = if found.lacks_records() {
+        // They may be read yet, and no monitor is there to say that they are not needed.
+        found.store()
+    } else {
+        let marker = marker_file.take_unless_ahead_of(found.store().mark_found());
+        opened = found.open(&mut disk)?;
+        if let Some(marker) = marker {
+            marker_file.keep(marker.moved_on(opened.mark_found(), opened.mark()));
+        }
+        &opened
+    };
 
     let logs = store.groups().filter_map(|group| Some((group, store.log(group)?)));
     let (sound, unsound): (Vec<_>, Vec<_>) =

@@ -34,7 +34,7 @@ pub use self::claim::{MayFormat, check_size, claim, erase, open_vetted, owner};
 pub use self::inventory::inventory;
 use self::permission::Answer;
 use self::removal::Removal;
-use self::revival::Revival;
+use self::revival::{LACKS_RECORDS, Revival};
 use super::load_keyring;
 use crate::config::{Monitors, NodeConfig};
 use crate::http::Server;
@@ -77,27 +77,30 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     let marker_file = MarkerFile::open(&identity, &config.disk);
     let address = reactor.address().unwrap_or(config.listen);
     let opened = revival::persist(|| {
-        let disk = &mut disk.try_clone()?;
-        let claim = Claim::examine(disk, identity.cluster, id, &sizes, &format)?;
-        let seen = claim.found.as_ref().map_or(Epoch(0), Recovered::seen);
-        let lineage = marker_file.read().map(|marker| marker.lineage);
-        match permission::ask(
-            &mut reactor,
-            &keyring,
-            permission::Asker { seen, address, lineage },
-            &mut monitors,
-            &configurations,
-            &scrapes,
-        )? {
-            Answer::Rejected(reason) => Ok(Err(reason)),
-            Answer::MayOpen { deleted, founding } => {
-                let own = claim.found.as_ref().and_then(Recovered::founding);
-                if own.is_some() && own != founding {
-                    bail!("the monitors will not have this node: {}", Rejection::OtherFounding);
+        loop {
+            let disk = &mut disk.try_clone()?;
+            let claim = Claim::examine(disk, identity.cluster, id, &sizes, &format)?;
+            let seen = claim.found.as_ref().map_or(Epoch(0), Recovered::seen);
+            let lineage = marker_file.read().map(|marker| marker.lineage);
+            match permission::ask(
+                &mut reactor,
+                &keyring,
+                permission::Asker { seen, address, lineage, lacks_records: claim.lacks_records() },
+                &mut monitors,
+                &configurations,
+                &scrapes,
+            )? {
+                Answer::NotYet => tracing::error!("{LACKS_RECORDS}"),
+                Answer::Rejected(reason) => return Ok(Err(reason)),
+                Answer::MayOpen { deleted, founding } => {
+                    let own = claim.found.as_ref().and_then(Recovered::founding);
+                    if own.is_some() && own != founding {
+                        bail!("the monitors will not have this node: {}", Rejection::OtherFounding);
+                    }
+                    // No later attempt gets it, since this one may move an old disk on.
+                    let marker = marker_file.take_unless_ahead_of(claim.mark_found());
+                    return Ok(Ok((claim.take_or_shed(disk, &deleted)?, marker)));
                 }
-                // No later attempt gets it, since this one may move an old disk on.
-                let marker = marker_file.take();
-                Ok(Ok((claim.take_or_shed(disk, &deleted)?, marker)))
             }
         }
     });
@@ -302,9 +305,12 @@ impl NodeDaemon {
         if self.node.store().lacks_space() && map.epoch > Epoch(0) {
             self.revival.lacks_space(&map.deleted);
         }
-        if let Some(store) = self.revival.poll_store(now(), self.disk.is_idle()) {
-            // A disk that has failed a write has proved nothing.
-            (self.node_config.nonce, self.node_config.marker) = (rand::random(), None);
+        let can_be_spared =
+            || map.epoch > Epoch(0) && map.can_spare(self.node.store().label().node, |_| true);
+        if let Some(store) = self.revival.poll_store(now(), self.disk.is_idle(), can_be_spared) {
+            // A disk that has failed has proved nothing, but it may have been shown to have gone back.
+            let marker = self.node.marker().if_ahead_of(store.mark_found());
+            (self.node_config.nonce, self.node_config.marker) = (rand::random(), marker);
             self.node = Node::new(self.node_config.clone(), store);
             self.marker_file.keep(self.node.marker());
         }

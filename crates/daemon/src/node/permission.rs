@@ -22,8 +22,13 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// What the leading monitor has said.
 pub enum Answer {
-    MayOpen { deleted: VolumeSet, founding: Option<Checksum> },
+    MayOpen {
+        deleted: VolumeSet,
+        founding: Option<Checksum>,
+    },
     Rejected(Rejection),
+    /// Nothing yet, of a store that lacks records. It is time to try to read them again.
+    NotYet,
 }
 
 /// What a node says of itself as it asks. See [`FromNode::AskToOpen`].
@@ -32,6 +37,8 @@ pub struct Asker {
     pub seen: Epoch,
     pub address: SocketAddr,
     pub lineage: Option<Lineage>,
+    /// See [`FromNode::AskToOpenDamaged`].
+    pub lacks_records: bool,
 }
 
 /// Waits for as long as it takes, and keeps `monitors` as the configuration has them.
@@ -60,6 +67,9 @@ pub fn ask(
         // There is no store to describe yet.
         while scrapes.take().is_some() {}
         if now >= next_complaint {
+            if asker.lacks_records {
+                return Ok(Answer::NotYet);
+            }
             next_complaint = now + COMPLAIN_EVERY;
             tracing::warn!("the disk stays closed until a leading monitor answers");
         }
@@ -113,9 +123,14 @@ impl Machine for Question {
     fn advance(&mut self, now: Time) {
         if now >= self.next_try {
             self.next_try = now + ASK_AGAIN;
-            let (nonce, Asker { seen, address, lineage }) = (self.nonce, self.asker);
-            let question =
-                || Message::FromNode(FromNode::AskToOpen { nonce, seen, address, lineage });
+            let (nonce, Asker { seen, address, lineage, lacks_records }) = (self.nonce, self.asker);
+            let question = || {
+                Message::FromNode(if lacks_records {
+                    FromNode::AskToOpenDamaged { nonce, seen, address, lineage }
+                } else {
+                    FromNode::AskToOpen { nonce, seen, address, lineage }
+                })
+            };
             self.out.extend(self.monitors.keys().map(|id| (Peer::Monitor(*id), question())));
         }
     }

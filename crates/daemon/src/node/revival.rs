@@ -16,6 +16,9 @@ use ballast_store::{Config, Label, OpenError, Store};
 
 use super::claim::{Claim, MayFormat};
 
+pub const LACKS_RECORDS: &str = "some of the store's records cannot be read. The disk is left as it is, \
+    and read again, until other nodes are known to have good copies or this one is declared lost";
+
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(600);
 /// A disk that has lasted this long starts again from the first wait.
@@ -122,7 +125,12 @@ impl Revival {
     }
 
     /// Call in every turn in which the store is faulty. In the end it gives a new one.
-    pub fn poll_store(&mut self, now: Time, is_disk_idle: bool) -> Option<Store> {
+    pub fn poll_store(
+        &mut self,
+        now: Time,
+        is_disk_idle: bool,
+        can_be_spared: impl FnOnce() -> bool,
+    ) -> Option<Store> {
         match self.stage {
             Stage::Serving { since } => {
                 if now - since > FORGIVEN_AFTER {
@@ -131,7 +139,9 @@ impl Revival {
                 self.rest(now, "the disk has failed");
             }
             Stage::Resting { until } if now < until => {}
-            Stage::Resting { .. } | Stage::Draining if is_disk_idle => self.recover(),
+            Stage::Resting { .. } | Stage::Draining if is_disk_idle => {
+                self.recover(can_be_spared())
+            }
             Stage::Resting { .. } | Stage::Draining => self.stage = Stage::Draining,
             Stage::Recovering => match self.recovered.take()? {
                 Ok(store) => {
@@ -149,7 +159,7 @@ impl Revival {
         self.stage = Stage::Resting { until: now + self.backoff.after(why) };
     }
 
-    fn recover(&mut self) {
+    fn recover(&mut self, can_be_spared: bool) {
         let (disk, sizes, sender) = (self.disk.clone(), self.sizes.clone(), self.sender.clone());
         let Label { cluster, node, .. } = self.label;
         let deleted = self.must_shed.then(|| self.deleted.clone());
@@ -167,6 +177,7 @@ impl Revival {
                 claim.found.is_some(),
                 "it reads as blank; if it has been replaced, restart the node"
             );
+            ensure!(can_be_spared || !claim.lacks_records(), LACKS_RECORDS);
             claim.take(disk)
         };
         thread::spawn(move || drop(sender.send(recover())));

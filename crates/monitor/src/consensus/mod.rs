@@ -96,7 +96,7 @@ pub struct Consensus {
     handover: handover::Handover,
     /// With the mark of the last write that is durable.
     marker: Marker,
-    was_vouched_for: bool,
+    was_behind_marker: bool,
     /// The mark of the write in flight.
     writing: Mark,
     /// The term, if any, in which this monitor was elected before it was sound.
@@ -192,7 +192,7 @@ impl Consensus {
             meter: delay::Meter::default(),
             handover: handover::Handover::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
-            was_vouched_for: lineage.is_some(),
+            was_behind_marker: config.marker.is_some() && lineage.is_none(),
             writing: mark,
             elected_unproved: 0,
             lost: BTreeSet::new(),

@@ -16,9 +16,9 @@ impl Consensus {
         self.marker
     }
 
-    /// Whether this process found its disk as far on as its marker.
-    pub fn was_vouched_for(&self) -> bool {
-        self.was_vouched_for
+    /// Whether this process found its disk behind its marker.
+    pub fn was_behind_marker(&self) -> bool {
+        self.was_behind_marker
     }
 
     pub(super) fn is_proved_sound(&self) -> bool {

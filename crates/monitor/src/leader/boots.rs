@@ -102,7 +102,7 @@ impl Boots {
         for (node, mut boot) in self.believed.extract_if(.., |node, _| !waiting.contains(node)) {
             // A whole cluster that has been restored from a copy is behind its markers, and must come up.
             boot.behind_marker &=
-                world.consensus.was_vouched_for() || marks.has_heard(world.state, node);
+                !world.consensus.was_behind_marker() || marks.has_heard(world.state, node);
             self.proposed.push((node, boot.nonce));
             self.started.insert(node, world.now);
             commands.extend(marks.unsaved(world.state, node));

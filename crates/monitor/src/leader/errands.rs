@@ -162,6 +162,7 @@ impl Leader {
             warnings: waits
                 .chain(self.waiting_writes(world))
                 .chain(self.boots.twins.warnings(world))
+                .chain(self.damaged.warnings(world))
                 .collect(),
         }
     }

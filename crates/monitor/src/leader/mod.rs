@@ -10,6 +10,7 @@ mod barrier;
 mod boots;
 mod census;
 mod cuts;
+mod damaged;
 mod deposits;
 mod doors;
 mod errands;
@@ -137,6 +138,7 @@ pub struct Leader {
     doors: doors::Doors,
     unheard: unheard::Unheard,
     writers: writers::Writers,
+    damaged: damaged::Damaged,
     groups: groups::Groups,
     health: Health,
     lag: lag::Lag,
@@ -183,6 +185,7 @@ impl Leader {
             doors: Default::default(),
             unheard: Default::default(),
             writers: Default::default(),
+            damaged: Default::default(),
             groups: Default::default(),
             health: Health::new(state),
             lag: Default::default(),
@@ -319,7 +322,11 @@ impl Leader {
     fn hear_node(&mut self, world: &mut World, node: NodeId, message: FromNode) {
         let incarnation = world.state.incarnation_of(node);
         match message {
-            FromNode::AskToOpen { nonce, address, lineage, .. } => {
+            FromNode::AskToOpenDamaged { .. }
+                if !self.damaged.may_open(world, &self.liveness, node) => {}
+            FromNode::AskToOpen { nonce, address, lineage, .. }
+            | FromNode::AskToOpenDamaged { nonce, address, lineage, .. } => {
+                self.damaged.forget(node);
                 // A twin may have the very disk of the node that serves, by another path.
                 let applicant = twins::Applicant { nonce, address, lineage };
                 if self.boots.twins.admit(world, &mut self.liveness, node, applicant) {
@@ -612,6 +619,7 @@ impl Leader {
             commands.extend(world.state.steadied(world.unix_ms).next().map(|_| Command::Calm));
             commands.extend(self.long_lags.decide(world.now, world.state));
             self.groups.decide(commands);
+            self.damaged.decide(world, &self.liveness, commands);
             self.stalls.decide(world, &self.liveness, self.steps.is_behind(), commands);
         }
         self.health.decide_verdicts(commands);

@@ -101,6 +101,8 @@ pub(crate) struct SourceRead {
     pub want: Want,
     /// Its asker is to be shown the checksums of disputed blocks too.
     pub is_for_vote: bool,
+    /// Its asker has named a lower layer, and is to be told which this is.
+    pub is_above: bool,
     /// The chunk's, when the read began.
     pub version: Position,
 }

@@ -29,6 +29,7 @@ pub fn kind_of(message: &Message) -> &'static str {
                 Question::List { .. } => "AskChunks",
                 Question::Sums { .. } => "AskSums",
                 Question::Data { .. } => "AskData",
+                Question::Above { .. } => "AskAbove",
                 Question::Kept { .. } => "AskKept",
             },
             other => variant_of(other),

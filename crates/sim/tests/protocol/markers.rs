@@ -303,3 +303,23 @@ fn a_node_that_misses_the_roll_call_has_the_roll_called_for_it_too() {
         assert!(is_whole, "a member was dropped in favour of the dead\n{}", cluster.describe());
     }
 }
+
+#[test]
+fn they_do_so_though_the_monitors_have_lost_theirs_or_the_nodes_die_again_before_the_verdict() {
+    for has_rebooted in [true, false] {
+        let mut s = Script::exclusive();
+        let [a, b, c, ..] = s.cast;
+        roll_back_under_markers(&mut s, &[a, b, c]);
+        s.power_off(ballast_sim::world::gateway(0));
+        if has_rebooted {
+            Vec::from_iter(s.monitors()).into_iter().for_each(|monitor| s.lose_marker(monitor));
+        } else {
+            for node in [a, b, c] {
+                s.start(node);
+                s.kill(node);
+            }
+        }
+        let read = read_after_start(&mut s, &[]);
+        assert!(!s.is_answered(read), "the group has gone on from old disks");
+    }
+}

@@ -1,7 +1,7 @@
 //! A node misses the merge of a deleted snapshot, and has the one good copy of a block a layer up.
 
 use ballast_map::{NodeId, Span};
-use ballast_monitor::admin::{Order, SnapshotOrder};
+use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
 use ballast_sim::world::seconds;
 use ballast_wire::{Blocks, Checksum};
 
@@ -59,4 +59,24 @@ fn and_keeps_it_for_an_operator_if_no_member_has_its_checksum() {
     s.run_for(seconds(10));
     assert_eq!(s.accept(0..2), outcome(2, 0));
     assert_current(s);
+}
+
+#[test]
+fn its_layers_are_gone_through_for_it_if_it_has_been_replaced() {
+    for has_checksums in [true, false] {
+        let (mut s, [a, b, c]) = merged_without_the_third();
+        if has_checksums {
+            [a, b].into_iter().for_each(|node| s.rot(node, 2));
+        } else {
+            lose_checksums(&mut s, [a, b]);
+        }
+        s.order_node(c, NodeOrder::Drain);
+        s.until("it is replaced", |it| it.map().groups[0].acting.is_full());
+        s.start(c);
+        s.run_for(seconds(10));
+        if !has_checksums {
+            assert_eq!(s.accept(0..2), outcome(2, 0));
+        }
+        assert_current(s);
+    }
 }

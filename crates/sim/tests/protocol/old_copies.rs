@@ -265,3 +265,28 @@ fn an_order_to_accept_a_range_that_makes_no_sense_is_refused() {
     }
     assert_eq!(s.accept(64..128), outcome(0, 0));
 }
+
+#[test]
+fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
+    const BLOCKS: u64 = 8 * 1024;
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    (0..BLOCKS).step_by(64).for_each(|at| s.write(block(0, at + 63)));
+    s.run_for(seconds(2));
+    s.kill(c);
+    s.until_active(&[a, b]);
+    (0..8).for_each(|chunk| s.write(block(chunk, 0)));
+    s.run_for(seconds(2));
+    s.give_up_writes();
+    for node in [a, b] {
+        s.patch_chunks(node, 8, |_| Blocks::filled(Span::WHOLE, Checksum::DAMAGED));
+        s.until_active(&[a, b]);
+    }
+    s.start(c);
+    s.run_for(seconds(30));
+    for first in (0..BLOCKS).step_by(64) {
+        assert_eq!(s.accept(first..first + 64), outcome(64, 0));
+    }
+    assert_eq!(s.stamp_of(BLOCKS - 1), Some(Stamp(128)));
+    s.assert_whole();
+}

@@ -131,12 +131,26 @@ fn a_damaged_read_across_a_split_does_not_hold_up_scrubs() {
 impl Script {
     /// Changes blocks of the first chunk behind the node's back.
     pub fn patch_disk(&mut self, node: NodeId, blocks: impl Fn(&ChecksumKey) -> Blocks) {
+        self.patch_chunks(node, 1, blocks);
+    }
+
+    /// The same for so many chunks.
+    pub fn patch_chunks(
+        &mut self,
+        node: NodeId,
+        chunks: u32,
+        blocks: impl Fn(&ChecksumKey) -> Blocks,
+    ) {
         self.kill(node);
         let config = ballast_store::Config::tiny();
         let disk = self.tamper(node);
         let mut store = Store::open(disk, &config).expect("the disk is sound");
         let blocks = blocks(store.checksum_key());
-        store.patch(first_chunk(), blocks).expect("it takes no space");
+        for index in 0..chunks {
+            store
+                .patch(ChunkKey { index, ..first_chunk() }, blocks.clone())
+                .expect("it takes no space");
+        }
         store.sync();
         while let Some(io) = store.poll_io() {
             let id = io.id;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use ballast_map::{GroupId, SEGMENT_BLOCKS};
-use ballast_wire::{Checksum, CopyState};
+use ballast_wire::{Checksum, CopyState, Position};
 use rustc_hash::FxHashMap;
 
 use crate::checkpoint::image::{ImageItem, ImageRoot, Run};
@@ -27,6 +27,8 @@ pub struct Loaded {
     pub frames: VecDeque<Header>,
     /// Otherwise nothing in it can be trusted, and the journal does not apply.
     pub is_intact: bool,
+    /// If it is not, the commit points that its logs had.
+    pub commits: Vec<(GroupId, Position)>,
 }
 
 struct Loader {
@@ -57,10 +59,12 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
     state.checksum_key = root.point.checksum_key;
     let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
+    let mut commits = Vec::new();
     if !is_intact {
         std::sync::Arc::make_mut(&mut state.deletions).note_damage();
         // Which entries the chunks have had is unknown, so no position means anything.
         for group in state.logs.groups().collect::<Vec<_>>() {
+            commits.extend(state.logs.get(group).map(|log| (group, log.commit)));
             let (commit, requests) = Default::default();
             let (stale, is_suspect) = (CopyState::Incomplete, true);
             state.apply(Record::Reset {
@@ -73,7 +77,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
             });
         }
     }
-    Ok(Loaded { state, sums: loader.sums, frames, is_intact })
+    Ok(Loaded { state, sums: loader.sums, frames, is_intact, commits })
 }
 
 /// A fold takes every extent of a page to have it on the same side, which a lost frame can undo.

@@ -87,6 +87,7 @@ pub struct Recovered {
     root: Root,
     copies: [Bytes; 2],
     is_image_usable: bool,
+    is_intact: bool,
     findings: Vec<Record>,
 }
 
@@ -101,9 +102,19 @@ impl Recovered {
         self.store.checksum_key().fingerprint()
     }
 
+    /// Whether records that were durable could not be read. To open the store gives them up for good.
+    pub fn lacks_records(&self) -> bool {
+        !self.is_intact
+    }
+
+    /// What could be read.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
     /// The rest of [`Store::open`]. The disk must not have changed meanwhile.
     pub fn open(self, device: &mut dyn Device) -> Result<Store, OpenError> {
-        let Self { mut store, root, copies, is_image_usable, findings } = self;
+        let Self { mut store, root, copies, is_image_usable, findings, .. } = self;
         mend_roots(device, root, copies)?;
         store.settle(device, is_image_usable, findings)?;
         store.core.ops.stats = Stats::default();
@@ -172,7 +183,7 @@ impl Store {
         let newest = newest_root(device, &copies)?;
         let mut root = newest;
         let layout = Layout::new(root.shape.grown(device.size()).unwrap_or(root.shape));
-        let load::Loaded { mut state, sums, mut frames, is_intact } =
+        let load::Loaded { mut state, sums, mut frames, is_intact, mut commits } =
             load::load(device, &root, &layout)?;
         let mut replay = Replay::new(device, &root);
         if is_intact {
@@ -182,7 +193,9 @@ impl Store {
         // Lost records may have been written to their places already, beneath older checksums.
         let is_intact = is_intact && end != End::CutShort;
         if !is_intact {
+            commits.extend(replay.later_commits(&state.checksum_key)?);
             state.distrust();
+            commits.into_iter().for_each(|(group, commit)| state.note_lost_commit(group, commit));
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
         let are_tails_whole = outside::load_tails(device, &layout, &mut state);
@@ -235,7 +248,10 @@ impl Store {
             lacks_space: false,
         };
         let is_image_usable = is_intact && !has_grown;
-        Ok((Recovered { store, root: newest, copies, is_image_usable, findings }, missing))
+        Ok((
+            Recovered { store, root: newest, copies, is_image_usable, is_intact, findings },
+            missing,
+        ))
     }
 
     /// Replaces an image that cannot be built on, and makes what recovery found durable.

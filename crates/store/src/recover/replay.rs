@@ -7,9 +7,11 @@
 //! Those left behind are never replayed later: their life is lower than that of the batch that
 //! the next opening puts before them.
 
+use std::collections::BTreeMap;
 use std::io;
 
-use ballast_wire::ChecksumKey;
+use ballast_map::GroupId;
+use ballast_wire::{ChecksumKey, Position};
 
 use crate::device::Device;
 use crate::frame::{Header, Reader};
@@ -39,6 +41,8 @@ pub struct Replay<'a> {
     found: Found,
     /// A record was not one that the store could have written.
     has_refused: bool,
+    /// The batches that were written after the place at which replay stopped, in order.
+    later: Vec<Header>,
 }
 
 impl<'a> Replay<'a> {
@@ -46,7 +50,13 @@ impl<'a> Replay<'a> {
         let (shape, point) = (root.shape, root.point);
         let reader = Reader::new(device, shape.journal(), root.salt, shape.sector_size as u64);
         let (start, last, life) = (point.journal, point.ticket, point.life);
-        Self { reader, shape, found: Found { start, end: start, last, life }, has_refused: false }
+        Self {
+            reader,
+            shape,
+            found: Found { start, end: start, last, life },
+            has_refused: false,
+            later: Vec::new(),
+        }
     }
 
     pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
@@ -60,7 +70,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Searches the rest of the ring.
-    pub fn finish(mut self) -> io::Result<(Found, End)> {
+    pub fn finish(&mut self) -> io::Result<(Found, End)> {
         let Found { start, end, life, .. } = self.found;
         let (mut is_cut_short, mut is_torn) = (self.has_refused, false);
         for position in (end..start + self.shape.journal_bytes).step_by(self.shape.sector_size) {
@@ -68,6 +78,9 @@ impl<'a> Replay<'a> {
                 let stamp = header.stamp();
                 is_cut_short |= stamp.life >= life && stamp.mark > end;
                 is_torn |= stamp.life >= life && stamp.position >= end;
+                if stamp.position == position && stamp.life >= self.found.life {
+                    self.later.push(header);
+                }
                 self.found.life = self.found.life.max(stamp.life);
             }
         }
@@ -81,6 +94,40 @@ impl<'a> Replay<'a> {
             (false, false) => End::Clean,
         };
         Ok((self.found, end))
+    }
+
+    /// The positions that the batches beyond the damage show to have been committed.
+    pub fn later_commits(
+        &mut self,
+        secret: &ChecksumKey,
+    ) -> io::Result<BTreeMap<GroupId, Position>> {
+        let (mut commits, mut appended, mut next) = (BTreeMap::new(), BTreeMap::new(), 0);
+        for header in &self.later {
+            let position = header.stamp().position;
+            let Some(records) =
+                self.reader.items(secret, position % self.shape.journal_bytes, header)?
+            else {
+                continue;
+            };
+            // A lost batch may have put other entries in their places.
+            if std::mem::replace(&mut next, position + header.bytes(self.shape.sector_size as u64))
+                != position
+            {
+                appended.clear();
+            }
+            for record in records {
+                match record {
+                    Record::Append { group, entry, .. } | Record::Place { group, entry, .. } => {
+                        appended.insert((group, entry.position.sequence), entry.position);
+                    }
+                    Record::Commit { group, sequence } => {
+                        commits.extend(appended.get(&(group, sequence)).map(|it| (group, *it)));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(commits)
     }
 
     fn next_header(&mut self) -> io::Result<Option<Header>> {

@@ -42,7 +42,7 @@ pub struct State {
     pub dirty: Dirty,
     /// Segments that have lost some blocks, and may have none left. No checkpoint keeps these.
     pub thinned: BTreeSet<SegmentKey>,
-    /// Nor these: chunks of a bottom layer that have been left with nothing but holes.
+    /// Nor these: chunks that have been left with nothing but holes.
     pub emptied: BTreeSet<ChunkKey>,
     pub incarnation: Incarnation,
     pub checksum_key: ChecksumKey,
@@ -217,6 +217,23 @@ impl State {
             (log.state, log.is_suspect) = (CopyState::Incomplete, true);
         }
         self.damaged = true;
+    }
+
+    /// A damaged store has had the group's entries up to `commit`, and can still show up any copy that lacks them.
+    pub fn note_lost_commit(&mut self, group: GroupId, commit: Position) {
+        if let Some(&Log { has_damage, .. }) =
+            self.logs.get(group).filter(|log| log.commit < commit)
+        {
+            let (state, requests) = (CopyState::Unfinished, Default::default());
+            self.apply(Record::Reset {
+                group,
+                state,
+                commit,
+                requests,
+                is_suspect: true,
+                has_damage,
+            });
+        }
     }
 
     fn follows(&self, group: GroupId, entry: &Entry) -> bool {

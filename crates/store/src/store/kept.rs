@@ -18,22 +18,25 @@ const SHARE: u64 = 64;
 
 impl Store {
     /// Notes the checksums that these blocks have, before a patch marks them as damaged. The note lasts
-    /// while the group [has damage](Log::has_damage). None is made if there are too many already.
-    pub fn keep(&mut self, key: ChunkKey, sums: Blocks) -> Result<(), NotInPlace> {
+    /// while the group [has damage](Log::has_damage). Returns false if there is no room for it.
+    pub fn keep(&mut self, key: ChunkKey, sums: Blocks) -> Result<bool, NotInPlace> {
         let group = key.group(self.group_bits());
         let notes = self.core.state.logs.values().flat_map(|log| &log.kept);
         let taken: usize = notes.map(|(_, sums)| size_of_note(sums)).sum();
         let room = (self.core.layout.shape.request_bytes() / SHARE).exact::<usize>();
         let is_new = |log: &Log| !log.kept.iter().any(|note| note.0 == key && note.1 == sums);
-        if taken + size_of_note(&sums) > room || !self.log(group).is_some_and(is_new) {
-            return Ok(());
+        if !self.log(group).is_some_and(is_new) {
+            return Ok(true);
+        }
+        if taken + size_of_note(&sums) > room {
+            return Ok(false);
         }
         if self.has_bytes_in_memory(key, sums.span()) {
             self.checkpoint();
             return Err(NotInPlace);
         }
         self.record(Record::Keep { group, key, sums });
-        Ok(())
+        Ok(true)
     }
 
     /// A mark would take the place of those, and they would never reach their extent.

@@ -299,7 +299,7 @@ fn a_damaged_image_keeps_the_data_but_trusts_none_of_it() {
 
     let mut rig = rig.after_power_cut(0).after_power_cut(0);
     assert!(rig.store.was_damaged());
-    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Incomplete);
+    assert_eq!(rig.store.log(GROUP).unwrap().state, CopyState::Unfinished);
     assert_eq!(rig.store.chunks(GROUP, None).next(), Some((KEY, Position::UNSYNCED)));
     assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 1));
 }
@@ -651,4 +651,16 @@ fn a_disk_that_garbles_every_page_under_load_does_not_overflow_its_image() {
     assert!(!rig.store.is_faulty());
     let mut rig = rig.after_power_cut(2);
     assert_eq!(sum(&mut rig, ONE, Want::Data), Checksum::ZEROED);
+}
+
+#[test]
+fn a_damaged_store_still_knows_what_was_committed_beyond_the_damage() {
+    let mut rig = Rig::tiny();
+    rig.store.sync();
+    let batch = watch(&mut rig, IoClass::Journal, 0)[0];
+    (1..4).for_each(|tag| drop(rig.write(KEY, ONE, tag)));
+    rig.disk.flip_bit(batch + 20, 0);
+    let after = rig.after_power_cut(0).after_power_cut(0);
+    let [before, after] = [&rig, &after].map(|it| it.store.log(GROUP).unwrap());
+    assert_eq!((after.state, after.commit), (CopyState::Unfinished, before.commit));
 }

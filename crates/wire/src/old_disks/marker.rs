@@ -7,7 +7,7 @@
 //! later, knows that nothing has been forgotten, however many starts lie between.
 //!
 //! Without a marker the disk is merely unproved, as every disk is after a power cut. A node's marker
-//! that is ahead convicts it, unless the monitors may have been restored from the same copy.
+//! that is ahead convicts it, unless the leader is behind its own, and so was restored from the same copy.
 
 use ballast_map::Lineage;
 
@@ -28,9 +28,15 @@ impl Marker {
         (found >= self.mark).then_some(self.lineage)
     }
 
+    /// If it convicts a disk that was `found` this far on, a marker that will until the disk records a new life.
+    pub fn if_ahead_of(self, found: Mark) -> Option<Self> {
+        (found < self.mark)
+            .then_some(Self { mark: Mark { records: u64::MAX, ..self.mark }, ..self })
+    }
+
     /// The marker that gives the same verdict, once opening has moved a disk from `found` to `now`.
     pub fn moved_on(self, found: Mark, now: Mark) -> Self {
-        let records = self.mark.records + now.records.saturating_sub(found.records);
+        let records = self.mark.records.saturating_add(now.records.saturating_sub(found.records));
         Self { mark: Mark { records, ..self.mark }, ..self }
     }
 }

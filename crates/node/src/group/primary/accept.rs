@@ -7,8 +7,8 @@
 //! Each step is taken as the monitor repeats the order. So none is taken once it has given up, and a
 //! new primary just begins again.
 
-use ballast_map::{ChunkKey, NodeId, NodeState, Span};
-use ballast_store::Want;
+use ballast_map::{ChunkKey, Format, NodeId, NodeState, SEGMENT_BLOCKS, Span};
+use ballast_store::{Segment, Want};
 use ballast_wire::accept::{Accept, Accepted};
 use ballast_wire::buffer::Buffer;
 use ballast_wire::control::FromNode;
@@ -54,6 +54,8 @@ struct Poll {
     want: Want,
     /// With the chunk's version there.
     found: Option<(Position, Blocks)>,
+    /// A holder outside may have missed merges. Its layers above this one are yet to be laid over that.
+    climbed: Option<u32>,
 }
 
 impl Primary {
@@ -67,7 +69,7 @@ impl Primary {
             Some(at) => orders.remove(at),
             None => Acceptance::begin(cx, replica, order),
         };
-        if acceptance.polls.iter().all(|poll| poll.found.is_some()) {
+        if acceptance.polls.iter().all(|poll| poll.found.is_some() && poll.climbed.is_none()) {
             self.take_step(cx, replica, &mut acceptance);
         }
         acceptance.send_questions(cx, replica);
@@ -129,7 +131,7 @@ impl Acceptance {
         want: Want,
     ) {
         let token = cx.token();
-        self.polls.push(Poll { token, node, key, want, found: None });
+        self.polls.push(Poll { token, node, key, want, found: None, climbed: None });
         if node == cx.id {
             cx.read(replica.id, Reader::Accept { token }, key, self.order.span, want);
         }
@@ -159,13 +161,16 @@ impl Acceptance {
     }
 
     fn send_questions(&self, cx: &mut Context, replica: &Replica) {
-        for &Poll { token, node, key, want, ref found } in &self.polls {
-            if found.is_some() || node == cx.id {
+        for &Poll { token, node, key, want, ref found, climbed } in &self.polls {
+            if found.is_some() && climbed.is_none() || node == cx.id {
                 continue;
             }
-            let question = match want {
+            let question = match (want, climbed) {
+                (_, Some(layer)) => {
+                    Question::Above { key: key.in_layer(layer), span: self.order.span }
+                }
                 // A checksum that is in dispute is a checksum too, and would otherwise be withheld.
-                Want::Sums => Question::Sums { key, is_disputed: true },
+                (Want::Sums, _) => Question::Sums { key, is_disputed: true },
                 _ => Question::Kept { key, span: self.order.span },
             };
             let ask = Ask { token, since: replica.log(cx).commit, urgency: Urgency::Now, question };
@@ -242,8 +247,11 @@ impl Acceptances {
     /// The same goes for another node's disk, and for a member that is stale.
     pub fn handle_answer(&mut self, cx: &Context, answer: Answer) {
         let Some((acceptance, at)) = self.find(answer.token) else { return };
-        let Finding::Blocks { version, blocks } = answer.finding else { return };
         let poll = &mut acceptance.polls[at];
+        if poll.found.is_some() {
+            return poll.climb(cx, answer.finding);
+        }
+        let Finding::Blocks { version, blocks } = answer.finding else { return };
         let is_sound = match poll.want {
             Want::Sums => blocks.span() == Span::WHOLE && version != Position::UNSYNCED,
             _ => {
@@ -252,7 +260,52 @@ impl Acceptances {
             }
         };
         if is_sound {
-            poll.found = Some((version, blocks));
+            let is_member = cx.layout(cx.map().group_of(poll.key)).acting.contains(&poll.node);
+            let may_ask = !is_member && cx.map().settings.format >= Format::NINE;
+            (poll.found, poll.climbed) =
+                (Some((version, blocks)), may_ask.then_some(poll.key.layer));
         }
+    }
+}
+
+impl Poll {
+    /// Lays the holder's next layer over what it has shown, except in segments that no merge has brought down.
+    fn climb(&mut self, cx: &Context, finding: Finding) {
+        let (Some(climbed), Some((_, found))) = (self.climbed, &mut self.found) else { return };
+        let (layer, blocks) = match finding {
+            Finding::Above { layer, blocks }
+                if layer > climbed && blocks.span() == found.span() =>
+            {
+                (layer, blocks)
+            }
+            Finding::NoneAbove => return self.climbed = None,
+            _ => return,
+        };
+        if !blocks.verify(cx.store.checksum_key(), self.key) {
+            return;
+        }
+        let between: Vec<_> = cx
+            .store
+            .layers(self.key)
+            .filter(|it| (self.key.layer + 1..=layer).contains(&it.key.layer))
+            .collect();
+        let is_merged = |block: u16| {
+            between
+                .iter()
+                .all(|it| it.segments[usize::from(block / SEGMENT_BLOCKS)] == Segment::Absent)
+        };
+        let (mut merged, mut data) =
+            (Blocks { first: blocks.first, ..Blocks::default() }, Vec::new());
+        for (upper, lower) in blocks.iter().zip(found.iter()) {
+            let is_there = upper.1.has_bytes() || upper.1 == Checksum::ZEROED;
+            let (_, sum, bytes) = if is_there && is_merged(upper.0) { upper } else { lower };
+            merged.sums.push(if sum.is_blank() && self.key.layer == 0 {
+                Checksum::HOLE
+            } else {
+                sum
+            });
+            data.extend_from_slice(bytes);
+        }
+        (*found, self.climbed) = (Blocks { data: data.into(), ..merged }, Some(layer));
     }
 }

@@ -43,6 +43,20 @@ impl BlockSet {
         Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
     }
 
+    /// `blocks`, with those of this set marked damaged.
+    pub fn withhold(&self, blocks: Blocks) -> Blocks {
+        if self.is_empty() {
+            return blocks;
+        }
+        let (mut shown, mut data) =
+            (Blocks { first: blocks.first, ..Blocks::default() }, Vec::new());
+        for (at, sum, bytes) in blocks.iter() {
+            shown.sums.push(if self.contains(at) { Checksum::DAMAGED } else { sum });
+            data.extend_from_slice(if self.contains(at) { &[] } else { bytes });
+        }
+        Blocks { data: data.into(), ..shown }
+    }
+
     /// The first run of consecutive blocks, cut off at `most`.
     pub fn first_run(&self, most: u16) -> Option<Span> {
         let (index, word) = self.0.iter().enumerate().find(|(_, word)| **word != 0)?;

@@ -18,7 +18,8 @@
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 //! A mend does the same for a block whose checksum only another member still has.
 //! Where no member has even that, the block is marked as damaged. What it held is *kept*, for an
-//! operator to accept.
+//! operator to accept. If the store has no room to note that, the catch-up leaves the block as it is, and
+//! waits until it has been accepted or written. Only a group that is stalled for this copy goes first.
 
 mod merged;
 
@@ -104,6 +105,8 @@ pub(super) struct ChunkRepair {
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
     search: Search,
+    /// The blocks that could be marked only by giving up what they hold.
+    pub unkept: BlockSet,
     pending: Vec<Pending>,
     pub tally: Tally,
 }
@@ -157,6 +160,7 @@ impl ChunkRepair {
             is_unread: false,
             stuck: None,
             search: Search::default(),
+            unkept: BlockSet::default(),
             pending: Vec::new(),
             tally: Tally::default(),
         }
@@ -219,6 +223,7 @@ impl ChunkRepair {
         let mut silent = Vec::new();
         for Pending { step, .. } in self.pending.extract_if(.., late).collect::<Vec<_>>() {
             let Step::Ask(node, _) = step else { continue };
+            self.search.pass_over(node);
             if self.is_stray(cx, node) {
                 self.note_lack(node, Span::WHOLE.into());
                 continue;
@@ -409,6 +414,12 @@ impl ChunkRepair {
                 return None;
             }
         }
+        if !nowhere.is_empty()
+            && self.purpose == Purpose::Mend
+            && self.searches_others_layers(cx, holders, nowhere)
+        {
+            return None;
+        }
         // Only a third member can settle a dispute between two, and a holder outside may yet become it.
         let may_be_settled =
             !self.disputed.is_empty() && members.len() == 1 && !holders.outsiders.is_empty();
@@ -583,18 +594,29 @@ impl ChunkRepair {
     fn mark(&mut self, cx: &mut Context, blocks: BlockSet) {
         let Some(expected) = self.expected.clone().filter(|_| !blocks.is_empty()) else { return };
         cx.store.set_has_damage(cx.map().group_of(self.key), true);
-        if self.keep(cx, blocks.and(self.needed).and(BlockSet::damaged_in(&expected))).is_ok() {
+        let unproved = blocks.and(self.needed).and(BlockSet::damaged_in(&expected));
+        let Ok(are_kept) = self.keep(cx, unproved) else { return };
+        let layout = cx.layout(cx.map().group_of(self.key));
+        if are_kept || layout.emergency || layout.acting.contains(&cx.id) {
             self.install(cx, blocks, |run| expected.slice(run));
+        } else {
+            self.unkept = blocks;
         }
     }
 
     /// Notes the checksums that we have for these blocks. A copy that was never whole has holes for others too.
-    fn keep(&self, cx: &mut Context, blocks: BlockSet) -> Result<(), NotInPlace> {
-        let Some(ours) = &self.ours else { return Ok(()) };
+    /// Returns whether there was room for all.
+    fn keep(&self, cx: &mut Context, blocks: BlockSet) -> Result<bool, NotInPlace> {
+        let Some(ours) = &self.ours else { return Ok(true) };
         let is_copy =
             |sum: Checksum| sum.has_bytes() || sum.is_blank() && self.version.is_of_an_entry();
         let copies = BlockSet::where_sum(ours, is_copy).and(blocks);
-        copies.runs(MAX_BLOCKS).try_for_each(|run| cx.store.keep(self.key, ours.slice(run)))
+        for run in copies.runs(MAX_BLOCKS) {
+            if !cx.store.keep(self.key, ours.slice(run))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn is_outvoted(&self, cx: &Context) -> bool {

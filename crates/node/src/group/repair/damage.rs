@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, CHUNK_BLOCKS, ChunkKey, Span, Time, VolumeSet};
-use ballast_wire::{Blocks, Checksum};
+use ballast_wire::Blocks;
 
 use super::block_set::BlockSet;
 
@@ -96,17 +96,10 @@ impl Damage {
 
     /// What the store has read, with the blocks that are in dispute marked damaged.
     pub fn withhold_disputed(&self, key: ChunkKey, blocks: Blocks) -> Blocks {
-        let Some(chunk) = self.chunks.get(&key).filter(|it| !it.disputed.is_empty()) else {
-            return blocks;
-        };
-        let (mut shown, mut data) =
-            (Blocks { first: blocks.first, ..Blocks::default() }, Vec::new());
-        for (at, sum, bytes) in blocks.iter() {
-            let is_disputed = chunk.disputed.contains(at);
-            shown.sums.push(if is_disputed { Checksum::DAMAGED } else { sum });
-            data.extend_from_slice(if is_disputed { &[] } else { bytes });
+        match self.chunks.get(&key) {
+            Some(chunk) => chunk.disputed.withhold(blocks),
+            None => blocks,
         }
-        Blocks { data: data.into(), ..shown }
     }
 
     /// Something has changed that may let the chunk be mended.

@@ -277,6 +277,12 @@ pub(crate) fn handle_read(cx: &mut Context, replica: &mut Replica, token: u64, b
 
 pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeId, answer: Answer) {
     let Answer { token, commit, finding, usual_tail_us, spent_us } = answer;
+    if matches!(finding, Finding::Above { .. } | Finding::NoneAbove) {
+        if let Some(chunk) = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) {
+            chunk.handle_finding_above(cx, token, finding);
+        }
+        return cx.repairs.wake();
+    }
     if !cx.layout(replica.id).informs(from) {
         let chunk = replica.work.chunks.iter_mut().find(|chunk| chunk.awaits(token));
         if let (Some(chunk), Finding::Blocks { blocks, .. } | Finding::Unreadable { blocks, .. }) =
@@ -295,6 +301,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
     }
     let (work, is_unread) = (&mut replica.work, matches!(finding, Finding::Unreadable { .. }));
     match finding {
+        Finding::Above { .. } | Finding::NoneAbove => {}
         Finding::Chunks { versions, more } => {
             let asked =
                 |survey: &&mut Survey| survey.asked.is_some_and(|(asked, _)| asked == token);

@@ -23,7 +23,9 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
     }
     if !replica.is_member(cx) {
         // An outsider shows its version, by which the member that asks judges the answer.
-        let (Question::Data { key, .. } | Question::Kept { key, .. }) = ask.question else {
+        let (Question::Data { key, .. } | Question::Kept { key, .. } | Question::Above { key, .. }) =
+            ask.question
+        else {
             return;
         };
         if !replica.acting.contains(&from) {
@@ -46,13 +48,22 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
             );
         }
         Question::Sums { key, .. } => (key, Span::WHOLE, Want::Sums),
-        Question::Data { span, .. } | Question::Kept { span, .. }
+        Question::Data { span, .. }
+        | Question::Kept { span, .. }
+        | Question::Above { span, .. }
             if !span.is_valid() || span.count > MAX_BLOCKS =>
         {
             return;
         }
         Question::Data { key, span } => (key, span, Want::Data),
         Question::Kept { key, span } => (key, span, Want::Kept),
+        Question::Above { key, span } => {
+            let next = cx.store.layers(key).map(|it| it.key).find(|it| it.layer > key.layer);
+            let Some(next) = next.filter(|_| !replica.is_member(cx)) else {
+                return decline(cx, replica, asker, ask);
+            };
+            (next, span, Want::Data)
+        }
     };
     if cx.map().group_of(key) == replica.id && cx.repairs.source_reads.queued.len() < MAX_QUEUED {
         let is_disputed = matches!(ask.question, Question::Sums { is_disputed: true, .. });
@@ -64,9 +75,20 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         }
         let (group, interval, urgency) = (replica.id, replica.interval, ask.urgency);
         let place = (urgency, cx.token());
-        let version = Position::UNSYNCED;
-        let source_read =
-            SourceRead { group, interval, asker, urgency, key, span, want, is_for_vote, version };
+        let (version, is_above) =
+            (Position::UNSYNCED, matches!(ask.question, Question::Above { .. }));
+        let source_read = SourceRead {
+            group,
+            interval,
+            asker,
+            urgency,
+            key,
+            span,
+            want,
+            is_for_vote,
+            is_above,
+            version,
+        };
         cx.repairs.source_reads.queued.insert(place, source_read);
         cx.repairs.wake();
     }
@@ -93,6 +115,7 @@ fn nothing(question: Question) -> Option<Finding> {
     let span = match question {
         Question::Sums { .. } => Span::WHOLE,
         Question::Data { span, .. } | Question::Kept { span, .. } if span.is_valid() => span,
+        Question::Above { .. } => return Some(Finding::NoneAbove),
         _ => return None,
     };
     let (version, blocks) = (Position::UNSYNCED, Blocks::filled(span, Checksum::DAMAGED));
@@ -148,7 +171,11 @@ impl SourceRead {
             // A learner's blocks may be as old as its version was, or as new as anything it has fetched.
             let commit = replica.log(cx).commit.max(replica.work.horizon());
             let version = if version == Position::UNSYNCED { version } else { self.version };
-            let finding = found(cx, version, blocks);
+            let finding = match self.want {
+                _ if self.is_above => Finding::Above { layer: self.key.layer, blocks },
+                Want::Kept => found(cx, version, blocks),
+                _ => found(cx, version, replica.work.unkept(self.key).withhold(blocks)),
+            };
             return self.asker.answer(cx, replica, commit, finding);
         }
         if version == Position::UNSYNCED {

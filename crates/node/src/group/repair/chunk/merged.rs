@@ -5,12 +5,14 @@
 //! own higher layers of the chunk, which are not touched until it has ended. A checksum leaves out the
 //! layer, so one that matches proves the bytes. Where no member has the checksum, the copy does to that
 //! block what the merge did, and the result is what it keeps for an operator to accept.
+//!
+//! A holder that has been replaced never catches up, so a mend goes through its higher layers for it.
 
-use ballast_map::{ChunkKey, NodeId};
-use ballast_wire::replica::Question;
+use ballast_map::{ChunkKey, Format, NodeId};
+use ballast_wire::replica::{Finding, Question};
 use ballast_wire::{Blocks, Checksum, MAX_BLOCKS};
 
-use super::{BlockSet, ChunkRepair, SECOND_THOUGHTS, Step};
+use super::{BlockSet, ChunkRepair, Holders, SECOND_THOUGHTS, Sources, Step};
 use crate::context::Context;
 
 /// How far the search has come.
@@ -28,9 +30,65 @@ pub(super) struct Search {
     /// Some block could not be read, in this round, and in how many before.
     has_failed: bool,
     failed_rounds: u8,
+    /// For a mend: the holder whose layers those are, and those that have no more.
+    holder: Option<NodeId>,
+    finished: Sources,
+    /// The layer in which `tried` were sought there.
+    reached: u32,
+}
+
+impl Search {
+    pub fn pass_over(&mut self, holder: NodeId) {
+        if !self.finished.contains(&holder) {
+            self.finished.push(holder);
+        }
+    }
 }
 
 impl ChunkRepair {
+    /// Returns whether some other holder's higher layers may yet supply any of the `missing` blocks.
+    pub(super) fn searches_others_layers(
+        &mut self,
+        cx: &Context,
+        holders: &Holders,
+        missing: BlockSet,
+    ) -> bool {
+        let (missing, search) = (missing.without(self.unproved(missing)), &mut self.search);
+        let mut others = holders.outsiders.iter().chain(&holders.strays).copied();
+        let Some(holder) = others.find(|it| !search.finished.contains(it)) else { return false };
+        if search.holder.replace(holder) != Some(holder) {
+            (search.passed, search.tried) = (self.key.layer, BlockSet::default());
+        } else if missing.without(search.tried).is_empty() {
+            (search.passed, search.tried) = (search.reached, BlockSet::default());
+        }
+        let (key, span) =
+            (self.key.in_layer(search.passed), missing.without(search.tried).first_run(MAX_BLOCKS));
+        let span = span.filter(|_| cx.map().settings.format >= Format::NINE);
+        search.next = span.map(|span| Step::Ask(holder, Question::Above { key, span }));
+        search.next.is_some()
+    }
+
+    /// Nothing in it is believed, but bytes that have the right checksum.
+    pub fn handle_finding_above(&mut self, cx: &mut Context, token: u64, finding: Finding) {
+        let Some(Step::Ask(from, Question::Above { key, span })) =
+            self.take(token).map(|it| it.step)
+        else {
+            return;
+        };
+        match finding {
+            Finding::Above { layer, blocks }
+                if layer > key.layer
+                    && blocks.span() == span
+                    && blocks.verify(cx.store.checksum_key(), key) =>
+            {
+                (self.search.reached, self.search.tried) =
+                    (layer, self.search.tried.with(span.into()));
+                self.take_proved(cx, &blocks);
+            }
+            _ => self.search.pass_over(from),
+        }
+    }
+
     /// Returns whether our own higher layers may yet supply any of the `missing` blocks.
     pub(super) fn searches_own_layers(
         &mut self,
