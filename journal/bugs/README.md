@@ -250,6 +250,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core1-1](core1-1-a-damaged-member-was-outvoted.md): one rotten bit on the only honest disk let two old disks win
 - [core1-2](core1-2-a-marker-was-not-heeded.md): a marker that remembered better did not stop a group that had gone back
 - [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes
+- [mends1-1](mends1-1-a-rolled-back-layer-was-merged.md): a catch-up took a layer that was rolled back for a merged one
+- [mends1-2](mends1-2-trims-beside-masks-freed-nothing.md): trims beside old masks freed nothing
+- [mends1-3](mends1-3-a-fold-believed-a-blind-disk.md): a fold believed a disk that read nothing right
 - [node2-5](node2-5-a-block-without-its-checksum.md): one bad sector on each member cost blocks their checksums; where every record of them is lost, an operator may accept an old copy
 - [core-3](core-3-eio-after-a-rebuild.md): after a rebuild, a read got EIO instead of waiting for the one good copy
 - [dispute-1](dispute-1-eio-while-the-third-lags.md): a disputed block gave EIO while the third member lagged

@@ -12,4 +12,4 @@
 
 **Cost.** The group stays on two members until those blocks have been accepted or overwritten.
 
-**Still open.** A group that takes no writes until this copy is complete cannot accept anything either, so there the blocks are still marked.
+**Still open.** A group that takes no writes until this copy is complete cannot accept anything either, so there the blocks are still marked. And holes for which there was no room cannot be accepted, since a chunk that is set aside cannot tell them from blocks that it never had.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, VolumeId};
+use crate::{ChunkKey, Epoch, VolumeId};
 
 /// How many are remembered. Every checkpoint writes them, at about ten bytes each.
 pub const MAX_REWRITES: usize = 4096;
@@ -225,6 +225,22 @@ impl Rewrites {
     /// Whether every rewrite after `epoch` is here.
     pub fn reaches(&self, epoch: Epoch) -> bool {
         self.horizon <= epoch
+    }
+
+    /// Whether a rollback may have left behind this layer, which was in use in `epoch`.
+    pub fn may_have_abandoned(&self, key: ChunkKey, epoch: Epoch) -> bool {
+        // The volume's line of descent is followed back, past the rollbacks that later ones have undone.
+        let mut top = u32::MAX;
+        for (_, rewrite) in self.recent.iter().rev() {
+            if let Rewrite::RolledBack { volume, layer, beneath } = *rewrite
+                && volume == key.volume
+                && key.layer < layer
+                && layer <= top
+            {
+                top = beneath;
+            }
+        }
+        top < key.layer || !self.reaches(epoch)
     }
 
     /// Those that are later than `epoch`.

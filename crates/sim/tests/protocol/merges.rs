@@ -1,8 +1,9 @@
 //! A node misses the merge of a deleted snapshot, and has the one good copy of a block a layer up.
 
+use ballast_history::Stamp;
 use ballast_map::{NodeId, Span};
 use ballast_monitor::admin::{NodeOrder, Order, SnapshotOrder};
-use ballast_sim::world::seconds;
+use ballast_sim::world::{gateway, seconds};
 use ballast_wire::{Blocks, Checksum};
 
 use crate::old_copies::outcome;
@@ -78,5 +79,35 @@ fn its_layers_are_gone_through_for_it_if_it_has_been_replaced() {
             assert_eq!(s.accept(0..2), outcome(2, 0));
         }
         assert_current(s);
+    }
+}
+
+#[test]
+fn a_layer_that_was_rolled_back_is_not_taken_for_a_merged_one() {
+    for is_replaced in [false, true] {
+        let mut s = Script::exclusive();
+        let ([a, b, c, ..], guest) = (s.cast, s.guest);
+        s.write(0..2 * block(0, 0).end);
+        snapshot(&mut s, SnapshotOrder::Create);
+        s.write(block(0, 0));
+        s.hang_up(guest);
+        s.run_for(seconds(2));
+        s.kill(c);
+        s.until_active(&[a, b]);
+        snapshot(&mut s, SnapshotOrder::Rollback);
+        snapshot(&mut s, SnapshotOrder::Delete);
+        s.run_for(seconds(10));
+        s.guest = s.open(gateway(0), VOLUME);
+        s.write(block(0, 5));
+        s.run_for(seconds(2));
+        lose_checksums(&mut s, [a, b]);
+        if is_replaced {
+            s.order_node(c, NodeOrder::Drain);
+            s.until("it is replaced", |it| it.map().groups[0].acting.is_full());
+        }
+        s.start(c);
+        s.run_for(seconds(10));
+        assert_eq!(s.accept(0..2), outcome(2, 0));
+        assert_eq!(s.stamp_of(0), Some(Stamp(1)));
     }
 }

@@ -31,7 +31,7 @@ impl Script {
     }
 
     /// Which write the block of the first chunk reads as. Nothing if it gives an error.
-    fn stamp_of(&mut self, at: u64) -> Option<Stamp> {
+    pub fn stamp_of(&mut self, at: u64) -> Option<Stamp> {
         let guest = self.guest;
         let read = self.perform(guest, Intent::Read, block(0, at));
         read.done().map(|_| read.seen[0])
@@ -271,7 +271,7 @@ fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
     const BLOCKS: u64 = 8 * 1024;
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
-    (0..BLOCKS).step_by(64).for_each(|at| s.write(block(0, at + 63)));
+    (0..BLOCKS).step_by(64).for_each(|at| s.write(block(0, at).start..block(0, at + 63).end));
     s.run_for(seconds(2));
     s.kill(c);
     s.until_active(&[a, b]);
@@ -284,9 +284,9 @@ fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
     }
     s.start(c);
     s.run_for(seconds(30));
-    for first in (0..BLOCKS).step_by(64) {
-        assert_eq!(s.accept(first..first + 64), outcome(64, 0));
+    for (stamp, first) in (1..).zip((0..BLOCKS).step_by(64)) {
+        s.accept(first..first + 64).expect("it is carried out");
+        assert_eq!(s.stamp_of(first + 63), Some(Stamp(stamp)), "{first}");
     }
-    assert_eq!(s.stamp_of(BLOCKS - 1), Some(Stamp(128)));
     s.assert_whole();
 }

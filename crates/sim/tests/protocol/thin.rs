@@ -1,7 +1,7 @@
 //! A volume whose snapshots have all been deleted takes and frees space as one that never had any.
 
 use ballast_map::CHUNK_SIZE;
-use ballast_monitor::admin::{Order, SnapshotOrder};
+use ballast_monitor::admin::{Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
 use ballast_sim::world::{Cluster, Spec, gateway, seconds};
 
@@ -76,4 +76,19 @@ fn in_a_full_cluster_it_can_overwrite_all_that_it_has() {
     snapshot(&mut cluster, "one", SnapshotOrder::Delete);
     assert!((0..20).all(|chunk| write(&mut cluster, guest, block(chunk, 0))));
     cluster.history.check();
+}
+
+#[test]
+fn trims_beside_the_masks_of_a_flattened_clone_free_their_segment() {
+    let mut s = Script::exclusive();
+    snapshot(&mut s, "one", SnapshotOrder::Create);
+    snapshot(&mut s, "one", SnapshotOrder::Clone(vec!["clone".into()]));
+    let guest = s.open(gateway(0), "clone");
+    s.guest = guest;
+    assert!(s.perform(guest, Intent::Zero, 0..block(0, 63).end).done().is_some());
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.run_for(seconds(30));
+    s.write(block(0, 0));
+    trim(&mut s, 0);
+    assert_eq!(taken(&mut s), 0);
 }

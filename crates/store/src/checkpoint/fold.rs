@@ -14,6 +14,7 @@ use crate::Core;
 use crate::device::IoClass;
 use crate::layout::{Extent, Page, SUMS_BYTES};
 use crate::ops::Purpose;
+use crate::root::Root;
 use crate::sums::Digest;
 
 #[derive(Debug, Default)]
@@ -29,11 +30,20 @@ pub struct Fold {
 
 #[derive(Debug)]
 enum Stage {
-    Reading,
+    Reading(Round),
     /// With what the first read gave.
-    ReadingTwin(Bytes),
+    ReadingTwin(Round, Bytes),
+    /// Both twins were wrong, and the label shows whether the disk reads anything right.
+    ReadingLabel,
     /// With the new page, and how many of its two writes are still in flight.
     Writing(Bytes, usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Round {
+    First,
+    /// The label was right, but the disk may have come round only just before.
+    Last,
 }
 
 impl Fold {
@@ -51,7 +61,7 @@ impl Fold {
         if core.layout.extents_of(page).all(|extent| is_known(extent, core)) {
             self.write(page, &[], core);
         } else {
-            self.read(page, Stage::Reading, core);
+            self.read(page, Stage::Reading(Round::First), core);
         }
         true
     }
@@ -62,16 +72,27 @@ impl Fold {
 
     /// `bytes` is empty after an error. That may pass, and so may wrong bytes, which a fold would make
     /// permanent. So the page is left for another time, or until repair has replaced its checksums.
-    pub fn handle_read(&mut self, page: Page, bytes: &Bytes, core: &mut Core) {
-        let (best, has_failed) = match &self.in_flight[&page] {
-            Stage::ReadingTwin(first) => {
-                (best_of(page, [first, bytes], core), first.is_empty() || bytes.is_empty())
+    pub fn handle_read(&mut self, page: Page, bytes: &Bytes, root: &Root, core: &mut Core) {
+        let (round, best, has_failed) = match &self.in_flight[&page] {
+            Stage::ReadingTwin(round, first) => {
+                (*round, best_of(page, [first, bytes], core), first.is_empty() || bytes.is_empty())
             }
-            _ if is_sound(page, bytes, core) => return self.write(page, bytes, core),
-            _ => return self.read(page, Stage::ReadingTwin(bytes.clone()), core),
+            Stage::Reading(_) if is_sound(page, bytes, core) => {
+                return self.write(page, bytes, core);
+            }
+            Stage::Reading(round) => {
+                return self.read(page, Stage::ReadingTwin(*round, bytes.clone()), core);
+            }
+            Stage::ReadingLabel if root.fills(bytes) => {
+                return self.read(page, Stage::Reading(Round::Last), core);
+            }
+            Stage::ReadingLabel => return self.leave(page, core),
+            Stage::Writing(..) => unreachable!("it is being read"),
         };
         if !is_sound(page, &best, core) && (has_failed || has_room_to_wait(core)) {
             self.leave(page, core);
+        } else if !is_sound(page, &best, core) && round == Round::First {
+            self.read(page, Stage::ReadingLabel, core);
         } else {
             self.write(page, &best, core);
         }
@@ -119,7 +140,11 @@ impl Fold {
 
     fn read(&mut self, page: Page, stage: Stage, core: &mut Core) {
         let [first, twin] = core.layout.offsets_of_page(page, side_of(page, core));
-        let offset = if matches!(stage, Stage::Reading) { first } else { twin };
+        let offset = match stage {
+            Stage::Reading(_) => first,
+            Stage::ReadingLabel => 0,
+            _ => twin,
+        };
         core.ops.read(
             Purpose::FoldRead(page),
             IoClass::Apply,

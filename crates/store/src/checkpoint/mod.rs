@@ -247,7 +247,7 @@ impl Checkpoints {
     pub fn handle_io(&mut self, purpose: Purpose, bytes: &Bytes, core: &mut Core) {
         match purpose {
             Purpose::Drain(first) => self.drain.handle_written(first, core),
-            Purpose::FoldRead(page) => self.fold.handle_read(page, bytes, core),
+            Purpose::FoldRead(page) => self.fold.handle_read(page, bytes, &self.root, core),
             Purpose::FoldWrite(page) => self.fold.handle_written(page, core),
             Purpose::Checkpoint(cost) => self.in_flight -= cost,
             _ => unreachable!("{purpose:?} is no part of a checkpoint"),

@@ -83,9 +83,8 @@ impl State {
         open.chunk.version = version(open.chunk.version);
         if open.chunk.exists() {
             edit(self, &mut open);
-            let is_empty = open.chunk.segments.are_all_absent();
-            if is_empty && self.emptied.len() < MAX_THINNED {
-                self.emptied.insert(key);
+            if open.chunk.segments.are_all_absent() {
+                self.note_emptied(key);
             }
         } else if has_existed {
             (0..CHUNK_SEGMENTS.exact::<u8>())
@@ -211,6 +210,12 @@ impl State {
             Block { sum, bytes, is_placed }
         });
         self.dirty.put(to.place(first), blocks);
+    }
+
+    pub fn note_emptied(&mut self, key: ChunkKey) {
+        if self.emptied.len() < MAX_THINNED {
+            self.emptied.insert(key);
+        }
     }
 
     fn note_thinned(&mut self, key: ChunkKey, segment: u8) {

@@ -641,9 +641,12 @@ fn a_disk_that_garbles_every_page_under_load_does_not_overflow_its_image() {
                 .patch(key(index), ballast_wire::Blocks::filled(span, Checksum::ZEROED))
                 .unwrap();
             while let Some(io) = rig.store.poll_io() {
-                let id = io.id;
+                // Its label reads right, or no page would be given up.
+                let is_label = matches!(io.op, IoOp::Read { offset: 0, .. });
+                let (id, flips) = (io.id, if is_label { 0 } else { u8::MAX });
                 rig.disk.submit(io);
-                let garbled = rig.disk.complete(id).unwrap().iter().map(|byte| !byte).collect();
+                let garbled =
+                    rig.disk.complete(id).unwrap().iter().map(|byte| byte ^ flips).collect();
                 rig.store.handle_io(id, Ok(garbled));
             }
         }

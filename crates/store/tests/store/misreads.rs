@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ballast_map::Span;
+use ballast_map::{ChunkKey, Span};
 use ballast_store::testing::{Misread, Outage, SimDisk};
 use ballast_store::{Config, Contents, Store, Want};
+use ballast_wire::Op;
 use rand::Rng;
 
 use crate::power_cuts::{check_recovered, for_seeds};
@@ -99,4 +100,28 @@ fn one_whose_label_has_only_rotted_is_not() {
     rig.checkpoint();
     rig.disk.find(&written.data).into_iter().chain([0]).for_each(|at| rig.disk.spoil_sector(at));
     assert!(!is_faulty_after(&mut rig, 30) && !rig.store.is_unreadable());
+}
+
+#[test]
+fn no_page_is_given_up_while_the_label_is_wrong_too() {
+    let mut rig = Rig::format(200 << 20, Config::tiny()).with_group();
+    let keys = || (0..400).map(|index| ChunkKey { index, ..KEY });
+    let written: Vec<_> = keys().map(|key| rig.write(key, Span::block(0), 1)).collect();
+    rig.checkpoint();
+    let misread = Misread::Garbles;
+    rig.disk.set_outage(Some(Outage { after: 0, reads: u64::MAX, lasts: Duration::MAX, misread }));
+    for key in keys() {
+        if !rig.store.is_faulty() {
+            rig.apply(key, Op::Mask(Span { first: 1, count: 63 }));
+            rig.settle();
+        }
+        if key.index % 100 == 99 {
+            rig.checkpoint();
+        }
+    }
+    rig.disk.set_outage(None);
+    let mut rig = rig.after_power_cut(0);
+    for (key, written) in keys().zip(written) {
+        assert!(rig.read(key, Span::block(0), Want::Data) == written, "{key:?}");
+    }
 }

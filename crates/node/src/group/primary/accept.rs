@@ -271,7 +271,9 @@ impl Acceptances {
 impl Poll {
     /// Lays the holder's next layer over what it has shown, except in segments that no merge has brought down.
     fn climb(&mut self, cx: &Context, finding: Finding) {
-        let (Some(climbed), Some((_, found))) = (self.climbed, &mut self.found) else { return };
+        let (Some(climbed), Some((version, found))) = (self.climbed, &mut self.found) else {
+            return;
+        };
         let (layer, blocks) = match finding {
             Finding::Above { layer, blocks }
                 if layer > climbed && blocks.span() == found.span() =>
@@ -283,6 +285,9 @@ impl Poll {
         };
         if !blocks.verify(cx.store.checksum_key(), self.key) {
             return;
+        }
+        if cx.map().rewrites.may_have_abandoned(self.key.in_layer(layer), version.interval) {
+            return self.climbed = Some(layer);
         }
         let between: Vec<_> = cx
             .store

@@ -129,6 +129,9 @@ impl Primary {
             }
         };
         self.find_room_for_tenant(cx, replica, target, &op)?;
+        if target.layer > 0 && is_bare && matches!(op, Op::Zero(_)) {
+            self.note_bare(target);
+        }
         Ok((target, op))
     }
 }

@@ -279,7 +279,7 @@ impl ChunkRepair {
     pub fn handle_read(&mut self, cx: &mut Context, token: u64, blocks: Blocks, is_suspect: bool) {
         let (span, want) = match self.take(token).map(|it| it.step) {
             Some(Step::Read(span, want)) => (span, want),
-            Some(Step::ReadAbove(..)) => return self.handle_read_above(cx, blocks),
+            Some(Step::ReadAbove(key, _)) => return self.handle_read_above(cx, key, blocks),
             Some(Step::Ask(..)) | None => return,
         };
         self.needed = self.needed.with(BlockSet::damaged_in(&blocks));

@@ -4,7 +4,8 @@
 //! above, and may have the only good ones. So when nobody can supply a block, a catch-up goes through its
 //! own higher layers of the chunk, which are not touched until it has ended. A checksum leaves out the
 //! layer, so one that matches proves the bytes. Where no member has the checksum, the copy does to that
-//! block what the merge did, and the result is what it keeps for an operator to accept.
+//! block what the merge did, and the result is what it keeps for an operator to accept. A layer
+//! that a rollback has left behind is gone from the members too, but was never merged.
 //!
 //! A holder that has been replaced never catches up, so a mend goes through its higher layers for it.
 
@@ -126,11 +127,19 @@ impl ChunkRepair {
             (key.layer, self.search.stopped.with(present));
     }
 
-    /// Our own disk has given these `blocks` of a higher layer.
-    pub(super) fn handle_read_above(&mut self, cx: &mut Context, mut blocks: Blocks) {
+    /// Our own disk has given these `blocks` of the higher layer `key`.
+    pub(super) fn handle_read_above(
+        &mut self,
+        cx: &mut Context,
+        key: ChunkKey,
+        mut blocks: Blocks,
+    ) {
         self.search.tried = self.search.tried.with(blocks.span().into());
         self.search.has_failed |= blocks.is_damaged();
         self.take_proved(cx, &blocks);
+        if cx.map().rewrites.may_have_abandoned(key, cx.store.version(key).interval) {
+            return;
+        }
 
         let is_moved = |sum: Checksum| sum.has_bytes() || sum == Checksum::ZEROED;
         let moved = self.unproved(BlockSet::where_sum(&blocks, is_moved));
