@@ -16,6 +16,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [steps-8, k-49](steps-8-init-destroyed-a-signing-key.md): init destroyed a signing key
 - [guards-8](guards-8-renew-replaced-another-clusters-credential.md): renew replaced another cluster's credential
 - [tools1-2](tools1-2-a-list-of-changes-mixed-two-bases.md): a list of changes mixed two bases
+- [mends3-8](mends3-8-a-join-destroyed-another-programs-key.md): a join destroyed another program's key
+- [mends3-3, mends3-4](mends3-3-the-wrong-record-was-taken-to-leave.md): the wrong record was taken to leave
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

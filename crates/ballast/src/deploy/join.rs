@@ -184,7 +184,7 @@ impl JoinArgs {
             return Ok(());
         }
         let credential = self.begun(name).map_or_else(|| self.apply(role, name), Ok)?;
-        _ = fs::remove_file(self.file(name, "key"));
+        _ = fs::remove_file(self.file(name, "join-key"));
         let Some((mut disk, path)) = disk.zip(path) else {
             let config = toml::to_string(&self.gateway_config(name, ports))?;
             return files::replace(&self.file(name, "toml"), config);
@@ -201,7 +201,7 @@ impl JoinArgs {
     /// The key is saved first, since the monitors give a name's certificate again only for the same key.
     fn apply(&self, role: Role, name: &str) -> anyhow::Result<Credential> {
         admin::check_name(name)?;
-        let path = self.file(name, "key");
+        let path = self.file(name, "join-key");
         let saved = fs::read_to_string(&path).ok().and_then(|pem| KeyRequest::from_pem(&pem).ok());
         let key = saved.map_or_else(KeyRequest::generate, Ok)?;
         files::replace_secret(&path, key.to_pem())?;
@@ -256,7 +256,7 @@ impl JoinArgs {
 
     /// The credential goes last, since it is what shows that the rest was a removed node's.
     fn forget(&self, name: &str) -> anyhow::Result<()> {
-        let files = ["toml", "key", "pem"].map(|extension| self.file(name, extension));
+        let files = ["toml", "join-key", "pem"].map(|extension| self.file(name, extension));
         files.iter().filter(|path| path.exists()).try_for_each(|path| {
             fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
         })

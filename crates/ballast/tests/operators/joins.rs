@@ -121,4 +121,8 @@ fn a_join_replaces_no_key_that_has_its_name() {
     let line = format!("join {} --name authority --config-dir {}", token.trim(), folder.display());
     refused(&mut cluster.command(&line), "choose another name");
     assert!(key() == before);
+
+    fs::write(folder.join("host.key"), "another program's").unwrap();
+    cluster.run(&line.replace("--name authority", "--name host")).unwrap();
+    assert_eq!(fs::read(folder.join("host.key")).unwrap(), b"another program's");
 }
