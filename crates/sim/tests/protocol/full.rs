@@ -142,6 +142,10 @@ fn it_does_so_though_the_backup_has_lost_power() {
 /// The write's author never hears of the commit, and the one who made it forgets it.
 #[test]
 fn but_it_keeps_a_write_that_another_primary_has_committed() {
+    [false, true].into_iter().for_each(keeps_a_write_that_another_primary_has_committed);
+}
+
+fn keeps_a_write_that_another_primary_has_committed(may_substitute: bool) {
     let mut s = Script::exclusive();
     let [author, other, third, ..] = s.cast;
     s.write(block(0, 0));
@@ -163,7 +167,9 @@ fn but_it_keeps_a_write_that_another_primary_has_committed() {
     assert!(log.tail.iter().any(|entry| entry.data_len() > 0), "its author knows of the commit");
 
     // Or a substitute might take the other's place before the two have been active.
-    s.lose(Route::default().only("Promote"));
+    if !may_substitute {
+        s.lose(Route::default().only("Promote"));
+    }
     // Or its proof would show the old disk up.
     s.power_off(gateway(0));
     s.power_off(other);
@@ -177,7 +183,11 @@ fn but_it_keeps_a_write_that_another_primary_has_committed() {
     s.inject(other, author, Message::Replica(Envelope { group: GroupId(0), interval, body }));
     s.run_for(millis(100));
     s.mend(entries);
-    s.until_active(&[author, other]);
+    if may_substitute {
+        s.run_for(seconds(10));
+    } else {
+        s.until_active(&[author, other]);
+    }
     s.start(gateway(0));
     s.guest = s.open(gateway(0), VOLUME);
     s.read(block(1, 0));
