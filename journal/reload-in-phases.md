@@ -30,6 +30,9 @@ Handing over a handshake would mean saving TLS and every step of three protocols
 So the long wait is made with the gate open, and covers only those that were there at the signal. The wait with the gate shut is at most a second.
 If an NBD client or an order needs longer, the gate opens and the reload tries again. Only its eighth attempt goes ahead regardless.
 
+**A wrong guess.** NVMe and vhost handshakes were at first waited for only a second, since hosts and keepers connect again. The storm of reloads then lost an NVMe `Connect` in 2 of 60 runs.
+Both logs show that second running out. A first connection is not repeated, and by reading, an open can take five seconds after a reload to fewer lanes, if a lane that is gone was still detaching that volume. So everyone gets the long wait, but for an NVMe host that is being held.
+
 ## Size
 
 `reload.rs` had 418 lines, and `lane/mod.rs` 671. The second half of a reload is now `resumption.rs`, and a lane's part is `lane/saving.rs`. `Stage::Saving` and `DRAIN_LIMIT` are gone, and there are five new constants.

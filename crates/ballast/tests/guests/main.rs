@@ -36,6 +36,7 @@ mod raw;
 mod reconnect;
 mod reload;
 mod reload_phases;
+mod reload_storm;
 mod restart;
 mod rings;
 mod serials;

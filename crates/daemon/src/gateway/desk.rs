@@ -10,7 +10,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use super::exports::accept;
-use super::gate::{self, Gate, Pass};
+use super::gate::{Gate, Pass};
 
 const MAX_ORDER_BYTES: u64 = 4096;
 const READ_LIMIT: Duration = Duration::from_secs(15);
@@ -46,7 +46,7 @@ impl Desk {
                         return received;
                     }
                 }
-                (socket, pass) = gate.admit(gate::LONG, accept(&self.listener)) => {
+                (socket, pass) = gate.admit(accept(&self.listener)) => {
                     self.readers.push_back(self.reading.spawn(read(socket, pass)));
                 }
             }

@@ -24,7 +24,6 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::desk::{Desk, Received};
 use super::domains::{self, Use};
-use super::gate;
 use super::keeper::Keepers;
 use super::lanes::Lanes;
 use super::lobby::{ACCEPT_RETRY, listen_unix};
@@ -217,7 +216,7 @@ async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lane
     let places = Arc::new(Semaphore::new(MAX_WAITING));
     loop {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
-        let (socket, pass) = lanes.gate.admit(gate::SHORT, accept(&listener)).await;
+        let (socket, pass) = lanes.gate.admit(accept(&listener)).await;
         let (export, keepers, lanes) = (export.clone(), keepers.clone(), lanes.clone());
         while in_lobby.try_join_next().is_some() {}
         in_lobby.spawn(async move {

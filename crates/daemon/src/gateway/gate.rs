@@ -8,42 +8,42 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-/// How long after it was accepted a reload may wait for a client that would not try again. Opening
+/// How long after it was accepted a reload may wait for a client. Opening
 /// a volume can take five seconds, while a silent gateway's lease runs out.
 pub const LONG: Duration = Duration::from_secs(10);
-/// The same for one that would, and the longest that anyone is waited for while others are kept out.
+/// The longest that anyone is waited for while others are kept out.
 pub const SHORT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Gate {
     is_shut: watch::Sender<bool>,
-    /// When each that has a pass was accepted, and how long it is waited for.
-    passes: watch::Sender<Slab<(Instant, Duration)>>,
+    /// When each that has a pass was accepted.
+    passes: watch::Sender<Slab<Instant>>,
 }
 
 /// A connection is being admitted until this is dropped.
-pub struct Pass(watch::Sender<Slab<(Instant, Duration)>>, usize);
+pub struct Pass(watch::Sender<Slab<Instant>>, usize);
 
 /// Nobody is accepted until this is dropped.
 pub struct Shut(watch::Sender<bool>);
 
 impl Gate {
     /// Runs `accept` only while the gate is open.
-    pub async fn admit<T>(&self, patience: Duration, accept: impl Future<Output = T>) -> (T, Pass) {
+    pub async fn admit<T>(&self, accept: impl Future<Output = T>) -> (T, Pass) {
         let (mut is_shut, mut accept) = (self.is_shut.subscribe(), pin!(accept));
         loop {
             let is_open = !*is_shut.borrow_and_update();
             tokio::select! {
                 biased;
                 _ = is_shut.changed() => {}
-                accepted = &mut accept, if is_open => return (accepted, self.issue(patience)),
+                accepted = &mut accept, if is_open => return (accepted, self.issue()),
             }
         }
     }
 
-    fn issue(&self, patience: Duration) -> Pass {
+    fn issue(&self) -> Pass {
         let mut key = 0;
-        self.passes.send_modify(|all| key = all.insert((Instant::now(), patience)));
+        self.passes.send_modify(|all| key = all.insert(Instant::now()));
         Pass(self.passes.clone(), key)
     }
 
@@ -51,9 +51,8 @@ impl Gate {
     /// each is in, or has had its time.
     pub async fn await_admissions(&self, limit: Duration) -> bool {
         let (began, mut passes) = (Instant::now(), self.passes.subscribe());
-        let deadline = |all: &Slab<(Instant, Duration)>| {
-            let earlier = all.iter().filter(|(_, (accepted, _))| *accepted <= began);
-            earlier.map(|(_, &(accepted, patience))| accepted + patience).max()
+        let deadline = |all: &Slab<Instant>| {
+            all.iter().map(|(_, at)| *at).filter(|at| *at <= began).max().map(|at| at + LONG)
         };
         loop {
             let Some(deadline) = deadline(&passes.borrow_and_update()) else { return true };

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::changes::{self, Changes};
-use super::gate::{self, Pass};
+use super::gate::Pass;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::{Connection, Manner};
 use super::nvme::Target;
@@ -88,10 +88,10 @@ impl Lobby {
         let mut handshakes = VecDeque::new();
         loop {
             let accepted = tokio::select! {
-                (socket, pass) = lanes.gate.admit(gate::LONG, self.accept_tcp()) => {
+                (socket, pass) = lanes.gate.admit(self.accept_tcp()) => {
                     socket.map(|it| greet(it, pass, self.tls.clone(), lanes))
                 }
-                (socket, pass) = lanes.gate.admit(gate::LONG, self.accept_unix()) => {
+                (socket, pass) = lanes.gate.admit(self.accept_unix()) => {
                     socket.map(|it| greet(it, pass, None, lanes))
                 }
                 handshake = self.accept_nvme(lanes) => handshake,
@@ -120,9 +120,9 @@ impl Lobby {
         let (Some(listener), Some(target)) = (&self.nvme, &self.target) else {
             return future::pending().await;
         };
-        let (socket, pass) = lanes.gate.admit(gate::SHORT, accept_tcp(listener)).await;
-        let admission = Arc::clone(target).admit(socket?, Arc::clone(lanes));
-        Ok(spawn_logged("NVMe handshake", pass.covering(admission)))
+        let (socket, pass) = lanes.gate.admit(accept_tcp(listener)).await;
+        let admission = Arc::clone(target).admit(socket?, pass, Arc::clone(lanes));
+        Ok(spawn_logged("NVMe handshake", admission))
     }
 
     async fn accept_unix(&self) -> io::Result<UnixStream> {

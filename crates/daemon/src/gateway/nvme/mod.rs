@@ -35,6 +35,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::gate::Pass;
 use super::lanes::{Claim, Lanes, OpenError, Unseated};
 use super::lobby::spawn_logged;
 use super::origin;
@@ -93,6 +94,7 @@ impl Target {
     pub async fn admit(
         self: Arc<Self>,
         socket: TcpStream,
+        pass: Pass,
         lanes: Arc<Lanes>,
     ) -> anyhow::Result<()> {
         let mut link = Link::new(socket);
@@ -100,6 +102,8 @@ impl Target {
         let connect = link.check(first.ticket(), Connect::parse(&first).context("a bad Connect"));
         let connect = connect.await?;
         link.queue.configure(&connect);
+        // A reload does not wait for a host that is to be held. That is reconnecting, and tries again.
+        let _pass = Some(pass).filter(|_| !self.stalls.has(&connect));
         let context = format!("{:?} for {:?}", connect.host, connect.subsystem);
         self.connect(link, first.ticket(), connect, &lanes).await.context(context)
     }

@@ -78,6 +78,11 @@ impl Stalls {
         left.into_iter().for_each(|left| stall.backlog.note(connect.queue, left));
     }
 
+    /// Whether the host has left commands waiting.
+    pub fn has(&self, connect: &Connect) -> bool {
+        self.all().contains_key(&names(connect))
+    }
+
     /// Succeeds once the host at `socket` would be answered where it last waited in vain.
     pub async fn wait_out(
         &self,
