@@ -349,6 +349,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mons-6](mons-6-usage-questions-shut-out-other-commands.md): abandoned `volume usage` questions shut out other commands
 - [disks-2](disks-2-a-full-file-system-ended-the-monitors.md): a full file system ended the monitors, so no volume could be deleted
 - [leads-19](leads-19-an-import-could-not-be-undone.md): after 4,095 rollbacks, an import that was cut short could not be undone
+- [mends2-1](mends2-1-a-rehearsal-looked-like-a-copy.md): the reset of an NVMe source spoilt its migration
+- [mends2-3](mends2-3-going-back-dropped-a-backup.md): a reload back to release 0.3 dropped a backup
 - [checker3-3](checker3-3-a-policy-for-reads.md): the libvirt hook took an NBD disk whose reads would fail
 - [node-6, own-7](node-6-own-7-the-brake-rested-above-the-promise.md): repair's brake rested above the promise; own-7 is narrowed to weak disks near their limit, and stalls
 - [own-7](own-7-the-floor-crept-up.md): repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again

@@ -13,3 +13,6 @@ Each attempt to connect goes on where the last one stopped. Rehearsals pass the 
 **Tests.** `a_host_whose_write_waited_for_a_migrations_source_is_held_until_that_has_gone`, `all_of_a_read_is_tried_and_all_of_a_long_trim_and_nothing_is_written` and `a_knock_is_answered_when_its_door_opens_and_sends_nothing`.
 
 **Cost.** Once a target's first write has timed out, its host's reads wait too.
+
+**Attacked.** The rehearsal made a source seem to copy its disk, which is [mends2-1](mends2-1-a-rehearsal-looked-like-a-copy.md). A knock also lacked the marks of its data, so an idle source never yielded to it (mends2-2).
+That no longer differs from any other write, since those marks are gone and a target now waits for its source's own act.

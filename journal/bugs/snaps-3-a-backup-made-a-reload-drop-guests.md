@@ -10,4 +10,4 @@
 
 **Test.** `a_backup_keeps_its_changes_and_nobody_is_dropped_because_saving_takes_long`, which freezes the gateway while it saves.
 
-**Cost.** A reload back to release 0.3 disconnects the clients that have `ballast:changed:` open, since that release does not know the file.
+**Cost.** A reload back to release 0.3 [still turns the changes into JSON](mends2-3-going-back-dropped-a-backup.md), and so pauses guests for longer.

@@ -16,4 +16,4 @@ A reload from or to 0.3 keeps that release's half of the race. Keepers, holders 
 
 **The test that failed now and then.** At 62589170, on a crowded machine, `a_history_outlives_a_reload_a_restart_a_move_and_the_leading_monitor` failed 6 of 44 runs because its gateway would not end after SIGTERM. That is this bug.
 In an earlier series of 11 runs it also failed once at its comparison of the histories, whose values were not kept. By reading, that was the test's own mistake: a sample names its cause only if it is slow beside the median of all samples, and the test adds one before it compares.
-It now compares every field after the restart and the leader's death, before it adds that sample, and the measured fields again afterwards.
+It now compares every field after the restart and the leader's death, before it adds that sample, and again afterwards, but for the cause of a sample that the median's move has put on the other side of the line.

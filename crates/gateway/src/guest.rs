@@ -63,6 +63,13 @@ pub enum Command {
         /// How long it is.
         len: u64,
     },
+    /// Waits as a [`Command::Status`] would, but is no sign that its client is copying the disk.
+    Survey {
+        /// Where the range begins.
+        offset: u64,
+        /// How long it is.
+        len: u64,
+    },
     /// Asks for the right to write, and waits for it, as a write would. It changes no data.
     Knock {
         /// Whether that write would be of zeroes.
@@ -72,7 +79,14 @@ pub enum Command {
 
 impl Command {
     pub(crate) fn is_write(&self) -> bool {
-        !matches!(self, Self::Read { .. } | Self::Status { .. } | Self::Flush | Self::Knock { .. })
+        !matches!(
+            self,
+            Self::Read { .. }
+                | Self::Status { .. }
+                | Self::Survey { .. }
+                | Self::Flush
+                | Self::Knock { .. }
+        )
     }
 
     /// The bytes that it concerns, which may lie beyond the volume.
@@ -82,7 +96,8 @@ impl Command {
             Self::Write { offset, ref data } => (offset, data.len() as u64),
             Self::Zero { offset, len }
             | Self::Fill { offset, len }
-            | Self::Status { offset, len } => (offset, len),
+            | Self::Status { offset, len }
+            | Self::Survey { offset, len } => (offset, len),
             Self::Damage { offset } => (offset, crate::divide::BLOCK),
             Self::Flush | Self::Knock { .. } => (0, 0),
         };

@@ -32,6 +32,7 @@ impl Cost {
             Command::Zero { .. }
             | Command::Damage { .. }
             | Command::Status { .. }
+            | Command::Survey { .. }
             | Command::Knock { .. } => Self { operations: 1, bytes: 0 },
             Command::Flush => Self::default(),
         }

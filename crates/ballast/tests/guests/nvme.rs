@@ -386,10 +386,13 @@ fn nothing_of_a_write_is_written_if_any_part_fails_its_digest() {
 fn a_host_that_has_died_with_writes_waiting_does_not_keep_its_volume_from_being_deleted() {
     let cluster = start();
     let (admin, mut queue) = export(&cluster, SIZE).open().unwrap();
-    cluster.names("node").iter().for_each(|node| cluster.kill(node).unwrap());
+    // One node is too few for any write, and a deletion needs one to hear of it.
+    cluster.names("node")[1..].iter().for_each(|node| cluster.kill(node).unwrap());
     queue.submit(Entry::io(WRITE, 0, 8192), &noise(1, 8192));
     queue.flush().unwrap();
     assert!(cluster.run("volume delete disk --yes").is_err());
+    queue.socket.set_nonblocking(true).unwrap();
+    assert_eq!(queue.socket.peek(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
     drop(admin);
     eventually("the deletion", || cluster.run("volume delete disk --yes").ok());
 }

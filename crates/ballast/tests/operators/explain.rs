@@ -180,13 +180,23 @@ fn a_history_outlives_a_reload_a_restart_a_move_and_the_leading_monitor() {
     io(&cluster.uri(1, "vm"), "read 0 4k");
     let after = eventually("both", || Some(explain(&cluster)).filter(|it| it.len() > before.len()));
     let (last, earlier) = after.split_last().unwrap();
-    // A sample names its cause only if it is slow beside the median, which the new one may have moved.
-    let measured = |sample: &Value| {
-        let mut fields = sample.as_object().unwrap().clone();
-        fields.retain(|name, _| !["cause", "cause_percent", "culprit"].contains(&name.as_str()));
+    // A sample names its cause only if its p99 is 4 times the median. The new one may have moved that
+    // line past some, which then differ in nothing else.
+    let line = |all: &[Value]| {
+        let mut tails = Vec::from_iter(all.iter().map(|it| it["p99_ms"].as_f64().unwrap()));
+        tails.sort_by(f64::total_cmp);
+        4.0 * tails[(tails.len() - 1) / 2]
+    };
+    let lasting = |sample: &Value| {
+        let (mut fields, p99) =
+            (sample.as_object().unwrap().clone(), sample["p99_ms"].as_f64().unwrap());
+        if (p99 >= line(&before)) != (p99 >= line(&after)) {
+            fields
+                .retain(|name, _| !["cause", "cause_percent", "culprit"].contains(&name.as_str()));
+        }
         fields
     };
-    let [earlier, before] = [earlier, &before].map(|all| Vec::from_iter(all.iter().map(measured)));
+    let [earlier, before] = [earlier, &before].map(|all| Vec::from_iter(all.iter().map(lasting)));
     assert_eq!(earlier, before);
     assert_eq!(json!([last["gateway"], last["requests"]]), json!(["gateway-1", 1]));
 

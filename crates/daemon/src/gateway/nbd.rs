@@ -293,6 +293,16 @@ impl Guest for Connection {
     }
 }
 
+/// Makes a saved guest what release 0.3 expects, which has a session's changes in its JSON.
+pub fn put_changes_in_state(guest: &mut SavedGuest) -> anyhow::Result<()> {
+    let has_changes = guest.transport == TRANSPORT && guest.files.len() > 2;
+    if let Some(file) = guest.files.pop_if(|_| has_changes) {
+        let changes = changes::restore(&guest.volume, file)?;
+        guest.state["session"]["changes"] = serde_json::to_value(&changes[..])?;
+    }
+    Ok(())
+}
+
 fn piece(segment: Segment) -> Piece {
     match segment {
         Segment::Data(data) => Piece::Data(data),
@@ -319,6 +329,20 @@ fn failure(error: CommandError) -> Failure {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn release_0_3_gets_a_sessions_changes_in_its_state() {
+        let (ranges, manner) = (vec![0..1, 2..3], Manner { is_local: true, yields: Yields::Never });
+        let changes = Some(changes::keep("disk@2", ranges).unwrap());
+        let session = Session::new(4096, true, false).with_changes(changes);
+        let (socket, _client) = std::os::unix::net::UnixStream::pair().unwrap();
+        let stream = Stream::Plain(Arc::new(std::os::fd::OwnedFd::from(socket).into()));
+        let mut connection = Connection::new(stream, session.clone(), manner);
+        let mut guest = connection.save("disk@2".into()).unwrap().unwrap();
+        put_changes_in_state(&mut guest).unwrap();
+        assert_eq!(guest.files.len(), 2);
+        assert_eq!(serde_json::from_value::<Saved>(guest.state).unwrap().session, session);
+    }
 
     #[test]
     fn a_saved_nbd_guest_is_pinned() {

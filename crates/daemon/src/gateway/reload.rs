@@ -237,9 +237,12 @@ impl Invocation {
             guests.push(controller);
         }
         nvme.into_iter().for_each(|target| target.leave_stalls(&lanes.identity, &self.config));
+        let Abilities { looks_at_blocked_stops, reads_changes_file } = Abilities::of(&checked);
+        if !reads_changes_file {
+            guests.retain_mut(|kept| super::nbd::put_changes_in_state(&mut kept.guest).is_ok());
+        }
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
         let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
-        let looks_at_blocked_stops = Abilities::of(&checked).looks_at_blocked_stops;
         let manifest = Manifest {
             counts,
             listeners: listeners.into_iter().map(bequeath).collect::<io::Result<_>>()?,

@@ -92,6 +92,8 @@ impl Running {
 pub struct Abilities {
     /// See [`signals`](super::signals).
     pub looks_at_blocked_stops: bool,
+    /// Whether it takes an NBD session's changes from a file of their own.
+    pub reads_changes_file: bool,
 }
 
 impl Abilities {
@@ -140,6 +142,6 @@ pub(crate) fn try_start(setup: &Setup) -> anyhow::Result<()> {
             .with_context(|| format!("cannot make {}", directory.display()))?;
         running.try_unix(&control_socket(directory))?;
     }
-    let abilities = Abilities { looks_at_blocked_stops: true };
+    let abilities = Abilities { looks_at_blocked_stops: true, reads_changes_file: true };
     Ok(serde_json::to_writer(io::stdout(), &Output { texts, abilities })?)
 }

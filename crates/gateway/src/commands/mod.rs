@@ -69,7 +69,9 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
         Command::Zero { offset, len } => (offset, len, u64::MAX, Kind::Zero),
         Command::Fill { offset, len } => (offset, len, u64::MAX, Kind::Write(zeroes())),
         Command::Damage { offset } => (offset, 1, most, Kind::Damage),
-        Command::Status { offset, len } => (offset, len, u64::MAX, Kind::Status(Vec::new())),
+        Command::Status { offset, len } | Command::Survey { offset, len } => {
+            (offset, len, u64::MAX, Kind::Status(Vec::new()))
+        }
         Command::Flush => return Ok(None),
         Command::Knock { .. } => return Ok(Some((Kind::Zero, 0..0))),
     };
@@ -103,6 +105,7 @@ impl Commands {
             command,
             Command::Zero { .. } | Command::Fill { .. } | Command::Knock { is_zeroes: true }
         );
+        let is_mapping = matches!(command, Command::Status { .. });
         let is_prepaid = state.savings.spend(Cost::of(&command));
         let work = interpret(command, size).and_then(|work| match work {
             Some((kind, _)) if kind.is_write() && volume.layers.is_read_only() => {
@@ -123,7 +126,7 @@ impl Commands {
             }
         };
         state.entry.has_written |= kind.is_write();
-        if let Kind::Status(_) = kind {
+        if is_mapping {
             (state.entry.mapped_at, state.entry.last_mapping) = (revision, serial);
         }
         let must_ask = kind.is_write() && !state.entry.may_write;

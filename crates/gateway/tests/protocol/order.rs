@@ -83,3 +83,27 @@ fn a_knock_is_answered_when_its_door_opens_and_sends_nothing() {
     rig.wait(1);
     assert_eq!((rig.results(), rig.requests()), (vec![Ok(Answer::Done)], vec![]));
 }
+
+#[test]
+fn a_survey_is_not_taken_for_a_source_that_copies_its_disk() {
+    use ballast_wire::control::{DoorRequest, FromGateway, HandOver};
+    let (offset, len) = (0, 4096);
+    for (command, is_copying) in
+        [(Command::Status { offset, len }, true), (Command::Survey { offset, len }, false)]
+    {
+        let mut rig = Rig::open(grant());
+        rig.submit(command);
+        let (incarnation, volume) = (INCARNATION, grant().volume);
+        rig.monitor_says(ToGateway::HandOver(HandOver {
+            incarnation,
+            volume,
+            target: ballast_wire::control::Arrival { incarnation, token: 9 },
+            since: 1,
+            marks: Vec::new(),
+        }));
+        assert!(rig.told(|it| {
+            matches!(it, FromGateway::Doors { request: DoorRequest::Source { still_runs, .. }, .. }
+                if *still_runs == is_copying)
+        }));
+    }
+}

@@ -39,7 +39,7 @@ impl Rehearsal {
             Kind::Read => vec![Command::Read { offset, len: len.clamped() }],
             Kind::Data | Kind::Zeroes => vec![
                 Command::Knock { is_zeroes: self.kind == Kind::Zeroes },
-                Command::Status { offset, len },
+                Command::Survey { offset, len },
                 // A block at either end may be written in part, which needs the rest of it.
                 Command::Read { offset, len: 1 },
                 Command::Read { offset: (offset + len).saturating_sub(1), len: 1 },
@@ -62,8 +62,8 @@ mod tests {
         let trim = Command::Zero { offset: 512, len: 3 * MAX_STATUS_BYTES + 1 };
         let (mut rest, mut reached) = (Some(Rehearsal::of(&trim)), 512);
         while let Some((commands, later)) = rest.map(|it| it.step()) {
-            use Command::{Knock, Read, Status};
-            let [Knock { is_zeroes: true }, Status { offset, len }, Read { .. }, Read { .. }] =
+            use Command::{Knock, Read, Survey};
+            let [Knock { is_zeroes: true }, Survey { offset, len }, Read { .. }, Read { .. }] =
                 commands[..]
             else {
                 panic!("{commands:?}")

@@ -1,0 +1,11 @@
+# mends2-3: a reload back to release 0.3 dropped a backup
+
+**Found by** the independent check of the fix for [snaps-3](snaps-3-a-backup-made-a-reload-drop-guests.md), which caused it.
+
+**How it showed.** A client with `ballast:changed:` open was disconnected when its gateway was reloaded back to release 0.3.
+
+**Cause.** Its changes were handed over in a third file, and that release takes exactly two.
+
+**Fix.** Unless the next program's trial says that it reads that file, the changes go in the JSON as before.
+
+**Test.** `release_0_3_gets_a_sessions_changes_in_its_state`.
