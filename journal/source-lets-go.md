@@ -40,3 +40,10 @@ Neither a real post-copy migration nor Nova was run.
 
 Without libvirt, a failed migration and a completed one look alike to the block store. If the target of a failed one is left running, and its source is later shut down or detached, that target can write. It is refused only if the source has written while the target's write waited.
 The same goes for a copier with small writes that still waits at that moment. A new leader knows of a waiting copy only once its gateway has repeated the request, so a detach just after an election is not refused.
+
+The simulator's VMs still have one lane, and no reloads, restores of the monitors or shared volumes. Only the random histories and the quorum's tests cover lanes and sharing.
+
+## A search of seeds
+
+Of 1,500 new seeds with VMs, none let a replaced VM, a mirror or a stranded target write. Seven never converged, each in an order that its operator kept repeating. By reading, the order had been refused, and a refusal is now final for its key.
+The operator now gives it anew. Those seven then passed, but on a later commit, where a seed is another run.

@@ -144,9 +144,14 @@ impl Vms {
             }
             Some(Err(Error::NotFound(_))) if is_deletion => return Some(Some(Reply::Done)),
             None | Some(Err(Error::NoQuorum)) => {}
+            Some(Err(Error::Refused(why))) if why.contains("same order again") => {}
+            // A refusal is final for its key, so the order is given anew.
             Some(Err(Error::Refused(why)))
-                if why.contains("same order again")
-                    || why.contains("has yet to hear") && !why.starts_with("no snapshot") => {}
+                if why.contains("has yet to hear") && !why.starts_with("no snapshot") =>
+            {
+                self.progress.order = None;
+                return None;
+            }
             Some(Err(error)) => {
                 cluster.note(format_args!("VMs: {error}"));
                 return Some(None);
