@@ -166,7 +166,7 @@ impl JoinArgs {
         let ports = self.free_ports()?;
         let pem = self.file(name, "pem");
         ensure!(
-            !pem.exists() || self.begun(name).is_some(),
+            !pem.is_file() || self.begun(name).is_some(),
             "{} exists, and is not a credential of {name} for this cluster; choose another name",
             pem.display()
         );

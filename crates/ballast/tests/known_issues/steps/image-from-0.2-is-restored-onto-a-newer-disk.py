@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from rig import BLOCK, CONTROL, NEW, OLD, Cluster, isolate, verdict
+from rig import BLOCK, CONTROL, NEW, OLD, Cluster, isolate, until, verdict
 from virt import Hypervisor, install, prepare
 
 scratch, is_elsewhere = isolate(), "elsewhere" in sys.argv
@@ -25,6 +25,7 @@ def take_the_step():
     cluster.program = NEW
     cluster.start(*cluster.all)
     assert cluster.is_clean(60)
+    assert until(lambda: cluster.run("upgrade", "finish", "--yes").returncode == 0)
 
 
 guest = host.boot()
