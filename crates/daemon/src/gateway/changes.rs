@@ -71,9 +71,14 @@ pub fn save(changes: &Changes) -> io::Result<OwnedFd> {
     }
 }
 
-/// The list had its room in the last program, so it is not refused.
+/// As [`keep`], for a list that had its room in the last program, and so is not refused.
+pub fn adopt(export: &str, ranges: Vec<Range<u64>>) -> Changes {
+    all().keep(export, ranges, usize::MAX).expect("there is no limit")
+}
+
+/// The same, from a file that [`save`] has made.
 pub fn restore(export: &str, file: OwnedFd) -> anyhow::Result<Changes> {
-    Ok(all().keep(export, postcard::from_bytes(&contents_of(file)?)?, usize::MAX)?)
+    Ok(adopt(export, postcard::from_bytes(&contents_of(file)?)?))
 }
 
 fn all() -> MutexGuard<'static, Lists> {

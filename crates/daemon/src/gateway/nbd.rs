@@ -90,9 +90,12 @@ impl Connection {
         let [Some(socket), Some(input), changes] = [(); 3].map(|()| files.next()) else {
             anyhow::bail!("files are missing")
         };
-        if let Some(file) = changes {
-            session = session.with_changes(Some(changes::restore(&guest.volume, file)?));
-        }
+        let changes = match changes {
+            Some(file) => Some(changes::restore(&guest.volume, file)?),
+            // Release 0.3 has them in its JSON.
+            None => session.take_changes().map(|it| changes::adopt(&guest.volume, it.to_vec())),
+        };
+        let session = session.with_changes(changes);
         let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session, manner);
         anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
         connection.channel.input.extend_from_slice(&contents_of(input)?);
@@ -341,7 +344,10 @@ mod tests {
         let mut guest = connection.save("disk@2".into()).unwrap().unwrap();
         put_changes_in_state(&mut guest).unwrap();
         assert_eq!(guest.files.len(), 2);
-        assert_eq!(serde_json::from_value::<Saved>(guest.state).unwrap().session, session);
+        assert_eq!(serde_json::from_value::<Saved>(guest.state.clone()).unwrap().session, session);
+        // What comes from that release can be saved again.
+        let again = Connection::restore(guest, false).unwrap().save("disk@2".into()).unwrap();
+        assert_eq!(Connection::restore(again.unwrap(), false).unwrap().session, session);
     }
 
     #[test]
