@@ -122,6 +122,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [leads-15](leads-15-an-import-let-an-old-guest-in.md): an import did not keep out a vhost guest from release 0.2
 - [clients1-3](clients1-3-a-stranger-at-a-domains-door.md): a hot-plugged disk wrote through another domain's attachment
 - [mends3-1](mends3-1-notes-of-restores.md): the notes of restores refused the latest image, and let an outdated one in (mends3-6)
+- [mends3-2](mends3-2-a-reader-reconnected.md): a reader became a writer by connecting again
 - [clients-6, clients-6b](clients-6-a-replaced-guest-came-back.md): a guest that had been replaced took its volume back
 - [attach-3, steps-3](attach-3-a-dead-lane-was-the-successor.md): a migrated guest never wrote again if its volume had changed lanes
 - [attach-8](attach-8-a-dead-lane-was-asked.md): a target waited for a source that had closed

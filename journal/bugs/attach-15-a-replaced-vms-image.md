@@ -2,7 +2,7 @@
 
 **Found by** the independent check of attachments at 62589170.
 
-**How it showed.** Both were saved to one directory, the replaced one last. The successor's five synced files were gone.
+**How it showed.** Both were saved to one directory, the replaced one last. The successor's five synced files were gone. mends3-7 is the same, with the replaced VM's memory snapshot.
 
 **Cause.** An image's time had no upper bound.
 

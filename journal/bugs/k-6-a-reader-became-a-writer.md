@@ -6,7 +6,7 @@
 
 **Cause.** A connection's right to write followed its door, which opens once the volume has no attachment.
 
-**Fix.** A connection that has had the plain door of a private volume while an attachment's door was open for writing stays read-only, through reloads too. One that connects again is a new client: see [bare-names](../bare-names.md).
+**Fix.** A connection that has had the plain door of a private volume while an attachment's door was open for writing stays read-only, through reloads too. For one that connects again, see [mends3-2](mends3-2-a-reader-reconnected.md).
 
 **Test.** `a_client_of_the_bare_name_that_has_stood_beside_an_attachments_writer_never_writes`. `a_holder_keeps_one_export…` had expected that write, and now expects it of a new connection.
 

@@ -11,3 +11,5 @@
 **Test.** `a_shared_volumes_lost_process_is_replaced_by_a_newcomer_and_not_by_a_peer`.
 
 **Cost.** A rightful sharer that is disconnected while a new one begins to write needs `volume forget-guests`. Attachments avoid that.
+
+**Still open** if the old client's gateway is dead when the newcomer arrives, as in the first script. That client counts as present until the arrival has ended its gateway, which is after the newcomer's report. The fix to try is to send that report only once the other lanes have made way.

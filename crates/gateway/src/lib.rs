@@ -412,8 +412,8 @@ impl Gateway {
                 self.handle_reported(now, token);
                 self.handle_detached(now, token);
             }
-            ToGateway::Heard { token, grant, refused, .. } => {
-                self.handle_heard(now, token, *grant, refused)
+            ToGateway::Heard { token, grant, refused, readers, .. } => {
+                self.handle_heard(now, token, *grant, refused, &readers)
             }
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),

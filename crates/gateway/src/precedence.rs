@@ -55,7 +55,7 @@ pub struct Precedence {
     /// Of those that have one.
     tokens: BTreeMap<ClientId, String>,
     /// Those that have stood beside an attachment's writer.
-    readers: BTreeSet<ClientId>,
+    pub readers: BTreeSet<ClientId>,
     last_number: u64,
     /// The numbers of the oldest that yield in each way, so that other writes cost two comparisons.
     oldest_on_overlap: Option<u64>,

@@ -10,7 +10,7 @@ use std::mem;
 
 use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, FromGateway, Grant, split_token};
-use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
+use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins};
 
 use crate::Gateway;
 use crate::catalogue::Topic;
@@ -104,6 +104,13 @@ impl Volume {
             && self.offered.as_ref().is_some_and(|it| !is_open(it));
         self.presence.covers(client)
             && !(is_shutting && self.presence.origins.contains_key(&client))
+    }
+
+    /// Whether an NVMe host may only read. Nothing here says which host a new queue belongs to.
+    pub(crate) fn has_reading_host(&self) -> bool {
+        let mut readers =
+            self.precedence.readers.iter().filter_map(|it| self.presence.origins.get(it));
+        readers.any(|it| matches!(it.identity, Some(Identity::NvmeHost(_))))
     }
 
     /// Counts as lost those who have gone without leaving.
@@ -209,7 +216,14 @@ impl Gateway {
         self.lane.volumes.due = self.lane.volumes.due.min(due);
     }
 
-    pub(crate) fn handle_heard(&mut self, now: Time, token: u64, grant: Grant, refused: Origins) {
+    pub(crate) fn handle_heard(
+        &mut self,
+        now: Time,
+        token: u64,
+        grant: Grant,
+        refused: Origins,
+        readers: &Origins,
+    ) {
         let awaits =
             |it: &Volume| it.presence.under_way.as_ref().is_some_and(|it| it.token == token);
         let Some((slot, _)) = self.lane.volumes.all.iter().find(|(_, it)| awaits(it)) else {
@@ -218,6 +232,12 @@ impl Gateway {
         self.handle_reported(now, token);
         let volume = &mut self.lane.volumes.all[slot];
         volume.offer(grant);
+        let is_reader =
+            |it: &ClientId| volume.presence.origins.get(it).is_some_and(|it| readers.contains(it));
+        volume
+            .precedence
+            .readers
+            .extend(volume.opening.iter().map(|it| it.client).filter(is_reader));
         volume.presence.known.retain(|it| !refused.contains(it));
         let replaced = volume.presence.origins.extract_if(.., |_, it| refused.contains(it));
         for (client, origin) in Vec::from_iter(replaced) {

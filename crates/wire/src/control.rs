@@ -807,6 +807,8 @@ pub enum ToGateway {
         grant: Box<Grant>,
         /// Those of them that have been replaced, and must not be served.
         refused: Origins,
+        /// Those that may only read.
+        readers: Origins,
     },
 }
 

@@ -333,3 +333,16 @@ fn a_domains_start_and_end_lift_no_bar_on_another_process() {
         assert_eq!(open(&cluster).write(0, b"new"), 0);
     }
 }
+
+#[test]
+fn a_process_that_has_read_beside_a_holder_does_not_write_by_connecting_again() {
+    let cluster = with_volume();
+    let export = cluster.run("volume attach disk --holder one").unwrap();
+    let reader = Sleeper(idle_process(&cluster));
+    assert_eq!(Raw::open(&cluster.uri(0, export.trim())).unwrap().write(0, b"new"), 0);
+    cluster.run("volume detach disk --holder one").unwrap();
+    restart(&cluster, Cluster::terminate);
+    assert!(!reader.wake());
+    open(&cluster).assert_holds(0, b"new");
+    assert!(Sleeper(idle_process(&cluster)).wake());
+}

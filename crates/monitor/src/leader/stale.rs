@@ -83,7 +83,8 @@ impl StaleGuests {
             self.note(world.now, lane, &volume.name, &AttachError::Barred(refused.clone()));
         }
         let grant = Box::new(state.grant(lane, incarnation, id, volume));
-        ToGateway::Heard { incarnation, token, grant, refused }
+        let readers = state.readers_on(&volume.name, lane.number);
+        ToGateway::Heard { incarnation, token, grant, refused, readers }
     }
 
     pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {

@@ -224,6 +224,7 @@ impl State {
     /// Ends an attachment whose holder is known to have gone.
     pub(super) fn end_attachment(&mut self, id: VolumeId, number: u64) -> Option<Attachment> {
         let ended = self.volume_mut(id).attachments.standing.remove(&number)?;
+        self.note_readers(id, &ended);
         self.revise_doors(id);
         self.note_attachment(id, number);
         Some(ended)

@@ -298,6 +298,7 @@ impl State {
             has_forgotten |= bars.count() > 0;
             has_forgotten |= self.tail.replaced.clients.remove(name).is_some();
             has_forgotten |= self.tail.doubted.remove(name).is_some();
+            has_forgotten |= self.tail.replaced.readers.remove(name).is_some();
             has_forgotten |= lost.remove(name).is_some();
             has_forgotten |= doubted.remove(name).is_some();
         }
@@ -344,6 +345,7 @@ impl State {
             }
         });
         self.bars.present.insert((volume, id), (token, present));
+        self.forget_departed_readers(volume, &name, id.number);
         // No earlier grant may open the door again.
         if has_newcomer && self.would_replace(self.catalogue.get(volume).expect("it is held"), id) {
             self.volume_mut(volume).revision += 1;

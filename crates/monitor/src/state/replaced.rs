@@ -15,6 +15,7 @@ use ballast_map::{GatewayId, VolumeId};
 use ballast_wire::origin::{ClientReport, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
+use super::attachments::Attachment;
 use super::{State, Volume};
 
 /// A lost client, with its gateway's name.
@@ -24,6 +25,8 @@ pub(super) type Loser = (String, Origin);
 pub struct Replaced {
     /// By the name of the volume or snapshot.
     pub(super) clients: BTreeMap<String, BTreeSet<Loser>>,
+    /// Those that had the volume beside an attachment's holder, and have not left since. They only read.
+    pub(super) readers: BTreeMap<String, BTreeSet<Loser>>,
     /// The clients of a shared volume that were lost when a lane's first ones came, and still are.
     preceding: BTreeMap<(VolumeId, GatewayId), BTreeSet<Loser>>,
 }
@@ -45,7 +48,43 @@ impl Replaced {
 impl State {
     /// The clients that this gateway must refuse the name.
     pub fn replaced_on(&self, name: &str, gateway: u32) -> Origins {
-        let Some(all) = self.tail.replaced.clients.get(name) else { return Origins::new() };
+        self.those_on(self.tail.replaced.clients.get(name), gateway)
+    }
+
+    /// Those that it must keep from writing, however often they connect.
+    pub fn readers_on(&self, name: &str, gateway: u32) -> Origins {
+        self.those_on(self.tail.replaced.readers.get(name), gateway)
+    }
+
+    /// This attachment has ended. Whatever the bare name's clients have read beside it may be out of date.
+    pub(super) fn note_readers(&mut self, id: VolumeId, ended: &Attachment) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        let was_alone = ended.is_owner() && !ended.is_domain && !volume.is_shared();
+        let Some(gateway) = ended.gateway.filter(|_| was_alone && self.has_format_9()) else {
+            return;
+        };
+        let place = self.name_of_gateway(gateway);
+        let all = self.bars.present_on(id, gateway).chain(self.bars.lost_on(&volume.name, &place));
+        for origin in all.filter(|it| it.identity.is_some()) {
+            let readers = self.tail.replaced.readers.entry(volume.name.clone()).or_default();
+            readers.insert((place.clone(), origin));
+        }
+    }
+
+    /// To be called once a report has been taken.
+    pub(super) fn forget_departed_readers(&mut self, id: VolumeId, name: &str, gateway: u32) {
+        let place = self.name_of_gateway(gateway);
+        let Some(readers) = self.tail.replaced.readers.get_mut(name) else { return };
+        let mut remaining = self.bars.lost_on(name, &place);
+        remaining.extend(self.bars.present_on(id, gateway));
+        readers.retain(|it| it.0 != place || remaining.contains(&it.1));
+        if readers.is_empty() {
+            self.tail.replaced.readers.remove(name);
+        }
+    }
+
+    fn those_on(&self, all: Option<&BTreeSet<Loser>>, gateway: u32) -> Origins {
+        let Some(all) = all else { return Origins::new() };
         let gateway = self.name_of_gateway(gateway);
         all.iter().filter(|it| it.0 == gateway).map(|it| it.1).collect()
     }
