@@ -10,7 +10,7 @@
 | an NVMe host | a hash of each that was disallowed | disallowed | `volume allow-host` |
 | a credential | each revocation and reinstatement | as it was | |
 | a new name | its hash and its volume | doubted when that volume gets it back, and barred if another does | `volume forget-guests NAME` |
-| a doubt that became a bar | the name's hash | barred to every gateway | `volume forget-guests NAME` |
+| a doubt that became a bar | hashes of the name and of the writer's gateway | barred to every other gateway | `volume forget-guests NAME` |
 | a target's role | nothing | suspended and doubted | `volume confirm`, `attach --force` |
 | join tokens | nothing | withdrawn | a new token |
 | `trust-disks` | nothing | off | `config set` |
@@ -21,5 +21,8 @@
 - *List each target's role.* Suspending them all needs no format, and no migration outlasts a restore.
 - *Doubt every name that is made after a restore.* That would cost a `forget-guests` for every later volume that moves by its bare name, for ever. It is kept only for when the names are not all listed: an order made more than 64, the nodes have forgotten some, or the backup is of format 8. `volume forget-guests '*'` ends it.
 - *List all 10,000 names of a batch of clones.* They would push out every change to an attachment, and so suspend them all.
+
+**A wrong guess.** At first a second restore barred the writer's own gateway too. The scenario `restore`, which restores one backup three times under load, then lost its running guests.
+That scenario also reuses the names of lost volumes, and now runs `forget-guests` for those first.
 
 Six of the seven new tests fail on a state in format 8, whose rules are unchanged. The seventh is of targets, and needs no format.

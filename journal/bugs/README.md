@@ -62,7 +62,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-10](rescue-10-one-old-disk-was-enough-with-trust-disks.md): with `trust-disks`, one old disk made the monitors forget a confirmed order
 - [tools1-1](tools1-1-removed-monitors-answered-commands.md): monitors that a restore had removed confirmed orders
 - [tools1-5, tools1-6](tools1-5-a-restore-did-not-know-later-nodes.md): after a restore, `node remove` revoked nothing, and a running node had "never started"
-- [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that has served under an outdated restore stops the true state; it is open
+- [mends1-4](mends1-4-a-reload-blamed-the-quorum.md): a reload was refused for want of a quorum that was there
+- [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that had served under an outdated restore stopped the true state
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped
 - [salvage-1 to salvage-6](salvage-1-the-list-was-still-wrong.md): in six more cases `status` listed a worse disk first

@@ -10,4 +10,4 @@ Found by the independent check of the tools for disasters at 62589170.
 
 **Test.** `a_bar_that_came_of_a_doubt_outlasts_the_next_restore` and `a_volume_that_gets_its_lost_name_back_keeps_its_doubt_and_its_attachment`.
 
-**Cost.** It needs format 9, and covers only what happened after `upgrade finish`. After a second restore the writer's own gateway is barred too.
+**Cost.** It needs format 9, and covers only what happened after `upgrade finish`.

@@ -1,14 +1,13 @@
-# restores-3: a node that has served under an outdated restore stops the true state
+# restores-3: a node that had served under an outdated restore stopped the true state
 
-**This bug is open,** and there was no time to try a fix. It is where the fix of [tools-3](tools-3-inventories-that-were-out-of-date.md) ends. An independent tester found it while trying to break that fix.
+Found by an independent attempt to break the fix of [tools-3](tools-3-inventories-that-were-out-of-date.md).
 
-**How it shows.** Monitors that were restored from outdated inventories stop at the first node that has run since. A node that has been down all along, or has joined since, may reach them first, and boots.
-If the true state is then put back, it stops on that node's word, and a later backup is refused as overtaken. No wrong bytes are served, and the disks keep their copies.
+**How it showed.** Monitors that were restored from outdated inventories stop at the first node that has run since. A node that had been down all along reached them first, and booted. The true state then stopped on its word, when it was put back.
 
-**Cause.** That node holds the signature of a state that the true one has never had, which is just how monitors that have gone back are caught.
+**Cause.** That node held the signature of a state that the true one never had, which is just how monitors that have gone back are caught.
 
-**The way out.** Give that node a blank disk before the true state is put back, provided that the others have all its data. `it_can_once_that_node_has_a_blank_disk` shows that.
+**Fix.** Restored monitors boot no first node until nodes of two failure domains have [vouched](../vouching.md) for them. To wait for every node of the inventories would let one dead disk hold up the whole restore, and was not built.
 
-**What to try.** Restored monitors could welcome nobody until they have heard every node of the inventories, or an operator has given the rest up.
+**Test.** `the_true_state_can_be_put_back_though_a_node_has_reached_an_outdated_restore`, which was expected to fail before.
 
-**Test.** `the_true_state_can_be_put_back_though_a_node_has_served_under_an_outdated_restore` is expected to fail.
+**What is left.** It still happens if nodes of two failure domains were both down all along, and come first. Give those blank disks before the true state is put back.

@@ -78,9 +78,14 @@ pub enum Rewrite {
         /// A hash of the gateway's name.
         gateway: u32,
     },
-    /// Every gateway that a restore has doubted is barred from the name with this hash. This and the
-    /// rest are listed from format 9 on.
-    AllBarred(u32),
+    /// Every gateway that a restore has doubted is barred from a name. This and the rest are listed
+    /// from format 9 on.
+    AllBarred {
+        /// A hash of the name.
+        name: u32,
+        /// A hash of the name of the gateway that has made the change, and is spared.
+        writer: Option<u32>,
+    },
     /// A volume has been made or renamed. These share the attachments' limit.
     Named {
         /// Which volume.
@@ -128,7 +133,7 @@ impl Rewrite {
             self,
             Self::Attachment { .. }
                 | Self::Barred { .. }
-                | Self::AllBarred(_)
+                | Self::AllBarred { .. }
                 | Self::Named { .. }
                 | Self::ManyNamed
         )

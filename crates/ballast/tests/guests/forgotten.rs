@@ -45,6 +45,16 @@ fn and_its_reload() {
 }
 
 #[test]
+fn and_a_reload_that_is_refused_because_every_node_is_down() {
+    let try_to_reload = |cluster: &Cluster| {
+        cluster.reload("gateway-0").unwrap();
+        let is_refused = || cluster.log("gateway-0").contains("nodes of two failure domains");
+        eventually("the refusal", || is_refused().then_some(()));
+    };
+    forget_a_write_and(try_to_reload, 0);
+}
+
+#[test]
 fn they_stop_no_cluster_that_is_put_back_to_a_copy_from_before_the_gateway_started() {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
     let export = cluster.create_volume("disk", MIB).unwrap();

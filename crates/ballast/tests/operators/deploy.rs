@@ -460,7 +460,10 @@ fn true_state_stops_after_an_outdated_restore(is_wiped: bool) -> bool {
     stop();
     let line = format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml backup old-?");
     sh(&cluster, &format!("mkdir true; mv cluster/monitor-? true; {line}"));
-    assert!(!start(&nodes[3..]));
+    monitors.iter().chain(&nodes[3..]).for_each(|name| cluster.restart(name).unwrap());
+    eventually("a quorum", || cluster.status().ok());
+    // Far longer than a node takes to boot, if it is let.
+    std::thread::sleep(std::time::Duration::from_secs(5));
     stop();
     sh(&cluster, "rm -r cluster/monitor-?; mv true/* cluster");
     if is_wiped {
@@ -470,9 +473,8 @@ fn true_state_stops_after_an_outdated_restore(is_wiped: bool) -> bool {
 }
 
 #[test]
-#[should_panic = "known issue restores-3"]
-fn the_true_state_can_be_put_back_though_a_node_has_served_under_an_outdated_restore() {
-    assert!(!true_state_stops_after_an_outdated_restore(false), "known issue restores-3");
+fn the_true_state_can_be_put_back_though_a_node_has_reached_an_outdated_restore() {
+    assert!(!true_state_stops_after_an_outdated_restore(false));
 }
 
 #[test]

@@ -214,7 +214,10 @@ impl Invocation {
         ensure!(outcome.status.success(), "{}", String::from_utf8_lossy(&outcome.stderr).trim());
         // Without the monitors this program can go on serving, and the next could open nothing.
         let answer = lanes.describe(String::new(), None).await;
-        ensure!(answer != Err(AttachError::NoQuorum), "the monitors have no quorum");
+        ensure!(
+            answer != Err(AttachError::NoQuorum),
+            "the monitors have no quorum, or their leader has yet to hear nodes of two failure domains"
+        );
         Ok(String::from_utf8(outcome.stdout)?)
     }
 

@@ -333,6 +333,7 @@ impl Leader {
                     self.barrier.defer(Deferred::Opening(node, nonce), true);
                 }
             }
+            FromNode::Boot(boot) if self.vouching.delays_boot(world.state, node, &boot) => {}
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }

@@ -10,11 +10,12 @@
 //! may take those to bring a second node up.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, NodeId, VolumeId};
+use ballast_map::{GatewayId, Incarnation, NodeId, VolumeId};
 use ballast_wire::Signature;
-use ballast_wire::control::FromGateway;
+use ballast_wire::control::{Boot, FromGateway};
 
 use super::World;
 use crate::admin::{Error, Order, Query, Request};
@@ -60,6 +61,18 @@ impl Vouching {
     /// Whether gateways may have incarnations and maps. Without groups those lead to no data.
     pub fn admits_gateways(&self, state: &State) -> bool {
         self.is_complete || state.map.groups.is_empty()
+    }
+
+    /// Whether a node's boot must wait. Once a node has served under a restore, it stops the state from
+    /// before that restore. So none does until a second has had its chance to show the inventories outdated.
+    pub fn delays_boot(&self, state: &State, node: NodeId, boot: &Boot) -> bool {
+        let mut gaps = state.nodes.values().map(|it| it.unaccounted.as_ref());
+        // A node that the restore went on without has its chance only by booting, unless it has run since.
+        let is_concerned = |lives: &Range<Incarnation>| {
+            state.nodes.contains_key(&node) || lives.contains(&boot.mark.incarnation)
+        };
+        !self.admits_gateways(state)
+            && gaps.all(|gap| gap.is_some_and(|gap| is_concerned(&gap.incarnations)))
     }
 
     /// Why the leader may not speak of volumes, unless it may.

@@ -170,10 +170,11 @@ impl State {
         let own = self.own_gateway(changer);
         if let Some(doubt) = self.bars.doubted.get_mut(name).filter(|it| !it.has_changed) {
             doubt.has_changed = true;
+            let writer = own.as_deref().map(hash);
             if let Some(own) = own.filter(|own| doubt.cleared.insert(own.clone())) {
                 self.bars.note_unknown_loss(name, &own);
             }
-            self.note_rewrite_in_format_9(Rewrite::AllBarred(hash(name)));
+            self.note_rewrite_in_format_9(Rewrite::AllBarred { name: hash(name), writer });
         }
     }
 

@@ -61,6 +61,8 @@ struct Session {
     fenced_locally: Time,
     /// When it began to open. Zero if it fences nobody.
     asked: Time,
+    /// When a migration's other side fenced a connection of its own, while this one was opening.
+    raced: Time,
     /// The moment before it closed.
     closed: Time,
 }
@@ -155,6 +157,12 @@ impl History {
             } else {
                 self.check_block(volume, block, &requests, Scope::Everyone);
                 self.check_successors(&requests);
+                // A race with the other side excuses nothing on the connection's own gateway.
+                let sessions = requests.iter().map(|it| &self.sessions[it.connection.0]);
+                let raced = sessions.filter(|it| it.raced < it.opened).map(|it| it.gateway);
+                for gateway in raced.collect::<BTreeSet<_>>() {
+                    self.check_block(volume, block, &requests, Scope::Gateway(gateway));
+                }
             }
         }
     }
@@ -184,6 +192,7 @@ impl History {
             fenced,
             fenced_locally,
             asked,
+            raced: Time::NEVER,
             closed,
         });
         Connection(self.sessions.len() - 1)
@@ -194,15 +203,15 @@ impl History {
         (session.opened, session.asked) = (now, asked);
     }
 
-    /// When one of these connections to a private volume was first fenced on its own gateway.
-    pub(crate) fn first_fence_since<'a>(
-        &self,
-        since: Time,
-        connections: impl Iterator<Item = &'a Connection>,
-    ) -> Time {
-        let sessions = connections.map(|it| &self.sessions[it.0]);
-        let private = sessions.filter(|it| !self.ever_shared.contains(volume_of(&it.volume)));
-        private.map(|it| it.fenced_locally).filter(|at| *at >= since).min().unwrap_or(Time::NEVER)
+    /// `connection` has just opened beside these `others`, which are on a migration's other side.
+    pub(crate) fn opened_beside<'a>(
+        &mut self,
+        connection: Connection,
+        others: impl Iterator<Item = &'a Connection>,
+    ) {
+        let asked = self.sessions[connection.0].asked;
+        let fences = others.map(|it| self.sessions[it.0].fenced_locally).filter(|at| *at >= asked);
+        self.sessions[connection.0].raced = fences.min().unwrap_or(Time::NEVER);
     }
 
     pub(crate) fn closed(&mut self, now: Time, connection: Connection) {
@@ -283,7 +292,7 @@ impl History {
     fn op(&self, request: &Request, block: u64, scope: Scope) -> Op {
         let session = &self.sessions[request.connection.0];
         let (connected, fenced) = match scope {
-            Scope::Everyone => (session.opened, session.fenced),
+            Scope::Everyone => (session.opened.min(session.raced), session.fenced),
             Scope::Gateway(gateway) if gateway == session.gateway => {
                 (session.opened, session.fenced_locally)
             }

@@ -295,8 +295,8 @@ impl Cluster {
                 let old = &self.guests.all[old.0];
                 old.gateway != new.gateway && old.token != new.token && !new.supersedes(old)
             });
-            let opened = self.history.first_fence_since(new.asked, beside).min(self.now);
-            self.history.opened(opened, connection, new.asked);
+            self.history.opened(self.now, connection, new.asked);
+            self.history.opened_beside(connection, beside);
             let others = self.guests.by_volume[&new.volume].iter();
             for old in others.filter(|old| new.supersedes(&self.guests.all[old.0])) {
                 self.history.fence(self.now, *old, new.gateway);

@@ -47,21 +47,28 @@ impl LostNames {
 impl State {
     /// A backup knows nothing of the clients that have been lost since. The nodes know of the bars.
     pub(in crate::state) fn doubt_all_names(&mut self, missed: &Rewrites) {
-        let mut barred_to_all = BTreeSet::new();
+        let mut writers = BTreeMap::new();
         for rewrite in missed.iter() {
             match rewrite {
                 Rewrite::Barred { name, gateway } => _ = self.bars.recalled.insert((name, gateway)),
-                Rewrite::AllBarred(name) => _ = barred_to_all.insert(name),
+                Rewrite::AllBarred { name, writer } => {
+                    writers.entry(name).or_insert(writer).take_if(|it| Some(*it) != writer);
+                }
                 _ => {}
             }
         }
         let are_bars_forgotten = missed.iter().any(|it| it == Rewrite::AttachmentsForgotten);
         let names = self.catalogue.after(None).map(|volume| &volume.name);
         for name in BTreeSet::from_iter(names.chain(self.bars.doubted.keys()).cloned()) {
-            let has_changed = are_bars_forgotten || barred_to_all.contains(&hash(&name));
+            let writer = writers.get(&hash(&name));
+            let has_changed = are_bars_forgotten || writer.is_some();
+            let spared =
+                writer.copied().flatten().filter(|_| !are_bars_forgotten).and_then(|writer| {
+                    self.gateways.values().map(|it| &it.name).find(|it| hash(it) == writer).cloned()
+                });
             let doubt = self.bars.doubted.entry(name.clone()).or_default();
             if has_changed || !doubt.has_changed {
-                *doubt = Doubt { has_changed, cleared: BTreeSet::new() };
+                *doubt = Doubt { has_changed, cleared: BTreeSet::from_iter(spared) };
             }
             // These were cleared after an earlier restore.
             for gateway in doubt.cleared.clone() {
@@ -83,7 +90,7 @@ impl State {
                 Rewrite::Named { volume, name } => {
                     lost.known.entry(name).or_insert(Some(volume)).take_if(|it| *it != volume);
                 }
-                Rewrite::AllBarred(name) => _ = lost.known.insert(name, None),
+                Rewrite::AllBarred { name, .. } => _ = lost.known.insert(name, None),
                 Rewrite::ManyNamed | Rewrite::AttachmentsForgotten => lost.are_some_unknown = true,
                 Rewrite::Renamed(id) if self.catalogue.get(id).is_some() => {
                     lost.set_aside.insert(id);

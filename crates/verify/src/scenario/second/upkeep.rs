@@ -102,6 +102,10 @@ fn restore(trial: &Trial) -> Result {
         later.iter().try_for_each(|name| trial.client.remove(name))?;
         restore_monitors(trial, &backup)?;
         trial.heals()?;
+        // Their clients have ended, which only an operator can know.
+        later
+            .iter()
+            .try_for_each(|name| trial.run(format!("volume forget-guests {name}")).map(drop))?;
         // These must begin as zeroes, whatever numbers the forgotten volumes had.
         admit_later()?;
         sleep(2.0);

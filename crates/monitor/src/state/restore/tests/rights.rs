@@ -40,13 +40,18 @@ fn is_barred_elsewhere(state: &State, name: &str) -> bool {
 
 #[test]
 fn a_bar_that_came_of_a_doubt_outlasts_the_next_restore() {
-    let backup = cluster();
+    let mut backup = cluster();
+    let (gateway, name) = (ballast_map::GatewayId { number: 1, lane: 0 }, "g1".into());
+    let (nonce, version, machine_boot) = Default::default();
+    let commands = vec![Command::BootGateway { gateway, nonce, name, version, machine_boot }];
+    backup.apply(Proposal { unix_ms: 0, commands });
     let (mut state, _) = restore(backup.clone(), &backup).unwrap();
     let later = state.clone();
     write(&mut state, "a");
     for backup in [backup, later] {
         let (again, _) = restore(backup, &state).unwrap();
         assert_eq!(["a", "b"].map(|name| is_barred_elsewhere(&again, name)), [true, false]);
+        assert_eq!(again.check_unbarred("a", 1), Ok(()));
     }
 }
 
