@@ -12,7 +12,7 @@
 | a new name | its hash and its volume | doubted when that volume gets it back, and barred if another does | `volume forget-guests NAME` |
 | a doubt that became a bar | hashes of the name and of the writer's gateway | barred to every other gateway | `volume forget-guests NAME` |
 | a target's role | nothing | suspended and doubted | `volume confirm`, `attach --force` |
-| join tokens | nothing | withdrawn | a new token |
+| join tokens | each withdrawal | withdrawn, or else with the uses of the backup, since a backup of 0.2 must restore whole | a new token |
 | `trust-disks` | nothing | off | `config set` |
 
 **Options that were not built.**

@@ -11,9 +11,11 @@ Three more showed: [rescue-11](bugs/rescue-11-a-salvage-passed-over-an-absent-no
 | **Ask the holders, and keep the past for those that cannot answer and for disks that were put back.** | Chosen. No existing test of the simulator's protocol or of the state had to change. |
 
 `state/salvage.rs` now has the only ranking, for `status`, `salvage` and `remove`. The leader asks four times a second while a group is stranded, and logs the answers, so that a node's copy still counts once it is down.
-A salvage is refused where a better holder is away, where the node has nothing, or where a restore or a drop has shown it to be worse. Where its log is merely shorter than a live node's, the group goes on from that node, unless the one that was named is best nowhere, and so is the operator's own choice.
+A salvage is refused where a better holder is away, where the node has nothing, or where a restore or a drop has shown it to be worse. A live node's longer log only orders the list.
 
-**A wrong guess.** The first version left such groups for a second salvage. But even images from one orderly stop differ in their last entries, so `node salvage --wait` never ended, in both scripts of rescue-6.
+**Three wrong guesses.** The first version left the groups with a longer log elsewhere for a second salvage. But even images from one orderly stop differ in their last entries, so `node salvage --wait` never ended.
+The second took each such group from that other node, and put the logs before a node that had just been dropped. [Both lost data](bugs/mends5-1-flaws-in-the-ranking.md).
+So a salvage still takes all of its node's groups, though another live node may be better in some.
 
 **The seeded test.** `state/restore/tests/histories.rs` plays 500 histories of 149 steps on the real state: orders, writes, backups, forks, restores and salvages. It checks every volume's and snapshot's bytes after each step, and sizes, names, sharing, grants, tokens and revocations after each restore.
 The same search fails within its first ten seeds under the rules of format 8. It plays no real node, and frees no layer.

@@ -63,6 +63,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools1-1](tools1-1-removed-monitors-answered-commands.md): monitors that a restore had removed confirmed orders
 - [tools1-5, tools1-6](tools1-5-a-restore-did-not-know-later-nodes.md): after a restore, `node remove` revoked nothing, and a running node had "never started"
 - [mends1-4](mends1-4-a-reload-blamed-the-quorum.md): a reload was refused for want of a quorum that was there
+- [mends5-1 to mends5-4](mends5-1-flaws-in-the-ranking.md): four flaws in the new ranking of old copies
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that had served under an outdated restore stopped the true state
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

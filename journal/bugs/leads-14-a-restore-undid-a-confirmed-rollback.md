@@ -6,7 +6,7 @@ Found by the independent check of earlier leads at 62589170.
 
 **Cause.** A restore learns of such orders from the nodes, and only a detach waited for one to hear.
 
-**Fix.** A rollback, deletion, resize, rename, import, or change of sharing, grant or hosts is refused after 6.5 s if no node is in touch, and is confirmed only once a node has its map (`leader/receipts.rs`). One node is sent the map at once, and asked for a heartbeat. If the nodes fall silent in between, the error says that the order has been carried out and that a restore may undo it.
+**Fix.** A rollback, deletion, resize, rename, import, or change of sharing, grant or hosts is refused after 6.5 s if no node is in touch, and is confirmed only once a node has its map (`leader/receipts.rs`). One node is sent the map at once, and asked for a heartbeat. If the nodes fall silent in between, the error says that the order has been carried out and that a restore may undo it. A deletion is never refused, and ends that way instead, since nodes on a full file system may need it in order to start.
 
 **Test.** `a_deletion_is_confirmed_only_once_a_node_has_heard_of_it`.
 

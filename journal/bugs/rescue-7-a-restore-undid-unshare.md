@@ -6,7 +6,7 @@ Found by the independent check of the tools for disasters at 62589170.
 
 **Cause.** Attachments were listed for the nodes, and sharing was not.
 
-**Fix.** Sharing is listed, as are the losses of grants and of NVMe hosts. A restore turns `trust-disks` off, withdraws the join tokens, and says so. See [the gaps of a restore](../restore-gaps.md).
+**Fix.** Sharing is listed, as are the losses of grants and of NVMe hosts. A restore turns `trust-disks` off, and says so. See [the gaps of a restore](../restore-gaps.md).
 
 **Test.** `a_restore_gives_back_no_right_that_was_taken_away`.
 

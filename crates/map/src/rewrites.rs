@@ -124,6 +124,10 @@ pub enum Rewrite {
     Reinstated(u64),
     /// The certificate with this serial number has been revoked.
     Revoked(u64),
+    /// An operator has ended a restore's doubt of the name with this hash.
+    Undoubted(u32),
+    /// Every join token has been withdrawn.
+    TokensWithdrawn,
 }
 
 impl Rewrite {
@@ -136,6 +140,7 @@ impl Rewrite {
                 | Self::AllBarred { .. }
                 | Self::Named { .. }
                 | Self::ManyNamed
+                | Self::Undoubted(_)
         )
     }
 }

@@ -128,7 +128,7 @@ impl Monitor {
                     the others from its bare name. Run `ballast volume forget-guests NAME` for each \
                     volume that you know has no old VM.\n\
                     The settings are the backup's, but `trust-disks` is off: check `ballast config show`. \
-                    Join tokens are withdrawn. A grant that was narrowed since the backup names at most \
+                    So are the uses of join tokens. A grant that was narrowed since the backup names at most \
                     one gateway. Repeat any revocation, grant or change of sharing that came after the \
                     backup and before `upgrade finish`.".to_owned();
                 if !renamed.is_empty() {

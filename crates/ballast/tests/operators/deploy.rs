@@ -58,6 +58,7 @@ fn an_old_backup_finds_data_that_has_since_been_split_and_moved_to_other_nodes()
         io(&uri, &format!("read -P {round} 0 128M"));
         // The volume that the first round makes is lost in the second, and its bytes must not show.
         let later = cluster.create_volume("later", 8 * MIB).unwrap();
+        cluster.run("volume forget-guests later").unwrap();
         io(&later, "read -P 0 0 8M");
         io(&later, "write -P 9 0 8M");
         cluster.wait_healthy(LIMIT).unwrap();

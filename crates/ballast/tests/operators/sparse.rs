@@ -67,7 +67,10 @@ fn deleting_makes_room(is_down: bool) {
         each_node(Cluster::kill);
     }
     let killed = Instant::now();
-    eventually("the deletion", || cluster.run("volume delete hog --yes").ok());
+    eventually("the deletion", || match cluster.run("volume delete hog --yes") {
+        Err(error) if is_down => error.to_string().contains("has been carried out").then_some(()),
+        answer => answer.ok().map(drop),
+    });
     assert!(killed.elapsed().as_secs() < 50, "it was left to TCP to find the writer dead");
     if is_down {
         each_node(Cluster::restart);

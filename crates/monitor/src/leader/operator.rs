@@ -297,7 +297,9 @@ impl Leader {
         if let Err(error) = self.check_order(world, order).and(check_in_format_8(state, order)) {
             return Some(Err(error));
         }
-        if needs_receipt(order) && !self.can_get_receipt(world) {
+        // Nodes on a full file system may be unable to start until a volume has been deleted.
+        let is_deletion = matches!(order, Order::Volume { order: VolumeOrder::Delete, .. });
+        if needs_receipt(order) && !is_deletion && !self.can_get_receipt(world) {
             return fail_if_overdue(NO_NODE);
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {

@@ -17,7 +17,7 @@ pub const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 pub const NO_NODE: &str = "no node is in touch with the monitors, so a restore of them would undo \
     this order. Start the nodes, and try again";
 pub const UNHEARD: &str = "the order has been carried out, but no node has heard of it yet, so a \
-    restore of the monitors may undo it. Start the nodes; `ballast events` shows the order";
+    restore of the monitors may undo it. Start the nodes. There is no need to give the same order again";
 
 #[derive(Default)]
 pub struct Receipts {

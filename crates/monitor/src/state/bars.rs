@@ -292,6 +292,9 @@ impl State {
         let mut names: Vec<_> = snapshots.map(|(_, name, _)| format!("{volume}@{name}")).collect();
         names.extend(family(&self.bars.lost, volume).into_iter().chain([volume.to_owned()]));
         names.extend(family(&self.tail.replaced.clients, volume));
+        if self.bars.doubted.get(volume).is_some_and(|doubt| doubt.has_changed) {
+            self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(volume)));
+        }
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
         let mut has_forgotten = self.tail.lost_names.forget(volume);
         for name in &names {

@@ -83,14 +83,14 @@ impl State {
                 Rewrite::Disallowed { volume, host } => {
                     self.volume_mut(volume).hosts.retain(|name| hash_of_name(name) != host);
                 }
+                Rewrite::TokensWithdrawn => self.withdraw_tokens(),
                 Rewrite::Reinstated(serial) => _ = revoked.remove(&serial),
                 Rewrite::Revoked(serial) => _ = revoked.insert(serial),
                 _ => {}
             }
         }
         self.change_settings(|settings| settings.revoked = revoked);
-        // The nodes hear of neither, and either may have been withdrawn.
+        // The nodes do not hear of it, and it may have been withdrawn.
         self.policy.trust_disks = false;
-        self.withdraw_tokens();
     }
 }

@@ -52,11 +52,12 @@ struct Holder {
 }
 
 impl Holder {
-    /// An old copy that has led for a moment has a later entry than the current disk that is put back.
+    /// An old copy that has led for a moment has a later entry than a current one that has been away.
     fn outranks(self, other: Self) -> bool {
         let rank = |it: Self| {
             let is_whole = matches!(it.remnant?, Remnant::Whole(_));
-            Some((is_whole && it.prospect == Prospect::PutBack, it.remnant))
+            let is = |prospect| is_whole && it.prospect == prospect;
+            Some((is(Prospect::PutBack), is(Prospect::JustDropped), it.remnant))
         };
         match rank(self).zip(rank(other)) {
             Some((own, others)) => own > others,
@@ -185,27 +186,24 @@ impl State {
         with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
     }
 
-    /// The groups that a salvage of this node would take, each with the node that it would go on from.
-    /// That is another if its log is longer. But to name a node that is the best in no group is the
-    /// operator's own choice, since a longer log may be on a damaged disk.
-    pub fn groups_to_salvage(&self, node: NodeId) -> Result<Vec<(GroupId, NodeId)>, Error> {
-        let (mut groups, mut betters, mut is_ever_best) = (Vec::new(), BTreeSet::new(), false);
+    /// The groups that a salvage of this node would take. A live node's longer log is only advice,
+    /// since it may be on a damaged disk.
+    pub fn groups_to_salvage(&self, node: NodeId) -> Result<Vec<GroupId>, Error> {
+        let (mut groups, mut betters) = (Vec::new(), BTreeSet::new());
         for (id, group) in self.stranded() {
             let holders = self.holders_of(id, group);
             let Some(&own) = holders.iter().find(|it| it.node == node) else { continue };
-            let above = Vec::from_iter(holders.into_iter().filter(|it| it.outranks(own)));
             let is_worse = own.remnant == Some(Remnant::Nothing) || self.is_outdone(id, node);
-            let is_needed = |it: &&Holder| is_worse || !self.map.is_alive(it.node);
-            if above.iter().any(|it| is_needed(&it)) {
-                betters.extend(above.iter().filter(is_needed).map(|it| it.node));
-                continue;
-            }
-            is_ever_best |= above.is_empty();
-            let longer = above.into_iter().filter(|it| it.remnant > own.remnant);
-            groups.push((id, longer.max_by_key(|it| it.remnant).unwrap_or(own).node));
-        }
-        if !is_ever_best {
-            groups.iter_mut().for_each(|(_, source)| *source = node);
+            let is_needed = |it: &&Holder| match (self.map.is_alive(it.node), it.remnant) {
+                (true, remnant) => is_worse && it.outranks(own) && remnant >= own.remnant,
+                (false, None) if own.remnant.is_some() => {
+                    it.prospect <= own.prospect && it.prospect != Prospect::Blank
+                }
+                (false, _) => it.outranks(own),
+            };
+            let mut needed = holders.iter().filter(is_needed).peekable();
+            groups.extend(needed.peek().is_none().then_some(id));
+            betters.extend(needed.map(|it| it.node));
         }
         if groups.is_empty() && !betters.is_empty() {
             let names = Vec::from_iter(betters.into_iter().map(|it| self.name_of(it.into())));
@@ -234,7 +232,7 @@ impl State {
         let groups = if self.has_format_9() {
             self.groups_to_salvage(node)?
         } else {
-            self.groups_to_salvage_in_format_8(node).into_iter().map(|id| (id, node)).collect()
+            self.groups_to_salvage_in_format_8(node)
         };
         if groups.is_empty() {
             let why = "each of its groups has a member that may be current; \
@@ -242,11 +240,11 @@ impl State {
             return Err(self.refuse_salvage(node, why));
         }
         self.touch(node, EventKind::Ordered, format!("{} {}", groups.len(), Event::SALVAGED));
-        for &(id, source) in &groups {
+        for &id in &groups {
             let interval = self.map.groups[id.0 as usize].interval;
-            self.step.groups.push((id, interval, GroupCommand::Salvage(source)));
+            self.step.groups.push((id, interval, GroupCommand::Salvage(node)));
         }
-        self.give_up_writes(Some(groups.into_iter().map(|(id, _)| id).collect()));
+        self.give_up_writes(Some(groups));
         Ok(())
     }
 

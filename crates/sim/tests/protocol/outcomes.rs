@@ -68,6 +68,6 @@ fn a_deletion_is_confirmed_only_once_a_node_has_heard_of_it() {
 
     s.cast.into_iter().for_each(|node| s.kill(node));
     s.run_for(seconds(3));
-    assert!(matches!(s.ask(change("c", VolumeOrder::Delete)), Err(Error::Refused(_))));
+    assert!(matches!(s.ask(change("c", VolumeOrder::Rename("d".into()))), Err(Error::Refused(_))));
     assert!(exists(&mut s, "c"));
 }

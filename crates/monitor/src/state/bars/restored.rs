@@ -51,6 +51,7 @@ impl State {
         for rewrite in missed.iter() {
             match rewrite {
                 Rewrite::Barred { name, gateway } => _ = self.bars.recalled.insert((name, gateway)),
+                Rewrite::Undoubted(name) => _ = writers.remove(&name),
                 Rewrite::AllBarred { name, writer } => {
                     writers.entry(name).or_insert(writer).take_if(|it| Some(*it) != writer);
                 }

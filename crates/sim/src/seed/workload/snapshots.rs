@@ -221,9 +221,8 @@ impl Workload {
     pub fn hear_archive(&mut self, cluster: &mut Cluster) {
         for mut asked in std::mem::take(&mut self.archive.unanswered) {
             match cluster.answer(asked.key) {
-                // Only what the monitors' state has answered is final.
-                Some(Err(Error::Refused(why)))
-                    if why.contains("has yet to hear") && !why.starts_with("no snapshot") => {}
+                // Any other refusal is final.
+                Some(Err(Error::Refused(why))) if why.contains("has been carried out") => {}
                 None | Some(Err(Error::NoQuorum)) => {}
                 Some(answer) => {
                     self.take_answer(cluster, asked, answer);

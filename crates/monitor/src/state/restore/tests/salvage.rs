@@ -1,6 +1,6 @@
 //! A salvage passes over no better copy, and no work goes on across it.
 
-use ballast_wire::old_disks::Remnant;
+use ballast_wire::old_disks::{Former, Remnant};
 
 use super::*;
 use crate::state::NodeCommand;
@@ -87,7 +87,7 @@ fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
 }
 
 #[test]
-fn one_salvage_has_each_group_go_on_from_its_best_copy_unless_a_worse_node_is_named() {
+fn a_salvage_goes_on_from_the_node_that_it_names_and_no_other() {
     let mut state = in_format_9(cluster());
     for at in 0..2 {
         let mut group = state.map.groups[at].clone();
@@ -99,9 +99,42 @@ fn one_salvage_has_each_group_go_on_from_its_best_copy_unless_a_worse_node_is_na
         let remnants = (0..).map(GroupId).zip(sequences.map(|it| Remnant::Whole(at(it))));
         tell(&mut state, node, NodeCommand::Remnants(remnants.collect()));
     }
-    for (named, sources) in [(0, [0, 1]), (2, [2, 2])] {
+    for (named, sources) in [(0, [0, 0]), (2, [2, 2])] {
         let mut state = state.clone();
         order_node(&mut state, named, NodeOrder::Salvage);
         assert_eq!([0, 1].map(|at| state.map.groups[at].primary().0), sources);
     }
+}
+
+fn tell_remnant(state: &mut State, node: u32, last: Position) {
+    let remnants = [0, 1].map(|id| (GroupId(id), Remnant::Whole(last)));
+    tell(state, node, NodeCommand::Remnants(remnants.into()));
+}
+
+#[test]
+fn old_copies_that_have_led_for_a_moment_do_not_outrank_the_node_that_they_dropped() {
+    let mut state = in_format_9(cluster());
+    strand_a_group(&mut state);
+    let (node, dropped_in) = (NodeId(2), Epoch(1));
+    state.doubts[0].former = Some(Former { node, dropped_in, may_be_needed: true });
+    let later = Position { interval: Epoch(9), sequence: 3 };
+    (0..).zip([later, later, at(7)]).for_each(|(node, last)| tell_remnant(&mut state, node, last));
+    assert_eq!(state.ranked_for_salvage()[0], node);
+}
+
+#[test]
+fn a_disk_that_was_put_back_keeps_no_longer_log_from_being_salvaged() {
+    let mut state = in_format_9(restore_with_two_remnants(cluster()));
+    boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
+    (0..).zip([1, 1, 5]).for_each(|(node, sequence)| tell_remnant(&mut state, node, at(sequence)));
+    assert_eq!(state.groups_to_salvage(NodeId(2)).unwrap().len(), 2);
+}
+
+#[test]
+fn a_member_that_is_down_and_was_never_asked_is_waited_for() {
+    let mut state = in_format_9(cluster());
+    strand_a_group(&mut state);
+    tell(&mut state, 2, NodeCommand::Down { reason: String::new() });
+    (0..2).for_each(|node| tell_remnant(&mut state, node, at(5)));
+    assert!(state.groups_to_salvage(NodeId(0)).is_err());
 }
