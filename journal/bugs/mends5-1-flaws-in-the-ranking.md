@@ -6,7 +6,7 @@ Found by an independent attempt to break [that ranking](../salvage-ranking.md).
 
 **Cause.** The position of a log was taken for proof in the first two, a guess for proof in the third, and silence for an answer in the fourth.
 
-**Fix.** A node that was just dropped comes before the logs. A salvage takes only the named node's copies. No live node with a shorter log causes a refusal. A holder that is down and was never asked is waited for, unless its past is worse.
+**Fix.** A node that was just dropped comes before the logs. A salvage takes only the named node's copies. No live node with a shorter log causes a refusal. A holder that is down and was never asked is waited for, unless its disk was blank.
 
 **Test.** The last four tests of `state/restore/tests/salvage.rs`.
 

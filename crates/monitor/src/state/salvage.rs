@@ -80,7 +80,8 @@ impl State {
         }
         let ranked = BTreeSet::from_iter(ranks.into_iter().map(|(node, all)| {
             let outranked: usize = all.iter().map(|(betters, _)| betters).sum();
-            ((all.into_iter().min(), outranked), node)
+            let best = all.into_iter().min();
+            ((best.map(|(betters, _)| betters), outranked, best), node)
         }));
         ranked.into_iter().map(|(_, node)| node).collect()
     }
@@ -196,9 +197,7 @@ impl State {
             let is_worse = own.remnant == Some(Remnant::Nothing) || self.is_outdone(id, node);
             let is_needed = |it: &&Holder| match (self.map.is_alive(it.node), it.remnant) {
                 (true, remnant) => is_worse && it.outranks(own) && remnant >= own.remnant,
-                (false, None) if own.remnant.is_some() => {
-                    it.prospect <= own.prospect && it.prospect != Prospect::Blank
-                }
+                (false, None) if own.remnant.is_some() => it.prospect != Prospect::Blank,
                 (false, _) => it.outranks(own),
             };
             let mut needed = holders.iter().filter(is_needed).peekable();
