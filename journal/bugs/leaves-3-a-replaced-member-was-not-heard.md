@@ -11,3 +11,5 @@
 **Tests.** `former::it_is_heard_though_another_has_just_taken_its_place`. `forgotten::nor_does_a_reminder_that_is_forged…` now waits for that release before it notes the epoch.
 
 **Cost.** A drained node is empty up to 0.75 s later, and `node remove` waits for that. If two members are replaced within that time, the earlier is heard only if it is up.
+
+**A second cause.** On a loaded machine the script still showed the bug in 15 of 117 attempts. A member that was found stale was dropped, and the group forgot the replaced one with it. It now remembers both, and 0 of 79 attempts showed the bug. See `former::a_replaced_member_is_still_needed_once_a_stale_one_has_been_dropped`.

@@ -156,13 +156,13 @@ impl State {
 
     fn expected_holders(&self, id: GroupId, group: &Group) -> impl Iterator<Item = NodeId> {
         let doubts = &self.doubts[id.0 as usize];
-        let dropped = doubts.former.map(|former| former.node).or(doubts.dropped_stale);
+        let dropped = doubts.former.map(|it| it.node).into_iter().chain(doubts.dropped_stale);
         let outside = doubts
             .remnants
             .iter()
             .copied()
             .filter(|node| !group.acting.contains(node) && !group.acting.is_full());
-        dropped.into_iter().chain(outside).chain(group.acting.clone())
+        dropped.chain(outside).chain(group.acting.clone())
     }
 
     /// Whether another node is known to hold more of a stranded group than `node` does.

@@ -475,3 +475,17 @@ fn a_member_that_only_the_monitors_know_to_be_stale_does_not_go_on_alone() {
     s.run_for(seconds(20));
     assert!(!s.is_answered(read), "the group has gone on from a stale copy");
 }
+
+#[test]
+fn a_replaced_member_is_still_needed_once_a_stale_one_has_been_dropped() {
+    use ballast_map::{Epoch, Members, NodeId};
+    use ballast_wire::old_disks::{Continuity, Doubts};
+
+    let set = |ids: &[_]| ids.iter().copied().map(NodeId).collect::<Members>();
+    let mut doubts = Doubts::default();
+    doubts.note_members_and_replaced(&set(&[0, 1, 2]), &set(&[3, 1, 2]), Epoch(5));
+    doubts.note_restart(NodeId(3), Continuity::Stale, Epoch(4));
+    doubts.unproved = set(&[3, 1, 2]);
+    doubts.note_members_and_replaced(&set(&[3, 1, 2]), &set(&[1, 2]), Epoch(6));
+    assert_eq!(doubts.needed_former(&set(&[1, 2])), Some(NodeId(0)));
+}

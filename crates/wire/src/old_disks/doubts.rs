@@ -135,7 +135,8 @@ impl Doubts {
         let former = replaced.map(|&node| Former { node, dropped_in: epoch, may_be_needed });
         let former = former.or(self.former.filter(|it| !acting.contains(&it.node)));
         self.note_members(before, acting, epoch);
-        if acting.is_full() {
+        // Nor is it forgotten for a member that goes because it is stale.
+        if acting.is_full() || self.former.is_none() {
             self.former = former;
         }
     }
