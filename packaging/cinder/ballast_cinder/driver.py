@@ -408,7 +408,7 @@ def _check_is_migration(volume: objects.Volume, host: str) -> None:
     records = Records(volume)
     if not records.are_of_one_instance():
         why = "is still attached to another instance"
-    elif records.on(host) and records.pending:
+    elif records.pending and (records.on(host) or len(records.hosts()) > 1):
         why = "is still attached to both hosts of an earlier migration"
     else:
         return

@@ -30,7 +30,7 @@ pub fn run(command: &str) -> io::Result<Outcome> {
     let script = Path::new(FOLDER).join(words.next().unwrap_or_default());
     // A script that is not there is a mistake in the table, however seldom its bug shows.
     let script = script.canonicalize()?;
-    let needs_0_2 = command.contains("-0.2-");
+    let earlier = ["0.2", "0.3"].into_iter().find(|it| command.contains(&format!("-{it}-")));
     let output = Command::new("setpriv")
         .args(["--pdeathsig", "KILL", "unshare"])
         .args(NAMESPACES)
@@ -40,7 +40,7 @@ pub fn run(command: &str) -> io::Result<Outcome> {
         .arg(script)
         .args(words)
         .env("BALLAST", env!("CARGO_BIN_EXE_ballast"))
-        .envs(needs_0_2.then(|| ("OLD_BALLAST", crate::earlier::release("0.2"))))
+        .envs(earlier.map(|it| ("OLD_BALLAST", crate::earlier::release(it))))
         .env("FAULTDISK_SRC", Path::new(FOLDER).join("faultdisk.c"))
         .env("REPOSITORY", REPOSITORY)
         .env("TMPDIR", scratch.path())
