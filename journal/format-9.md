@@ -45,3 +45,16 @@ Of two more losses that it mended, sides-1 and sides-2, only the names are left.
 
 Its notes name these further bugs, with no detail, and none has been shown on this tree: two VMs on one connection of the kernel, a source that is resumed by hand,
 two copiers during a loss, a reserve for two deaths that was too small in 2 of 9 simulated timings, and seeds with a flattening that never ended, a stalled group, or write errors for a migrated guest.
+
+## What the first fixes cost a request
+
+`ballast bench --nodes 9 --size 64M --prefill --peak --duration 8s --warm-up 2s` ran four times for each commit, in turn, on a quiet machine of 32 cores. Both were release builds without LTO, with disks in memory.
+
+| commit | requests a second | the whole command |
+| --- | --- | --- |
+| 62589170 | 165,160; 171,508; 176,686; 173,822 | 12.8 to 13.6 s |
+| 2749e149 | 169,219; 161,969; 178,839; 171,245 | 13.8 to 13.9 s |
+
+The median rate fell by 1.4%, which is within the spread. Setting up and taking down took about 0.9 s longer, which was not traced. This is NBD alone: the cost of record-3's fix to a vhost guest has not been measured.
+
+**A lead.** On four cores, `upgrade finish` once refused the gateway of 0.3's recorded cluster. It had fewer lanes than when it was recorded, so a lane that had gone may still have counted as an old daemon.

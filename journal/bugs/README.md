@@ -18,6 +18,71 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools1-2](tools1-2-a-list-of-changes-mixed-two-bases.md): a list of changes mixed two bases
 - [mends3-8](mends3-8-a-join-destroyed-another-programs-key.md): a join destroyed another program's key
 - [mends3-3, mends3-4](mends3-3-the-wrong-record-was-taken-to-leave.md): the wrong record was taken to leave
+- [core1-7](core1-7-one-lost-block-keeps-a-lone-survivor.md), which is open: one lost block keeps a lone survivor from its second copy, so the group takes no write
+- [tools1-8](tools1-8-a-disks-sixteenth-enlargement-is-ignored-in.md), which is open: a disk's sixteenth enlargement is ignored in silence
+- [mends4-4](mends4-4-a-mirror-wipes-a-volume-through-attachments.md), which is open: a mirror wipes a volume through attachments
+- [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md), which is open: a mirror wipes a shared volume before `upgrade finish`
+- [mends4-6](mends4-6-a-look-at-a-lost-sources-disk.md), which is open: a look at a lost source's disk frees its target
+- [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md), which is open: a vhost source's crash frees its target
+- [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md), which is open: a migrated guest with no attachment never writes
+- [mends4-3](mends4-3-a-closed-source-does-not-free-its.md), which is open: a closed source does not free its target
+- [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md), which is open: a replaced sharer's image is restored
+- [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md), which is open: one read during a domain's start lets strangers write
+- [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md), which is open: a confirmation outlasts a write or a start
+- [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
+- [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
+- [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
+- [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
+- [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md), which is open: a flattening ends while a salvage is due, and the clone reads zeroes
+- [core1-5](core1-5-status-names-16-lost-blocks-for-each.md), which is open: `status` names 16 lost blocks for each node, and says that every other block is served
+- [core1-6](core1-6-accept-old-says-that-a-clone-has.md), which is open: `accept-old` says that a clone has lost nothing, while the block gives EIO
+- [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
+- [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md), which is open: a monitor whose disk is known to hang counts as a voter
+- [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md), which is open: `maintenance begin` calls two monitors' hosts safe to stop together
+- [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md), which is open: `drain --wait` says "Drained, and safe to remove" after an `undrain`
+- [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md), which is open: a refused `node remove A B` has removed and revoked A, and does not say so
+- [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md), which is open: a lost block of a deleted parent leaves the cluster "Healthy"
+- [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
+- [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
+- [leads-24](leads-24-a-volume-delete-force-that-is-refused.md), which is open: A `volume delete --force` that is refused has ended the running VM's attachment
+- [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md), which is open: `volume export` that gets SIGINT leaves its snapshot, and says nothing
+- [leads-30](leads-30-for-a-lost-block-status-names-a.md), which is open: For a lost block `status` names a volume that reads rightly and not the clone that gets EIO, `scrub --wait` exits 0, and a flattening that succeeds exits 1
+- [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md), which is open: A snapshot that ends a dead holder fails, and blames a stalled group that does not exist
+- [mons-4](mons-4-two-confirmed-orders-undo-each-other.md), which is open: two confirmed orders undo each other
+- [mons-8](mons-8-a-refused-create-count-or-clone-count.md), which is open: a refused `create --count` or `clone --count` has made 1,000 volumes
+- [daily-4](daily-4-df-says-that-a-loss-fits-which.md), which is open: `df` says that a loss fits which does not
+- [daily-5](daily-5-health-says-failing-when-data-begins-to.md), which is open: `health` says "Failing" when data begins to move
+- [daily-6](daily-6-maintenance-of-a-monitors-host-fires-an.md), which is open: maintenance of a monitor's host fires an alert
+- [daily-7](daily-7-events-forgets-a-retired-host.md), which is open: `events` forgets a retired host
+- [disks-6](disks-6-a-full-file-system-stops-reads-too.md), which is open: a full file system stops reads too, and `status` then blames the disks
+- [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md), which is open: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
+- [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md), which is open: replacing a monitor revokes the gateway of the same name
+- [guards-4](guards-4-the-old-key-outlives-its-replacement.md), which is open: the old key outlives its replacement
+- [guards-2](guards-2-an-old-admin-gets-the-new-key.md), which is open: an old admin gets the new key to sign
+- [guards-3](guards-3-an-old-admins-token-outlives-the-replacement.md), which is open: an old admin's token outlives the replacement
+- [guards-5](guards-5-a-revoked-admins-token-admits-a-gateway.md), which is open: a revoked admin's token admits a gateway
+- [guards-6](guards-6-reinstate-revives-the-wrong-certificate.md), which is open: `reinstate` revives the wrong certificate
+- [guards-7](guards-7-slow-connections-keep-daemons-out-of-the.md), which is open: slow connections keep daemons out of the monitors
+- [guards-10](guards-10-a-backup-ends-up-as-another-users.md), which is open: a backup ends up as another user's
+- [guards-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md), which is open: replacing the signing key revokes the cluster's own daemons
+- [guards-9](guards-9-another-clusters-key-crashes-the-monitors.md), which is open: another cluster's key crashes the monitors
+- [mons-2](mons-2-a-removal-and-a-revocation-that-come.md), which is open: a removal and a revocation that come together end the quorum for good
+- [guards-13](guards-13-a-slow-clock-stops-recover-admin.md), which is open: a slow clock stops `recover-admin`
+- [guards-14](guards-14-a-revoked-new-node-is-told-that.md), which is open: a revoked new node is told that it was removed
+- [mons-3](mons-3-one-credential-issue-is-carried-out-three.md), which is open: one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
+- [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
+- [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
+- [busy-3](busy-3-with-one-node-dead-short-lags-set.md), which is open: with one node dead, short lags set off needless rescues
+- [busy-4](busy-4-the-third-copy-delays-the-second.md), which is open: the third copy delays the second
+- [busy-5](busy-5-the-repair-of-a-last-copy-swamps.md), which is open: the repair of a last copy swamps other tenants
+- [busy-6](busy-6-a-rebuild-keeps-the-limit-of-the.md), which is open: a rebuild keeps the limit of the busy spell in which it began
+- [busy-7](busy-7-a-slow-member-is-kept-for-minutes.md), which is open: a slow member is kept for minutes, and `status` denies it
+- [busy-8](busy-8-a-slow-disk-hides-behind-floods.md), which is open: a slow disk hides behind floods
+- [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md), which is open: on a busy cluster repair sinks to under 0.5 MiB/s
+- [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
+- [daily-1](daily-1-one-dead-host-or-rack-of-three.md), which is open: one dead host or rack of three gives ENOSPC on disks that are mostly empty
+- [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md), which is open: a dead host's rebuild fills the cluster, though `health` said that it would be held back
+- [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

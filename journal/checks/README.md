@@ -7,3 +7,8 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [core1](core1.md), with its [verdict on each promise](core1-verdicts.md) | replication, the store and the monitors, at 62589170 |
 | [clients1](clients1.md) | the fronts, libvirt and Cinder, at 62589170 |
 | [tools1](tools1.md) | the operator's tools, at 62589170 |
+| [mends1](mends1.md) | the fixes of recovery, merges, trims and vouching |
+| [mends2](mends2.md) | the fixes of reloads and the review of holders |
+| [mends3](mends3.md) | the fixes of the hook, Cinder's driver and the keys |
+| [mends4](mends4.md) | the fixes of the hand-over in a migration |
+| [mends5](mends5.md) | the fixes of salvage, and the monitors' shortages |

@@ -1,0 +1,11 @@
+# daily-5: `health` says "Failing" when data begins to move
+
+**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+
+- **Class:** false report. **It takes** plain use.
+- **Promises:** P66, P130 and N47.
+- **What showed:** Straight after `node drain` or `node undrain`, `health` gave 1, said that groups were not taking writes, and advised "Bring back the nodes that are down". None was down, and no write took over 14 ms.
+  That followed 13 of 20 orders, in 2 runs of 2. It also followed a join, a reweighting and a change of `failure-domain`. Where it was timed it lasted under 0.3 s, so it chiefly harms a script that checks `health` after each step.
+- **Cause:** `monitor/src/planner/groups.rs:125` excuses a new interval whose report is on its way only if a member has just lagged. Any other new interval counts as stalled.
+- **A fix to try:** Give that grace to every new interval whose members are all alive and proved.
+- **Script:** `health-fails-when-data-begins-to-move.py`

@@ -1,0 +1,10 @@
+# leads-22: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
+
+**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+
+- **Class:** crash. **Takes:** one fault.
+- **Promise:** P34. It is ci-5.
+- **Seen:** On Linux 6.12 without multipath, some of sixteen readers met each of the two within four kills, in 4 runs of 4. Eight kills of the gateway alone harmed none.
+- **Cause:** With both gone, the kernel resets the sockets (`daemon/src/gateway/nvme/holder.rs`).
+- **Fix to try:** Let the holder run outside the gateway's container, and have the gateway warn when it does not.
+- **Script:** `an-nvme-host-gets-errors-when-its-gateways-container-ends.py`.
