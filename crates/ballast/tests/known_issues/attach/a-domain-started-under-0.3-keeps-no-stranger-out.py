@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A domain runs through the step from release 0.3, which $PREVIOUS_BALLAST names. After `upgrade finish`, another process writes its
+"""A domain runs through the step from release 0.3, which $OLD_BALLAST names. After `upgrade finish`, another process writes its
 private volume's bare name. That must be refused. With `control`, the domain starts after the step."""
 
 import os
@@ -15,7 +15,7 @@ def install(program):
     rig.BALLAST = program
 
 
-install(os.environ["PREVIOUS_BALLAST"])
+install(os.environ["OLD_BALLAST"])
 cluster = Cluster(1)
 cluster.run("volume", "create", "vm1", "--size", "64M")
 (host,) = hypervisors(cluster, 1)

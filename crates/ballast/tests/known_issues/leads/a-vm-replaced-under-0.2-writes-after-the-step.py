@@ -29,7 +29,7 @@ cluster.stop(*cluster.monitors, number=signal.SIGTERM), cluster.stop(*cluster.al
 cluster.program = BALLAST
 cluster.start(*cluster.all)
 assert until(cluster.is_clean, 60)
-assert until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 30)
+assert "unfinished" in sys.argv or until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 30)
 patiently(lambda: poke(cluster.uri("vm1", last), "newer")), sleep(1)
 old.send_signal(signal.SIGCONT), old.wait(60)
 found = patiently(lambda: peek(cluster.uri(cluster.run("volume", "attach", "vm1", "--holder", "check", "--force"), 1)))[:8]

@@ -25,7 +25,7 @@ def take_the_step():
     cluster.program = NEW
     cluster.start(*cluster.all)
     assert cluster.is_clean(60)
-    assert until(lambda: cluster.run("upgrade", "finish", "--yes").returncode == 0)
+    assert "unfinished" in sys.argv or until(lambda: cluster.run("upgrade", "finish", "--yes").returncode == 0)
 
 
 guest = host.boot()
