@@ -237,6 +237,10 @@ impl Health {
                 next_deadline = next_deadline.min(deadline);
                 continue;
             }
+            if self.would_join_a_wave(now, node) {
+                next_deadline = next_deadline.min(now + reflex::CLOSE_WATCH);
+                continue;
+            }
             let reflex = &mut self.records.get_mut(&node).expect("it has a deadline").reflex;
             tracing::debug!(%node, ?reflex, norms = ?self.norms, "stuck");
             reflex.stick(now);
@@ -244,6 +248,14 @@ impl Health {
         }
         self.next_deadline = next_deadline;
         warned
+    }
+
+    /// Whether so many others have just turned stuck that this node's probe is given [longer](overload::WAVE).
+    fn would_join_a_wave(&self, now: Time, node: NodeId) -> bool {
+        let is_recent = |since: Time| now - since < overload::WAVE;
+        let stuck = self.records.values().filter_map(|it| it.reflex.stuck_since());
+        self.probes.get(node).is_some_and(|probe| is_recent(probe.sent))
+            && overload::is_wave(stuck.filter(|it| is_recent(*it)).count(), self.records.len())
     }
 
     /// Whether the node is stuck on a probe just now, so that its disk may be all that is wrong with it.

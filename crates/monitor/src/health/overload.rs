@@ -22,6 +22,14 @@ pub const DEEP: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(2);
 /// Any stall leaves a queue for a moment, which must not blunt the reflex for the next.
 const MEMORY_AFTERWARDS: Duration = Duration::from_millis(200);
+/// As an overload begins, each drop shifts work to nodes that then look stuck in turn, before any queue
+/// earns a grace. So while such a wave lasts, a probe has this long, by when the queue has shown.
+pub const WAVE: Duration = Duration::from_millis(240);
+
+/// Whether it is a wave if `stuck` of so many `nodes` have turned so within [`WAVE`].
+pub fn is_wave(stuck: usize, nodes: usize) -> bool {
+    stuck >= 2 && stuck * 2 >= nodes
+}
 
 /// How the median node stands.
 pub struct Queue {

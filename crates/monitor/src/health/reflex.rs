@@ -194,6 +194,10 @@ impl Reflex {
         self.stuck.is_some_and(|since| self.answered - self.took <= since)
     }
 
+    pub fn stuck_since(&self) -> Option<Time> {
+        self.stuck
+    }
+
     pub fn is_stuck(&self) -> bool {
         self.stuck.is_some()
     }
