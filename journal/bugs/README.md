@@ -385,6 +385,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [hosts-1](hosts-1-a-healed-node-among-slower-disks.md): a healed node was kept out when every disk had become slower
 - [health3-1 to health3-5](health3-tests-on-other-seeds.md): a test's peak was a burst, and three things put off the drop or the verdict of a sick node; health3-5 is open
 - [onset-1](onset-1-a-wave-of-drops.md): an overload began with a wave of drops that took every node
+- [onset-2](onset-2-the-brake-had-too-little-slack.md): repair's brake had too little slack
 - [ci-3](ci-3-a-guest-panicked-as-it-booted.md): a test's guest panicked as it booted
 - [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md): a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors
 - [final-1, consensus3-2](final-1-a-quota-from-an-earlier-absence.md): a flood spent a quota that was left from an earlier absence

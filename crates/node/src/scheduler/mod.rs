@@ -81,7 +81,7 @@ const LAG_IS_FELT: Duration = Duration::from_millis(150);
 const MAX_TAIL: u32 = 32;
 /// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
-const REPAIR_LIMIT: f64 = 1.7;
+const REPAIR_LIMIT: f64 = 1.6;
 /// The limit, against what tenants see with repair at its floor. It keeps repair there, which may keep the promise.
 const LIMIT_AT_FLOOR: f64 = 0.9;
 /// Once that is this many times their usual p99, repair cannot help them, and may add a little to it.
