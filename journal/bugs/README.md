@@ -84,6 +84,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md), which is open: a dead host's rebuild fills the cluster, though `health` said that it would be held back
 - [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
 - [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes keep large requests out
+- [ci-6](ci-6-a-scenario-took-every-epoch-for-a-lag.md): a scenario took every epoch for a lag
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

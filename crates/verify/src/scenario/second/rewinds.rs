@@ -43,7 +43,15 @@ pub fn copy_before_writes(
     signal: Signal,
 ) -> Result<Option<Vec<Backup>>> {
     let saved = copy_disks(trial, names, signal)?;
-    let epoch = trial.wait_healthy()?.epoch;
+    let mut epoch = trial.wait_healthy()?.epoch;
+    // After a restart of everything, each lane's proofs take an epoch, which is no lag.
+    if signal != Signal::STOP {
+        wait_for("a steady map", USUAL_LIMIT, || {
+            sleep(0.5);
+            let before = std::mem::replace(&mut epoch, trial.wait_healthy()?.epoch);
+            Ok((before == epoch).then_some(()))
+        })?;
+    }
     trial.go()?;
     sleep(trial.pick(&[0.02, 0.1, 0.3]));
     trial.hold()?;
