@@ -9,3 +9,5 @@
 **Fix.** After such a restart, the set-up waits until the map has been steady for half a second. Tenants are held meanwhile, and the faults, limits and checks are the same.
 
 **Test.** The scenario then passed four runs of four, in 71 to 81 s.
+
+**What is left.** An independent reading found the scenario less strict, and `laggard-and-two-rewound` with it: disks now seldom go back while lanes are still unheard. Trace the epochs, drop the wait, and begin again only after a real lag.
