@@ -14,6 +14,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [leaves](leaves.md) | a lag as one fact about a node | |
 | | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
 | | [markers](markers.md) | proving that a disk has not gone back | |
+| | [reaches](reaches.md) | what a stale disk can still say | |
 | | [damage](damage.md) | what rot may cost | |
 | | [cautions](cautions.md) | what the map has nodes refuse, and the wait for a silent gateway | |
 | | [failed-reads](failed-reads.md) | when a read that has failed may be believed | |

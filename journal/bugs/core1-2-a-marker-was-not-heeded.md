@@ -12,5 +12,5 @@
 
 **Cost.** A whole cluster that is put back to a copy needs a salvage if its nodes' hosts have stayed up and its monitors' have not.
 
-**Still open: only one member has kept its marker.** A marker counts records, so it convicts its own disk and says nothing of the others. To doubt them too would stop groups that have two honest copies.
-It could show them up if it held each group's commit point, which would cost one more store to shared memory for each commit. That was not built.
+**Only one member had kept its marker.** A marker counts records, so it convicted its own disk and said nothing of the others. The host now keeps each group's last durable position too: see [reaches](../reaches.md).
+`markers::one_marker_is_enough_…` failed before that.

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use ballast_map::MonitorId;
 use ballast_wire::Marker;
+use ballast_wire::old_disks::Reach;
 
 /// What a node needs to know at its start.
 #[derive(Clone, Debug)]
@@ -27,6 +28,8 @@ pub struct Config {
     pub nonce: u64,
     /// The last that [`Node::marker`](crate::Node::marker) gave for this disk, if the host still has it.
     pub marker: Option<Marker>,
+    /// What the host has kept with it of [`Node::poll_reach`](crate::Node::poll_reach).
+    pub reaches: Vec<Reach>,
     /// The most memory that applied entries may take, while they are kept for absent copies.
     pub max_retained_bytes: usize,
 }

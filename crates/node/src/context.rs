@@ -1,14 +1,17 @@
 //! What all of a node's groups share: the clock, the map, the disk, the way out, and the parts that
 //! serve them all. Each part owns its state, and knows nothing of this or of the groups.
 
+use std::collections::VecDeque;
+
 use ballast_map::{
     ChunkKey, Epoch, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span, Time,
 };
-use ballast_store::{ReadId, Store, Want};
+use ballast_store::{ReadId, Store, Ticket, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::delay::{Holdup, Straggler};
 use ballast_wire::old_disks::Proof;
+use ballast_wire::old_disks::Reach;
 use ballast_wire::replica::Urgency;
 use ballast_wire::{MapFeed, Message, Outbox, Position};
 
@@ -56,6 +59,8 @@ pub(crate) struct Context {
     pub scheduler: Scheduler,
     pub repairs: Repairs,
     pub retained: Retained,
+    /// The entries that the host has yet to be told of, once they are durable.
+    pub reaches: VecDeque<(Ticket, Reach)>,
     pub layered_reads: LayeredReads,
     pub news: News,
     pub tempo: TempoAdvice,
@@ -93,6 +98,7 @@ impl Context {
             scheduler: Scheduler::default(),
             repairs: Repairs::default(),
             retained: Retained::new(config.max_retained_bytes),
+            reaches: VecDeque::new(),
             layered_reads: LayeredReads::default(),
             news: News::default(),
             tempo: TempoAdvice::default(),

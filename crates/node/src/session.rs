@@ -13,7 +13,7 @@ use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
 };
 use ballast_wire::layers::CensusAnswer;
-use ballast_wire::old_disks::Remnant;
+use ballast_wire::old_disks::{Reach, Remnant};
 use ballast_wire::{ChecksumKey, CopyState, Mark, Marker, Position, Requests};
 
 use crate::config::Config;
@@ -222,7 +222,9 @@ impl Session {
                     return false;
                 }
                 match cx.store.adopt_checksum_key(checksum_key) {
-                    Ok(()) => self.stage = Stage::Recording(record_boot(cx, age)),
+                    Ok(()) => {
+                        self.stage = Stage::Recording(record_boot(cx, age, &self.config.reaches))
+                    }
                     Err(OtherKey) => {
                         (self.stage, self.rejection) =
                             (Stage::Ended, Some(Rejection::OtherFounding))
@@ -385,7 +387,7 @@ impl Session {
 
 /// The incarnation goes last. A crash before it leaves the disk's mark low, and so the monitor
 /// gives the same judgement again.
-fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
+fn record_boot(cx: &mut Context, age: DiskAge, reaches: &[Reach]) -> Ticket {
     cx.store.keep_signature(cx.feed.signature());
     let bits = cx.map().group_bits();
     if bits > cx.store.group_bits() {
@@ -408,8 +410,19 @@ fn record_boot(cx: &mut Context, age: DiskAge) -> Ticket {
                 _ => {}
             }
         }
+        reaches.iter().for_each(|reach| note_reach(cx, *reach));
     }
     cx.store.set_incarnation(cx.incarnation)
+}
+
+/// A stale copy can show up any other that lacks what it once had, in each group that its own has split into.
+fn note_reach(cx: &mut Context, Reach { group, group_bits, position }: Reach) {
+    for child in (group.0..1 << cx.map().group_bits()).step_by(1 << group_bits).map(GroupId) {
+        if cx.store.log(child).is_none() && cx.layout(child).involves(cx.id) {
+            cx.store.reset(child, CopyState::Blank, Position::ZERO, Requests::default());
+        }
+        cx.store.note_reach(child, position);
+    }
 }
 
 fn report_reclaimed(cx: &mut Context, groups: &Groups) {

@@ -18,12 +18,15 @@ use ballast_map::{Incarnation, Lineage};
 use ballast_wire::{Mark, Marker};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
+use crate::ReachFile;
 use crate::trust::{Identity, Role};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Of many processes that start together, only the first sweeps.
 const SWEEP_AFTER: Duration = Duration::from_secs(10);
 const WAIT_FOR_LOCK: Duration = Duration::from_secs(2);
+/// Added to a marker's name, for the file of its node's reaches.
+const REACHES: &str = "+reaches";
 
 /// The start of the file. The boot id follows, on a line of its own, and then the disk's path.
 #[repr(C)]
@@ -39,6 +42,7 @@ pub struct MarkerFile(Option<Mapping>);
 
 struct Mapping {
     words: *mut Words,
+    path: PathBuf,
     _lock: File,
 }
 
@@ -51,6 +55,15 @@ impl MarkerFile {
             tracing::warn!(%error, "cannot keep a marker, so each restart counts as a power cut");
         };
         Self(mapping.inspect_err(complain).ok())
+    }
+
+    /// Opens the reaches that go with a node's marker, which must not have been taken yet.
+    pub fn open_reaches(&self) -> Option<ReachFile> {
+        let path = self.0.as_ref()?.path.with_added_extension(REACHES);
+        let complain = |error: &io::Error| {
+            tracing::warn!(%error, "cannot keep a note of how far each group has come");
+        };
+        ReachFile::open(&path, self.read().is_none()).inspect_err(complain).ok()
     }
 
     /// To be called before a node's disk is opened, as that moves even an old copy on. Should the
@@ -107,7 +120,7 @@ impl Mapping {
         let (len, access) = (size_of::<Words>(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses the address, so no other memory is affected.
         let words = unsafe { mmap(ptr::null_mut(), len, access, MapFlags::SHARED, &file, 0)? };
-        Ok(Self { words: words.cast(), _lock: file })
+        Ok(Self { words: words.cast(), path: path.into(), _lock: file })
     }
 
     fn words(&self) -> &Words {
@@ -166,6 +179,7 @@ pub(crate) fn preamble(owner: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn remove_if_orphaned(path: &Path, sweeper: Role) -> Option<()> {
+    path.extension().is_none_or(|it| it != REACHES).then_some(())?;
     let bytes = fs::read(path).ok()?;
     let disk = bytes.get(size_of::<Words>()..)?.splitn(2, |byte| *byte == b'\n').nth(1)?;
     // Only a gateway's files begin with a preamble, whose path ends in a zero.
@@ -175,6 +189,7 @@ fn remove_if_orphaned(path: &Path, sweeper: Role) -> Option<()> {
     let error = fs::symlink_metadata(OsStr::from_bytes(disk)).err()?;
     (error.kind() == io::ErrorKind::NotFound).then_some(())?;
     File::open(path).ok()?.try_lock().ok()?;
+    _ = fs::remove_file(path.with_added_extension(REACHES));
     fs::remove_file(path).ok()
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey};
-use ballast_wire::{Blocks, ChecksumKey};
+use ballast_wire::{Blocks, Checksum, ChecksumKey};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
@@ -34,6 +34,13 @@ pub fn crc(bytes: &[u8]) -> u64 {
 pub trait Item: Serialize + DeserializeOwned {
     /// The blocks whose bytes go with the item.
     fn payload(&mut self) -> Option<(ChunkKey, &mut Blocks)>;
+}
+
+/// What a frame has been found to hold.
+pub struct Items<T> {
+    pub items: Vec<T>,
+    /// Otherwise the bytes of some blocks are wrong, and those blocks are marked as damaged.
+    pub are_whole: bool,
 }
 
 /// Which frame this is.
@@ -91,26 +98,37 @@ impl Header {
         self.crc.get()
     }
 
-    /// The items of `frame`, which starts with this header, if every one is intact.
-    pub fn items<T: Item>(&self, secret: &ChecksumKey, frame: &Bytes, unit: u64) -> Option<Vec<T>> {
+    /// The contents of `frame`, which starts with this header, unless the items themselves are damaged.
+    pub fn items<T: Item>(
+        &self,
+        secret: &ChecksumKey,
+        frame: &Bytes,
+        unit: u64,
+    ) -> Option<Items<T>> {
         let mut encoded = frame.get(HEADER_LEN..)?.get(..self.items_len.get() as usize)?;
         if crc(encoded) != self.items_crc.get() {
             return None;
         }
         let mut at = head_bytes(encoded.len(), unit).exact::<usize>();
-        let mut items = Vec::new();
+        let (mut items, mut are_whole) = (Vec::new(), true);
         while !encoded.is_empty() {
             let (mut item, rest) = postcard::take_from_bytes::<T>(encoded).ok()?;
             if let Some((key, blocks)) = item.payload() {
                 let len = blocks.sums.iter().filter(|sum| sum.has_bytes()).count() * BLOCK_SIZE;
                 blocks.data = frame.slice_ref(frame.get(at..at + len)?);
                 at += len;
-                blocks.verify(secret, key).then_some(())?;
+                blocks.span().is_valid().then_some(())?;
+                if !blocks.verify(secret, key) {
+                    let is_rotten = |at, sum, bytes: &[u8]| {
+                        !bytes.is_empty() && sum != Checksum::of(secret, key, at, bytes)
+                    };
+                    (*blocks, are_whole) = (blocks.damaged_where(is_rotten), false);
+                }
             }
             items.push(item);
             encoded = rest;
         }
-        Some(items)
+        Some(Items { items, are_whole })
     }
 
     fn own_crc(&self) -> u64 {
@@ -240,7 +258,7 @@ impl<'a> Reader<'a> {
         secret: &ChecksumKey,
         at: u64,
         header: &Header,
-    ) -> io::Result<Option<Vec<T>>> {
+    ) -> io::Result<Option<Items<T>>> {
         Ok(header.items(secret, &self.bytes(at, header.bytes(self.unit))?, self.unit))
     }
 
@@ -258,7 +276,7 @@ impl<'a> Reader<'a> {
             let at = position % ring_bytes;
             let header = self.header(at)?.filter(|header| header.stamp().position == position);
             if let Some(header) = header
-                && let Some(items) = self.items(secret, at, &header)?
+                && let Some(Items { items, are_whole: true }) = self.items(secret, at, &header)?
             {
                 visit(header, items);
             }

@@ -176,6 +176,8 @@ pub struct Log {
     pub gaps: Gaps,
     /// The latest write that a gateway has proved it to lack, until that has been acted on.
     pub lacks: Option<(Position, Pass)>,
+    /// The last entry that the disk is known to have had and lost, until the copy is complete again.
+    pub reach: Option<Position>,
 }
 
 impl Log {
@@ -192,7 +194,13 @@ impl Log {
             kept: Vec::new(),
             gaps: Gaps::default(),
             lacks: None,
+            reach: None,
         }
+    }
+
+    fn set_state(&mut self, state: CopyState) {
+        self.state = state;
+        self.reach.take_if(|_| state == CopyState::Complete);
     }
 
     /// The position of its last entry, committed or not.

@@ -110,6 +110,11 @@ pub enum Record {
         key: ChunkKey,
         sums: Blocks,
     },
+    /// From format 9 on. It outlives a reset too, until the copy is complete.
+    NoteReach {
+        group: GroupId,
+        reach: Position,
+    },
 }
 
 impl Item for Record {

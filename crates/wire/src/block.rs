@@ -128,6 +128,20 @@ impl Blocks {
             && self.verify(secret, key)
     }
 
+    /// These blocks, with a mark of damage in place of each that `is_chosen` by its number, checksum and bytes.
+    pub fn damaged_where(&self, is_chosen: impl Fn(u16, Checksum, &[u8]) -> bool) -> Self {
+        let (mut marked, mut data) = (Self { first: self.first, ..Self::default() }, Vec::new());
+        for (at, sum, bytes) in self.iter() {
+            if is_chosen(at, sum, bytes) {
+                marked.sums.push(Checksum::DAMAGED);
+            } else {
+                marked.sums.push(sum);
+                data.extend_from_slice(bytes);
+            }
+        }
+        Self { data: data.into(), ..marked }
+    }
+
     /// The checksums of `span`, which lies within these.
     pub fn sums_of(&self, span: Span) -> &[Checksum] {
         &self.sums[usize::from(span.first - self.first)..][..usize::from(span.count)]

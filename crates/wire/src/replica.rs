@@ -210,7 +210,22 @@ pub struct Report {
     /// The positions of the entries after that.
     pub tail: Vec<Position>,
     /// The sequences of the entries in the tail that [have lost their bytes](Entry::has_lost_bytes).
+    /// An incomplete copy adds the last entry that it has lost altogether, here and to the tail.
     pub rotten: Vec<u64>,
+}
+
+impl Report {
+    /// The position of its last entry, committed or not.
+    pub fn last(&self) -> Position {
+        self.tail.last().copied().unwrap_or(self.commit)
+    }
+
+    /// Ends the tail before the first entry that is rotten.
+    pub fn cut_at_rot(&mut self) {
+        if let Some(first) = self.rotten.drain(..).min() {
+            self.tail.retain(|position| position.sequence < first);
+        }
+    }
 }
 
 /// A follower's acknowledgement.

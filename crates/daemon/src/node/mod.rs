@@ -19,7 +19,8 @@ use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
-    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, Reactor, ReactorConfig, StopSignal, now,
+    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, ReachFile, Reactor, ReactorConfig, StopSignal,
+    now,
 };
 use ballast_store::Recovered;
 use ballast_store::device::Device;
@@ -75,6 +76,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     // Nearly all the blocks that a node holds are in its journal too.
     ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
+    let reach_file = marker_file.open_reaches();
     let address = reactor.address().unwrap_or(config.listen);
     let opened = revival::persist(|| {
         loop {
@@ -132,6 +134,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         monitors,
         nonce: rand::random(),
         marker,
+        reaches: reach_file.iter().flat_map(ReachFile::read).collect(),
         max_retained_bytes,
     };
     let node = Node::new(node_config.clone(), store);
@@ -143,6 +146,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         reactor,
         disk,
         marker_file,
+        reach_file,
         credential: config.credential.clone(),
         revival,
         next_cpu_reading,
@@ -243,6 +247,7 @@ struct NodeDaemon {
     reactor: Reactor,
     disk: DiskQueue,
     marker_file: MarkerFile,
+    reach_file: Option<ReachFile>,
     credential: PathBuf,
     revival: Revival,
     next_cpu_reading: Time,
@@ -311,6 +316,7 @@ impl NodeDaemon {
             // A disk that has failed has proved nothing, but it may have been shown to have gone back.
             let marker = self.node.marker().if_ahead_of(store.mark_found());
             (self.node_config.nonce, self.node_config.marker) = (rand::random(), marker);
+            self.node_config.reaches = self.reach_file.iter().flat_map(ReachFile::read).collect();
             self.node = Node::new(self.node_config.clone(), store);
             self.marker_file.keep(self.node.marker());
         }
@@ -369,6 +375,12 @@ impl NodeDaemon {
         }
         // Before any acknowledgement of that can leave.
         self.marker_file.keep(self.node.marker());
+        while let Some(reach) = self.node.poll_reach() {
+            if let Some(Err(error)) = self.reach_file.as_mut().map(|file| file.keep(reach)) {
+                tracing::warn!(%error, "no more notes are kept of how far each group has come");
+                self.reach_file = None;
+            }
+        }
         any
     }
 }

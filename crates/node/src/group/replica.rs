@@ -8,7 +8,7 @@ use ballast_map::{
 };
 use ballast_store::{Log, NoSpace, Ticket, tail_weight};
 use ballast_wire::client::Pass;
-use ballast_wire::old_disks::{Restart, is_witness};
+use ballast_wire::old_disks::{Reach, Restart, is_witness};
 use ballast_wire::replica::{Body, Envelope, Follow, Lead, Outline, Report};
 use ballast_wire::{
     Blocks, Checksum, CopyState, Entry, MAX_BLOCKS, Message, Op, Position, Requests,
@@ -188,9 +188,16 @@ impl Replica {
     }
 
     pub(super) fn report(&self, cx: &Context) -> Report {
-        let Log { state, commit, ref tail, .. } = *self.log(cx);
-        let tail = tail.iter().map(|entry| entry.position).collect();
-        Report { state, witness: self.witness, commit, tail, rotten: self.rotten(cx).collect() }
+        let Log { state, commit, ref tail, reach, .. } = *self.log(cx);
+        let lost = reach.filter(|reach| *reach > self.last(cx));
+        let is_rotten = |entry: &&Entry| match &entry.op {
+            Op::Write(blocks) if blocks.is_damaged() => state != CopyState::Complete,
+            _ => entry.has_lost_bytes(),
+        };
+        let rotten = tail.iter().filter(is_rotten).map(|entry| entry.position).chain(lost);
+        let rotten = rotten.map(|position| position.sequence).collect();
+        let tail = tail.iter().map(|entry| entry.position).chain(lost).collect();
+        Report { state, witness: self.witness, commit, tail, rotten }
     }
 
     /// The sequences of the entries in the tail that have lost their bytes.
@@ -245,11 +252,13 @@ impl Replica {
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
         assert!(entry.position.interval <= self.interval, "no entry is from an interval to come");
         cx.scheduler.note_entry(cx.now, &entry);
-        let sequence = entry.position.sequence;
+        let position = entry.position;
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
         cx.upkeep.note_append(cx.now);
-        self.durable_at(cx, ticket, sequence);
+        let reach = Reach { group: self.id, group_bits: cx.store.group_bits(), position };
+        cx.reaches.push_back((ticket, reach));
+        self.durable_at(cx, ticket, position.sequence);
         Ok(())
     }
 

@@ -63,7 +63,8 @@ impl Cluster {
                     "a good disk is behind its marker"
                 );
                 let config = process.seat.apply_to(spec.node_config(id, monitors, dice));
-                let config = ballast_node::Config { marker, ..config };
+                let reaches = process.reaches.values().copied().collect();
+                let config = ballast_node::Config { marker, reaches, ..config };
                 let node = machine.insert(Box::new(Node::new(config, store)));
                 node.order_lag(self.ledger.ordered_to_lag.get(&id) == Some(&true));
             }
@@ -131,7 +132,7 @@ impl Cluster {
     /// Takes away the process's marker or proofs, as a reboot of its host does.
     pub fn lose_marker(&mut self, peer: impl Into<Peer>) {
         let process = self.process(peer);
-        (process.marker, process.proofs) = Default::default();
+        (process.marker, process.reaches, process.proofs) = Default::default();
     }
 
     /// Asks a node to hand over and stop, as SIGTERM does.

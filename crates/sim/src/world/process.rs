@@ -1,14 +1,16 @@
 //! One process's turn, as the real reactor takes it: inputs, [`Machine::advance`], outputs.
 
+use std::collections::BTreeMap;
+
 use ballast_cast::Cast;
 use ballast_gateway::Gateway;
-use ballast_map::{MonitorId, NodeId, Peer, Time};
+use ballast_map::{GroupId, MonitorId, NodeId, Peer, Time};
 use ballast_monitor::admin::{Key, Request};
 use ballast_monitor::{Save, Stored};
 use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
-use ballast_wire::old_disks::KeptProofs;
+use ballast_wire::old_disks::{KeptProofs, Reach};
 use ballast_wire::{Machine, Marker, Message};
 
 use super::clock::Clock;
@@ -33,6 +35,8 @@ pub(super) struct Process {
     pub powered: bool,
     /// In the host's memory, which outlives the process but not a power cut.
     pub marker: Option<Marker>,
+    /// What a node keeps beside it.
+    pub reaches: BTreeMap<(u8, GroupId), Reach>,
     /// The same, of a gateway. It is brought up to date as the process ends.
     pub proofs: KeptProofs,
     pub inbox: Vec<Input>,
@@ -109,6 +113,7 @@ impl Process {
             leaving: false,
             powered: true,
             marker: None,
+            reaches: BTreeMap::new(),
             proofs: KeptProofs::default(),
             inbox: Vec::new(),
             transport: None,
@@ -125,6 +130,10 @@ impl Process {
             Role::Monitor { machine, .. } => machine.as_ref().map(Monitor::marker),
             Role::Gateway { .. } => None,
         };
+        if let Role::Node { machine: Some(node), .. } = &mut self.role {
+            let news = std::iter::from_fn(|| node.poll_reach());
+            self.reaches.extend(news.map(|it| ((it.group_bits, it.group), it)));
+        }
     }
 
     pub fn keep_proofs(&mut self) {

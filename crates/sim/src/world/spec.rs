@@ -114,6 +114,7 @@ impl Spec {
             monitors: monitor_addresses(monitors),
             nonce: dice.any(),
             marker: None,
+            reaches: Vec::new(),
             max_retained_bytes: self.max_retained_bytes,
         }
     }

@@ -323,3 +323,36 @@ fn they_do_so_though_the_monitors_have_lost_theirs_or_the_nodes_die_again_before
         assert!(!s.is_answered(read), "the group has gone on from old disks");
     }
 }
+
+#[test]
+fn one_marker_is_enough_to_show_that_whichever_member_has_kept_it() {
+    for keeper in 0..3 {
+        let mut s = Script::exclusive();
+        let members = Vec::from(&s.cast[..3]);
+        roll_back_under_markers(&mut s, &members);
+        s.power_off(gateway(0));
+        members.iter().filter(|it| **it != members[keeper]).for_each(|it| s.lose_marker(*it));
+        // Its disk must remember what the marker said, since the marker is then replaced.
+        let reports = s.lose(Route::default().only("Report"));
+        start_all_but(&mut s, &[]);
+        s.run_for(seconds(3));
+        s.restart(members[keeper]);
+        s.run_for(seconds(3));
+        s.mend(reports);
+        let read = read_after_start(&mut s, &[]);
+        assert!(!s.is_answered(read), "the group has gone on from old disks");
+        assert_eq!(s.status().expect("there is a quorum").salvageable.len(), 3);
+    }
+}
+
+#[test]
+fn but_it_stops_no_group_whose_other_members_have_its_last_write() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    roll_back_under_markers(&mut s, &[a]);
+    s.power_off(gateway(0));
+    [b, c].into_iter().for_each(|node| s.lose_marker(node));
+    let read = read_after_start(&mut s, &[]);
+    assert!(s.is_answered(read));
+    s.end();
+}

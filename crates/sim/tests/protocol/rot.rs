@@ -122,3 +122,53 @@ fn a_learner_that_lacks_a_write_does_not_show_that_it_was_never_acknowledged() {
     s.read(block(0, 1).start..segment().end);
     s.history.check();
 }
+
+/// In a power cut two disks forget the `last` write, and on the third the bytes of that write or of
+/// the one before it rot. Returns whether a read is answered, which it must be rightly.
+fn goes_on_after_two_forget(honest: usize, last: Range<u64>, rots_itself: bool) -> bool {
+    let mut s = Script::exclusive();
+    let (guest, mut forgetful) = (s.guest, Vec::from(&s.cast[..3]));
+    let honest = forgetful.remove(honest);
+    s.write(last.clone());
+    s.run_for(seconds(2));
+    let write = |s: &mut Script, sectors: Range<u64>| {
+        let first = sectors.start..sectors.start + block(0, 0).end;
+        fill(s.perform(guest, Intent::Write, sectors).stamp().expect("it is a write"), first)
+    };
+    let earlier = write(&mut s, block(1, 0));
+    let images: Vec<_> = forgetful.iter().map(|node| (*node, s.image(*node))).collect();
+    let written = [earlier, write(&mut s, last.clone())];
+    if rots_itself && last != segment() {
+        // Rot in a journal's very last batch cannot be told from a write that the cut has torn.
+        write(&mut s, block(2, 0));
+    }
+    let all = Vec::from_iter(s.peers());
+    all.iter().for_each(|peer| s.power_off(*peer));
+    images.into_iter().for_each(|(node, image)| s.roll_back(node, image));
+    let disk = s.tamper(honest);
+    disk.flip_bit(disk.find(&written[usize::from(rots_itself)])[0], 0);
+    all.iter().for_each(|peer| s.start(*peer));
+    s.run_for(seconds(5));
+    s.guest = s.open(gateway(0), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, last);
+    s.run_for(seconds(30));
+    s.history.check();
+    let salvageable = s.status().expect("there is a quorum").salvageable;
+    assert_eq!(s.is_answered(read), salvageable.is_empty());
+    s.is_answered(read)
+}
+
+#[test]
+fn a_write_that_two_disks_forget_is_taken_from_beyond_the_rot_in_the_third() {
+    assert!((0..3).all(|honest| goes_on_after_two_forget(honest, block(0, 0), false)));
+}
+
+#[test]
+fn if_that_write_has_rotted_itself_the_group_waits() {
+    assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, block(0, 0), true)));
+}
+
+#[test]
+fn so_it_does_if_that_write_is_a_large_one() {
+    assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, segment(), true)));
+}

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ballast_map::Epoch;
+use ballast_map::{Epoch, Format};
 use serde::{Deserialize, Serialize};
 
 use super::{Boundary, Step};
@@ -43,6 +43,8 @@ impl LogsRoot {
 pub struct LogWriter {
     pub root: LogsRoot,
     logs: SharedLogs,
+    /// That of the root which will name them.
+    format: Format,
     /// As they were at the boundary, less the extents that have been written down.
     claims: Claims,
     /// How many records of the last log are written.
@@ -52,7 +54,7 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub(super) fn new(boundary: &mut Boundary, shape: &Shape) -> Self {
+    pub(super) fn new(boundary: &mut Boundary, shape: &Shape, format: Format) -> Self {
         let (logs, claims) =
             (std::mem::take(&mut boundary.logs), std::mem::take(&mut boundary.claims));
         let rewrites =
@@ -61,7 +63,7 @@ impl LogWriter {
         let of_map = boundary.signature.take().map(Record::Signature).into_iter().chain(rewrites);
         let deletions = std::mem::take(&mut boundary.deletions).checkpoint(shape.deletion_bytes());
         let of_map = of_map.chain(deletions.into_iter().rev().map(Record::Deletions));
-        Self { root: LogsRoot::default(), logs, claims, records: 0, next: of_map.collect() }
+        Self { root: LogsRoot::default(), logs, claims, format, records: 0, next: of_map.collect() }
     }
 
     /// Writes one frame, for the checkpoint with this number.
@@ -105,6 +107,9 @@ impl LogWriter {
                 }
                 if log.lacks.is_some() {
                     self.next.push(Record::SetLacks { group, lacks: log.lacks });
+                }
+                if let Some(reach) = log.reach.filter(|_| self.format >= Format::NINE) {
+                    self.next.push(Record::NoteReach { group, reach });
                 }
                 Record::Reset {
                     group,

@@ -357,7 +357,11 @@ impl Checkpoints {
             Step::Done => {
                 return Ok(Phase::Logging(
                     image,
-                    Box::new(LogWriter::new(&mut self.boundaries[0], &core.layout.shape)),
+                    Box::new(LogWriter::new(
+                        &mut self.boundaries[0],
+                        &core.layout.shape,
+                        self.format,
+                    )),
                 ));
             }
             Step::Overflow => return Err(Overflow),

@@ -2,7 +2,8 @@
 //!
 //! Replay stops at the first batch that is not whole. Batches after it prove nothing, since several
 //! are in flight at once. But each says how far the journal was durable when it was written, and
-//! if one vouches for the batch at which replay stopped, that batch was damaged afterwards.
+//! if one vouches for the batch at which replay stopped, that batch was damaged afterwards. If only tenants'
+//! bytes are wrong in it, replay goes on, with marks of damage in their place.
 //!
 //! Those left behind are never replayed later: their life is lower than that of the batch that
 //! the next opening puts before them.
@@ -14,7 +15,7 @@ use ballast_map::GroupId;
 use ballast_wire::{ChecksumKey, Position};
 
 use crate::device::Device;
-use crate::frame::{Header, Reader};
+use crate::frame::{Header, Items, Reader};
 use crate::journal::Found;
 use crate::layout::Shape;
 use crate::record::Record;
@@ -35,12 +36,22 @@ pub enum End {
     CutShort,
 }
 
+/// How far each log had come, by records that can be read but not applied.
+#[derive(Default)]
+pub struct Traces {
+    pub commits: BTreeMap<GroupId, Position>,
+    /// The last entries, committed or not.
+    pub reaches: BTreeMap<GroupId, Position>,
+}
+
 pub struct Replay<'a> {
     reader: Reader<'a>,
     shape: Shape,
     found: Found,
-    /// A record was not one that the store could have written.
-    has_refused: bool,
+    /// A record has lost some bytes, or was not one that the store could have written.
+    is_damaged: bool,
+    /// Every header in the ring, with its place, from the first batch that was not whole.
+    rest: Option<Vec<(u64, Header)>>,
     /// The batches that were written after the place at which replay stopped, in order.
     later: Vec<Header>,
 }
@@ -54,7 +65,8 @@ impl<'a> Replay<'a> {
             reader,
             shape,
             found: Found { start, end: start, last, life },
-            has_refused: false,
+            is_damaged: false,
+            rest: None,
             later: Vec::new(),
         }
     }
@@ -62,7 +74,7 @@ impl<'a> Replay<'a> {
     pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
         while let Some(records) = self.next_batch(&state.checksum_key)? {
             for record in records {
-                self.has_refused |= !state.replay(record);
+                self.is_damaged |= !state.replay(record);
                 self.found.last.0 += 1;
             }
         }
@@ -71,18 +83,16 @@ impl<'a> Replay<'a> {
 
     /// Searches the rest of the ring.
     pub fn finish(&mut self) -> io::Result<(Found, End)> {
-        let Found { start, end, life, .. } = self.found;
-        let (mut is_cut_short, mut is_torn) = (self.has_refused, false);
-        for position in (end..start + self.shape.journal_bytes).step_by(self.shape.sector_size) {
-            if let Some(header) = self.reader.header(position % self.shape.journal_bytes)? {
-                let stamp = header.stamp();
-                is_cut_short |= stamp.life >= life && stamp.mark > end;
-                is_torn |= stamp.life >= life && stamp.position >= end;
-                if stamp.position == position && stamp.life >= self.found.life {
-                    self.later.push(header);
-                }
-                self.found.life = self.found.life.max(stamp.life);
+        let Found { end, life, .. } = self.found;
+        let (is_cut_short, mut is_torn) = (self.is_next_vouched_for()? || self.is_damaged, false);
+        let mut highest_life = life;
+        for &(position, header) in self.rest.iter().flatten().filter(|it| it.0 >= end) {
+            let stamp = header.stamp();
+            is_torn |= stamp.life >= life && stamp.position >= end;
+            if stamp.position == position && stamp.life >= highest_life {
+                self.later.push(header);
             }
+            highest_life = highest_life.max(stamp.life);
         }
         for _ in 0..LOOKS_AT_END {
             self.reader.forget()?;
@@ -93,22 +103,40 @@ impl<'a> Replay<'a> {
             (false, true) => End::Torn,
             (false, false) => End::Clean,
         };
-        Ok((self.found, end))
+        Ok((Found { life: highest_life, ..self.found }, end))
     }
 
-    /// The positions that the batches beyond the damage show to have been committed.
-    pub fn later_commits(
-        &mut self,
-        secret: &ChecksumKey,
-    ) -> io::Result<BTreeMap<GroupId, Position>> {
-        let (mut commits, mut appended, mut next) = (BTreeMap::new(), BTreeMap::new(), 0);
+    /// Whether some later batch says that the one at which replay has stopped was durable.
+    fn is_next_vouched_for(&mut self) -> io::Result<bool> {
+        let (Found { start, end, .. }, ring) = (self.found, self.shape.journal_bytes);
+        if self.rest.is_none() {
+            let mut rest = Vec::new();
+            for position in (end..start + ring).step_by(self.shape.sector_size) {
+                rest.extend(self.reader.header(position % ring)?.map(|it| (position, it)));
+            }
+            self.rest = Some(rest);
+        }
+        Ok(self.is_vouched_for(end))
+    }
+
+    fn is_vouched_for(&self, position: u64) -> bool {
+        let mut stamps = self.rest.iter().flatten().map(|(_, header)| header.stamp());
+        stamps.any(|stamp| stamp.life >= self.found.life && stamp.mark > position)
+    }
+
+    /// Adds how far the batches beyond the damage show each log to have come.
+    pub fn read_traces(&mut self, secret: &ChecksumKey, traces: &mut Traces) -> io::Result<()> {
+        let (mut appended, mut next) = (BTreeMap::new(), 0);
         for header in &self.later {
             let position = header.stamp().position;
-            let Some(records) =
+            let Some(Items { items: records, are_whole }) =
                 self.reader.items(secret, position % self.shape.journal_bytes, header)?
             else {
                 continue;
             };
+            if !are_whole && !self.is_vouched_for(position) {
+                break;
+            }
             // A lost batch may have put other entries in their places.
             if std::mem::replace(&mut next, position + header.bytes(self.shape.sector_size as u64))
                 != position
@@ -119,15 +147,18 @@ impl<'a> Replay<'a> {
                 match record {
                     Record::Append { group, entry, .. } | Record::Place { group, entry, .. } => {
                         appended.insert((group, entry.position.sequence), entry.position);
+                        traces.reaches.insert(group, entry.position);
                     }
                     Record::Commit { group, sequence } => {
-                        commits.extend(appended.get(&(group, sequence)).map(|it| (group, *it)));
+                        traces
+                            .commits
+                            .extend(appended.get(&(group, sequence)).map(|it| (group, *it)));
                     }
                     _ => {}
                 }
             }
         }
-        Ok(commits)
+        Ok(())
     }
 
     fn next_header(&mut self) -> io::Result<Option<Header>> {
@@ -143,10 +174,13 @@ impl<'a> Replay<'a> {
     fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Vec<Record>>> {
         let (end, sector) = (self.found.end, self.shape.sector_size as u64);
         let Some(header) = self.next_header()? else { return Ok(None) };
-        let records = self.reader.items(secret, end % self.shape.journal_bytes, &header)?;
-        if records.is_some() {
-            (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
+        let found = self.reader.items(secret, end % self.shape.journal_bytes, &header)?;
+        let Some(Items { items, are_whole }) = found else { return Ok(None) };
+        if !are_whole && !self.is_next_vouched_for()? {
+            return Ok(None);
         }
-        Ok(records)
+        self.is_damaged |= !are_whole;
+        (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
+        Ok(Some(items))
     }
 }

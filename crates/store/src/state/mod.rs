@@ -147,12 +147,13 @@ impl State {
             Record::Reset { group, state, commit, requests, is_suspect, has_damage } => {
                 self.truncate(group, None);
                 let log = self.logs.get_or_create(group);
-                (log.state, log.commit, log.requests) = (state, commit, requests);
+                log.set_state(state);
+                (log.commit, log.requests) = (commit, requests);
                 (log.is_suspect, log.has_damage) = (is_suspect, has_damage);
             }
             Record::SetState { group, state } => {
                 if let Some(log) = self.logs.get_mut(group) {
-                    log.state = state;
+                    log.set_state(state);
                     log.is_suspect &= state != CopyState::Complete;
                 }
             }
@@ -181,6 +182,7 @@ impl State {
             Record::SetLacks { group, lacks } => {
                 self.logs.get_mut(group).into_iter().for_each(|log| log.lacks = lacks);
             }
+            Record::NoteReach { group, reach } => self.note_reach(group, reach),
             Record::Remove { group } => self.remove(group),
             Record::Split { group_bits } => self.split(group_bits),
             Record::SetVersion { key, version } => self.change(key, |_| version, |_, _| {}),
@@ -233,6 +235,14 @@ impl State {
                 is_suspect: true,
                 has_damage,
             });
+        }
+    }
+
+    /// The group may be one that has split off in records that are lost. Its parent then stands for it.
+    pub fn note_reach(&mut self, group: GroupId, reach: Position) {
+        let own = GroupId(group.0 % (1 << self.index.group_bits()));
+        if let Some(log) = self.logs.get_mut(own).filter(|log| log.last() < reach) {
+            log.reach = log.reach.max(Some(reach));
         }
     }
 

@@ -163,6 +163,15 @@ impl Store {
         }
     }
 
+    /// Raises [`Log::reach`](crate::Log::reach). A disk of format 8 keeps that only in memory.
+    pub fn note_reach(&mut self, group: GroupId, reach: Position) {
+        if self.format_in_use() < ballast_map::Format::NINE {
+            self.core.state.note_reach(group, reach);
+        } else if self.log(group).is_some_and(|log| log.last() < reach) {
+            self.record(Record::NoteReach { group, reach });
+        }
+    }
+
     /// Records whether the group's copy is complete.
     pub fn set_state(&mut self, group: GroupId, state: CopyState) -> Ticket {
         self.await_patches(group, state);

@@ -217,7 +217,7 @@ fn a_damaged_batch_is_told_from_a_torn_end() {
     rig.disk.flip_bit(batches[1] + 4096, 0);
     let mut rig = rig.after_power_cut(0);
     assert!(rig.store.was_damaged());
-    assert_eq!(rig.read(KEY, ONE, Want::Data), blocks(KEY, ONE, 0));
+    assert!(rig.read(KEY, ONE, Want::Data).is_damaged());
     rig.checkpoint();
 
     let mut rig = rig.after_power_cut(0);
@@ -666,4 +666,19 @@ fn a_damaged_store_still_knows_what_was_committed_beyond_the_damage() {
     let after = rig.after_power_cut(0).after_power_cut(0);
     let [before, after] = [&rig, &after].map(|it| it.store.log(GROUP).unwrap());
     assert_eq!((after.state, after.commit), (CopyState::Unfinished, before.commit));
+}
+
+#[test]
+fn rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block() {
+    let mut rig = Rig::tiny();
+    let first = rig.write(KEY, Span { first: 0, count: 2 }, 1);
+    let later = rig.write(KEY, Span::block(7), 2);
+    rig.store.sync();
+    rig.settle();
+    rig.disk.flip_bit(rig.disk.find(&first.slice(Span::block(0)).data)[0], 0);
+    let mut after = rig.after_power_cut(0).after_power_cut(0);
+    assert!(after.store.was_damaged());
+    assert!(after.read(KEY, Span::block(0), Want::Data).is_damaged());
+    assert_eq!(after.read(KEY, Span::block(1), Want::Data), first.slice(Span::block(1)));
+    assert_eq!(after.read(KEY, Span::block(7), Want::Data), later);
 }

@@ -197,6 +197,7 @@ impl Workload {
         let commit = Position { interval: Epoch(1), sequence: self.tag() };
         let (state, requests) = (self.state(), Requests::default());
         let log = Log {
+            reach: None,
             state,
             commit,
             tail: VecDeque::new(),

@@ -9,9 +9,9 @@
 //! Without a marker the disk is merely unproved, as every disk is after a power cut. A node's marker
 //! that is ahead convicts it, unless the leader is behind its own, and so was restored from the same copy.
 
-use ballast_map::Lineage;
+use ballast_map::{GroupId, Lineage};
 
-use crate::Mark;
+use crate::{Mark, Position};
 
 /// What a daemon keeps in its host's memory, to judge its disk by when it next starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,19 @@ pub struct Marker {
     pub lineage: Lineage,
     /// How far the disk had come before anything was last acknowledged.
     pub mark: Mark,
+}
+
+/// The last entry of a group that a node's disk has called durable, which its host keeps beside the marker.
+///
+/// A mark convicts only its own disk. This can show that the other members have gone back too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reach {
+    /// The group.
+    pub group: GroupId,
+    /// How many low bits of a chunk's hash named a group.
+    pub group_bits: u8,
+    /// The entry.
+    pub position: Position,
 }
 
 impl Marker {

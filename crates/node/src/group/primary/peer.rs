@@ -13,13 +13,16 @@
 //! the other members decide, if all have been heard or one is a witness: the entry is fetched from one
 //! that has it, and if none does, it was never acknowledged. Otherwise it is passed on, as a write of
 //! damaged blocks.
+//!
+//! Without a witness, a stale copy counts too. Its tail can win, since an entry is as good there as anywhere.
+//! And if it has lost an entry that nobody else has, the others may have forgotten that, so all are stale.
 
 use std::time::Duration;
 
 use ballast_map::{Members, NodeId, Time};
 use ballast_store::tail_weight;
 use ballast_wire::control::Trouble;
-use ballast_wire::old_disks::suffices;
+use ballast_wire::old_disks::{may_lack_a_write, suffices};
 use ballast_wire::replica::{Lead, Report};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
@@ -216,14 +219,17 @@ impl Primary {
             return;
         }
         let commit = reports.iter().map(|(_, report)| report.commit).max().unwrap_or_default();
-        let (sound, stale): (Vec<_>, Vec<_>) =
-            reports.iter().partition(|(_, report)| is_sound(report, commit));
-        let stale = stale.iter().map(|(node, _)| *node).filter(|it| replica.acting.contains(it));
+        let stale = reports.iter().filter(|(_, report)| !is_sound(report, commit));
+        let stale = stale.map(|(node, _)| *node).filter(|it| replica.acting.contains(it));
         stale.for_each(|node| self.mark_stale(node));
         if self.stale.contains(&cx.id) {
             return replica.distrust(cx);
         }
-        let (from, winner) = choose(sound.into_iter().cloned().collect(), &replica.acting, commit);
+        let (from, winner) = choose(candidates(&reports, commit), &replica.acting, commit);
+        if may_lack_a_write(winner.last(), &reports) {
+            self.peering.reporters().into_iter().for_each(|node| self.mark_stale(node));
+            return replica.distrust(cx);
+        }
         replica.learn_commit(cx, commit);
         let keep = agreed(&replica.report(cx), &winner);
         if keep < replica.last(cx).sequence {
@@ -231,7 +237,7 @@ impl Primary {
             // What was pulled from an earlier winner no longer counts.
             replica.forget_durable();
         }
-        let (through, restores) = (last(&winner), winner.rotten.is_empty());
+        let (through, restores) = (winner.last(), winner.rotten.is_empty());
         self.peering.stage = Stage::Pulling { from, through, restores };
         let after = self.peering.pulled(cx, replica);
         if after < through.sequence {
@@ -292,6 +298,22 @@ impl Primary {
     }
 }
 
+/// The logs that may win. Of an incomplete copy's tail, only what it can send intact counts.
+fn candidates(reports: &[(NodeId, Report)], commit: Position) -> Vec<(NodeId, Report)> {
+    let has_witness = reports.iter().any(|(_, report)| report.witness);
+    let mut all = reports.to_vec();
+    all.retain_mut(|(_, report)| {
+        if report.state == CopyState::Complete || has_witness {
+            return is_sound(report, commit);
+        }
+        report.cut_at_rot();
+        holds(report, commit)
+    });
+    // Of equal logs the last wins.
+    all.sort_by_key(|(_, report)| report.state == CopyState::Complete);
+    all
+}
+
 /// The log that the interval starts from, of some `sound` ones that all hold `commit`.
 fn choose(
     mut sound: Vec<(NodeId, Report)>,
@@ -305,21 +327,20 @@ fn choose(
         || members().any(|(_, report)| report.witness && report.rotten.is_empty());
     let mut rotten = sound.iter_mut().filter(|(_, report)| !report.rotten.is_empty());
     if let (Some((_, only)), None, true) = (rotten.next(), rotten.next(), others_would_know) {
-        let first = std::mem::take(&mut only.rotten)[0];
-        only.tail.retain(|position| position.sequence < first);
+        only.cut_at_rot();
     }
-    let best = sound.into_iter().max_by_key(|(_, report)| (last(report), report.rotten.is_empty()));
+    let best =
+        sound.into_iter().max_by_key(|(_, report)| (report.last(), report.rotten.is_empty()));
     best.expect("we are sound")
 }
 
 /// A complete copy that holds the entry at the highest commit point that anybody knows.
 fn is_sound(report: &Report, commit: Position) -> bool {
-    report.state == CopyState::Complete
-        && (report.commit == commit || report.tail.contains(&commit))
+    report.state == CopyState::Complete && holds(report, commit)
 }
 
-fn last(report: &Report) -> Position {
-    report.tail.last().copied().unwrap_or(report.commit)
+fn holds(report: &Report, commit: Position) -> bool {
+    report.commit == commit || report.tail.contains(&commit)
 }
 
 /// The last sequence at which `other` agrees with `ours`, whose commit point it holds.

@@ -48,13 +48,7 @@ impl BlockSet {
         if self.is_empty() {
             return blocks;
         }
-        let (mut shown, mut data) =
-            (Blocks { first: blocks.first, ..Blocks::default() }, Vec::new());
-        for (at, sum, bytes) in blocks.iter() {
-            shown.sums.push(if self.contains(at) { Checksum::DAMAGED } else { sum });
-            data.extend_from_slice(if self.contains(at) { &[] } else { bytes });
-        }
-        Blocks { data: data.into(), ..shown }
+        blocks.damaged_where(|at, _, _| self.contains(at))
     }
 
     /// The first run of consecutive blocks, cut off at `most`.
