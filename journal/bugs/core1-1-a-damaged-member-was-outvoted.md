@@ -12,9 +12,9 @@ To treat every damaged member as absent would have needed an operator after each
 **Tests.** `a_damaged_store_still_knows_what_was_committed_beyond_the_damage`, in the store. A copy with a damaged image is now `Unfinished` and not `Incomplete`, which changed one assertion.
 
 **The rest.** That fix missed a write whose own batch had rotted, or whose commit the disk had yet to record, and it replayed nothing beyond the damage.
-Replay now goes on past rot in tenants' bytes, a stale copy's tail can win a peering that has no witness, and an entry that only it had, and has lost, stops the group. See [reaches](../reaches.md).
+Replay now goes on past rot in tenants' bytes, and a stale copy's tail can win a peering that has no witness. See [reaches](../reaches.md).
 
-The last three stories in the simulator's `rot`, and `rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block` in the store, test that. All four failed before the fix, but the three stories' set-up was corrected afterwards.
+The last two stories in the simulator's `rot`, and `rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block` in the store, test that. All three failed before the fix, but the stories' set-up was corrected afterwards.
 `a_damaged_batch_is_told_from_a_torn_end` demanded the overwritten bytes of a block whose write had rotted, and now demands that it reads as damaged.
 
 **Still open.** Nothing is replayed past a batch whose header or records have rotted, since it may have freed or taken any extent. The loss is noticed, and only a salvage accepts it.

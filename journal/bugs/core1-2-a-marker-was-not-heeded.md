@@ -12,5 +12,7 @@
 
 **Cost.** A whole cluster that is put back to a copy needs a salvage if its nodes' hosts have stayed up and its monitors' have not.
 
-**Only one member had kept its marker.** A marker counts records, so it convicted its own disk and said nothing of the others. The host now keeps each group's last durable position too: see [reaches](../reaches.md).
+**Only one member had kept its marker.** A marker counts records, so it convicted its own disk and said nothing of the others. The host now keeps each group's commit point too: see [reaches](../reaches.md).
 `markers::one_marker_is_enough_…` failed before that.
+
+**Still open: the marker is that of a backup which had yet to hear of the commit.** That page has the fix that was tried, and why none can spare sound groups. `markers::and_though_it_is_a_backup_…` is expected to fail.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use ballast_map::{
     ChunkKey, Epoch, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span, Time,
 };
-use ballast_store::{ReadId, Store, Ticket, Want};
+use ballast_store::{ReadId, Store, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::delay::{Holdup, Straggler};
@@ -59,8 +59,8 @@ pub(crate) struct Context {
     pub scheduler: Scheduler,
     pub repairs: Repairs,
     pub retained: Retained,
-    /// The entries that the host has yet to be told of, once they are durable.
-    pub reaches: VecDeque<(Ticket, Reach)>,
+    /// The commits that the host has yet to be told of.
+    pub reaches: VecDeque<Reach>,
     pub layered_reads: LayeredReads,
     pub news: News,
     pub tempo: TempoAdvice,

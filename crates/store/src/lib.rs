@@ -176,7 +176,7 @@ pub struct Log {
     pub gaps: Gaps,
     /// The latest write that a gateway has proved it to lack, until that has been acted on.
     pub lacks: Option<(Position, Pass)>,
-    /// The last entry that the disk is known to have had and lost, until the copy is complete again.
+    /// A later commit point that the copy is known to have had and lost, until it is complete again.
     pub reach: Option<Position>,
 }
 

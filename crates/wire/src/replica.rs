@@ -210,7 +210,7 @@ pub struct Report {
     /// The positions of the entries after that.
     pub tail: Vec<Position>,
     /// The sequences of the entries in the tail that [have lost their bytes](Entry::has_lost_bytes).
-    /// An incomplete copy adds the last entry that it has lost altogether, here and to the tail.
+    /// An incomplete copy adds those that write damaged blocks.
     pub rotten: Vec<u64>,
 }
 

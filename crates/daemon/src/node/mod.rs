@@ -334,7 +334,7 @@ impl NodeDaemon {
             self.node.advance(now);
             // A lone write goes to the backups first. Under load that would double the sends.
             if self.reactor.is_quiet() {
-                self.reactor.transmit(&mut self.node);
+                self.transmit();
             }
             // The disk is timed from here, since that work was not its own.
             now = ballast_runtime::now();
@@ -353,7 +353,7 @@ impl NodeDaemon {
                 break;
             }
         }
-        self.reactor.transmit(&mut self.node);
+        self.transmit();
         self.disk.kick(now);
         self.reactor.stay_awake(self.disk.awake_until().filter(|_| self.node.is_awaited()));
         if now >= self.next_cpu_reading {
@@ -366,6 +366,16 @@ impl NodeDaemon {
         Ok(())
     }
 
+    fn transmit(&mut self) {
+        while let Some(reach) = self.node.poll_reach() {
+            if let Some(Err(error)) = self.reach_file.as_mut().map(|file| file.keep(reach)) {
+                tracing::warn!(%error, "no more notes are kept of how far each group has come");
+                self.reach_file = None;
+            }
+        }
+        self.reactor.transmit(&mut self.node);
+    }
+
     /// Hands the node what the disk has finished, and says whether there was any.
     fn collect(&mut self, now: Time) -> bool {
         let mut any = false;
@@ -375,12 +385,6 @@ impl NodeDaemon {
         }
         // Before any acknowledgement of that can leave.
         self.marker_file.keep(self.node.marker());
-        while let Some(reach) = self.node.poll_reach() {
-            if let Some(Err(error)) = self.reach_file.as_mut().map(|file| file.keep(reach)) {
-                tracing::warn!(%error, "no more notes are kept of how far each group has come");
-                self.reach_file = None;
-            }
-        }
         any
     }
 }

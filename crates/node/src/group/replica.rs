@@ -189,14 +189,14 @@ impl Replica {
 
     pub(super) fn report(&self, cx: &Context) -> Report {
         let Log { state, commit, ref tail, reach, .. } = *self.log(cx);
-        let lost = reach.filter(|reach| *reach > self.last(cx));
+        let commit = commit.max(reach.unwrap_or_default());
+        let tail = tail.iter().filter(|entry| reach.is_none_or(|reach| entry.position > reach));
         let is_rotten = |entry: &&Entry| match &entry.op {
             Op::Write(blocks) if blocks.is_damaged() => state != CopyState::Complete,
             _ => entry.has_lost_bytes(),
         };
-        let rotten = tail.iter().filter(is_rotten).map(|entry| entry.position).chain(lost);
-        let rotten = rotten.map(|position| position.sequence).collect();
-        let tail = tail.iter().map(|entry| entry.position).chain(lost).collect();
+        let rotten = tail.clone().filter(is_rotten).map(|entry| entry.position.sequence).collect();
+        let tail = tail.map(|entry| entry.position).collect();
         Report { state, witness: self.witness, commit, tail, rotten }
     }
 
@@ -252,13 +252,11 @@ impl Replica {
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
         assert!(entry.position.interval <= self.interval, "no entry is from an interval to come");
         cx.scheduler.note_entry(cx.now, &entry);
-        let position = entry.position;
+        let sequence = entry.position.sequence;
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;
         cx.upkeep.note_append(cx.now);
-        let reach = Reach { group: self.id, group_bits: cx.store.group_bits(), position };
-        cx.reaches.push_back((ticket, reach));
-        self.durable_at(cx, ticket, position.sequence);
+        self.durable_at(cx, ticket, sequence);
         Ok(())
     }
 
@@ -394,6 +392,8 @@ impl Replica {
         // First, so that no crash keeps the commit without them.
         gaps.into_iter().for_each(|gaps| cx.store.set_gaps(self.id, gaps));
         cx.store.commit(self.id, sequence);
+        let group_bits = cx.store.group_bits();
+        cx.reaches.push_back(Reach { group: self.id, group_bits, position: previous });
         self.first_writes.note_committed(sequence);
         assert_eq!(
             self.log(cx).commit.sequence,

@@ -130,6 +130,9 @@ impl Process {
             Role::Monitor { machine, .. } => machine.as_ref().map(Monitor::marker),
             Role::Gateway { .. } => None,
         };
+    }
+
+    fn keep_reaches(&mut self) {
         if let Role::Node { machine: Some(node), .. } = &mut self.role {
             let news = std::iter::from_fn(|| node.poll_reach());
             self.reaches.extend(news.map(|it| ((it.group_bits, it.group), it)));
@@ -244,6 +247,7 @@ impl Cluster {
             }
             process.keep_marker();
             process.role.machine().expect("it is up").advance(local);
+            process.keep_reaches();
         });
         match peer {
             Peer::Node(id) => self.start_io(id, local),

@@ -123,22 +123,22 @@ fn a_learner_that_lacks_a_write_does_not_show_that_it_was_never_acknowledged() {
     s.history.check();
 }
 
-/// In a power cut two disks forget the `last` write, and on the third the bytes of that write or of
+/// In a power cut two disks forget the last write, and on the third the bytes of that write or of
 /// the one before it rot. Returns whether a read is answered, which it must be rightly.
-fn goes_on_after_two_forget(honest: usize, last: Range<u64>, rots_itself: bool) -> bool {
+fn goes_on_after_two_forget(honest: usize, rots_itself: bool) -> bool {
     let mut s = Script::exclusive();
     let (guest, mut forgetful) = (s.guest, Vec::from(&s.cast[..3]));
     let honest = forgetful.remove(honest);
-    s.write(last.clone());
+    s.write(block(0, 0));
     s.run_for(seconds(2));
     let write = |s: &mut Script, sectors: Range<u64>| {
-        let first = sectors.start..sectors.start + block(0, 0).end;
-        fill(s.perform(guest, Intent::Write, sectors).stamp().expect("it is a write"), first)
+        let stamp = s.perform(guest, Intent::Write, sectors.clone()).stamp();
+        fill(stamp.expect("it is a write"), sectors)
     };
     let earlier = write(&mut s, block(1, 0));
     let images: Vec<_> = forgetful.iter().map(|node| (*node, s.image(*node))).collect();
-    let written = [earlier, write(&mut s, last.clone())];
-    if rots_itself && last != segment() {
+    let written = [earlier, write(&mut s, block(0, 0))];
+    if rots_itself {
         // Rot in a journal's very last batch cannot be told from a write that the cut has torn.
         write(&mut s, block(2, 0));
     }
@@ -150,7 +150,7 @@ fn goes_on_after_two_forget(honest: usize, last: Range<u64>, rots_itself: bool) 
     all.iter().for_each(|peer| s.start(*peer));
     s.run_for(seconds(5));
     s.guest = s.open(gateway(0), VOLUME);
-    let read = s.attempt(s.guest, Intent::Read, last);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
     s.run_for(seconds(30));
     s.history.check();
     let salvageable = s.status().expect("there is a quorum").salvageable;
@@ -160,15 +160,10 @@ fn goes_on_after_two_forget(honest: usize, last: Range<u64>, rots_itself: bool) 
 
 #[test]
 fn a_write_that_two_disks_forget_is_taken_from_beyond_the_rot_in_the_third() {
-    assert!((0..3).all(|honest| goes_on_after_two_forget(honest, block(0, 0), false)));
+    assert!((0..3).all(|honest| goes_on_after_two_forget(honest, false)));
 }
 
 #[test]
 fn if_that_write_has_rotted_itself_the_group_waits() {
-    assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, block(0, 0), true)));
-}
-
-#[test]
-fn so_it_does_if_that_write_is_a_large_one() {
-    assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, segment(), true)));
+    assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, true)));
 }

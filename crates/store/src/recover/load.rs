@@ -7,7 +7,7 @@ use ballast_map::{GroupId, SEGMENT_BLOCKS};
 use ballast_wire::{Checksum, CopyState};
 use rustc_hash::FxHashMap;
 
-use super::replay::Traces;
+use super::replay::Commits;
 use crate::checkpoint::image::{ImageItem, ImageRoot, Run};
 use crate::checkpoint::logs::LogsRoot;
 use crate::device::Device;
@@ -28,8 +28,8 @@ pub struct Loaded {
     pub frames: VecDeque<Header>,
     /// Otherwise nothing in it can be trusted, and the journal does not apply.
     pub is_intact: bool,
-    /// If it is not, how far its logs had come.
-    pub traces: Traces,
+    /// If it is not, the commit points that its logs had.
+    pub commits: Commits,
 }
 
 struct Loader {
@@ -60,13 +60,12 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     (state.incarnation, state.damaged) = (root.point.incarnation, root.point.damaged);
     state.checksum_key = root.point.checksum_key;
     let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
-    let mut traces = Traces::default();
+    let mut commits = Commits::default();
     if !is_intact {
         std::sync::Arc::make_mut(&mut state.deletions).note_damage();
         // Which entries the chunks have had is unknown, so no position means anything.
         for group in state.logs.groups().collect::<Vec<_>>() {
-            traces.commits.extend(state.logs.get(group).map(|log| (group, log.commit)));
-            traces.reaches.extend(state.logs.get(group).map(|log| (group, log.last())));
+            commits.extend(state.logs.get(group).map(|log| (group, log.commit)));
             let (commit, requests) = Default::default();
             let (stale, is_suspect) = (CopyState::Incomplete, true);
             state.apply(Record::Reset {
@@ -79,7 +78,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
             });
         }
     }
-    Ok(Loaded { state, sums: loader.sums, frames, is_intact, traces })
+    Ok(Loaded { state, sums: loader.sums, frames, is_intact, commits })
 }
 
 /// A fold takes every extent of a page to have it on the same side, which a lost frame can undo.

@@ -183,7 +183,7 @@ impl Store {
         let newest = newest_root(device, &copies)?;
         let mut root = newest;
         let layout = Layout::new(root.shape.grown(device.size()).unwrap_or(root.shape));
-        let load::Loaded { mut state, sums, mut frames, is_intact, mut traces } =
+        let load::Loaded { mut state, sums, mut frames, is_intact, mut commits } =
             load::load(device, &root, &layout)?;
         let mut replay = Replay::new(device, &root);
         if is_intact {
@@ -193,10 +193,9 @@ impl Store {
         // Lost records may have been written to their places already, beneath older checksums.
         let is_intact = is_intact && end != End::CutShort;
         if !is_intact {
-            replay.read_traces(&state.checksum_key, &mut traces)?;
+            replay.later_commits(&state.checksum_key, &mut commits)?;
             state.distrust();
-            traces.commits.into_iter().for_each(|(group, at)| state.note_lost_commit(group, at));
-            traces.reaches.into_iter().for_each(|(group, at)| state.note_reach(group, at));
+            commits.into_iter().for_each(|(group, at)| state.note_lost_commit(group, at));
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
         let are_tails_whole = outside::load_tails(device, &layout, &mut state);

@@ -36,13 +36,8 @@ pub enum End {
     CutShort,
 }
 
-/// How far each log had come, by records that can be read but not applied.
-#[derive(Default)]
-pub struct Traces {
-    pub commits: BTreeMap<GroupId, Position>,
-    /// The last entries, committed or not.
-    pub reaches: BTreeMap<GroupId, Position>,
-}
+/// Each log's commit point, by records that can be read but not applied.
+pub type Commits = BTreeMap<GroupId, Position>;
 
 pub struct Replay<'a> {
     reader: Reader<'a>,
@@ -116,27 +111,20 @@ impl<'a> Replay<'a> {
             }
             self.rest = Some(rest);
         }
-        Ok(self.is_vouched_for(end))
-    }
-
-    fn is_vouched_for(&self, position: u64) -> bool {
         let mut stamps = self.rest.iter().flatten().map(|(_, header)| header.stamp());
-        stamps.any(|stamp| stamp.life >= self.found.life && stamp.mark > position)
+        Ok(stamps.any(|stamp| stamp.life >= self.found.life && stamp.mark > end))
     }
 
-    /// Adds how far the batches beyond the damage show each log to have come.
-    pub fn read_traces(&mut self, secret: &ChecksumKey, traces: &mut Traces) -> io::Result<()> {
+    /// Adds the positions that the batches beyond the damage show to have been committed.
+    pub fn later_commits(&mut self, secret: &ChecksumKey, commits: &mut Commits) -> io::Result<()> {
         let (mut appended, mut next) = (BTreeMap::new(), 0);
         for header in &self.later {
             let position = header.stamp().position;
-            let Some(Items { items: records, are_whole }) =
+            let Some(Items { items: records, .. }) =
                 self.reader.items(secret, position % self.shape.journal_bytes, header)?
             else {
                 continue;
             };
-            if !are_whole && !self.is_vouched_for(position) {
-                break;
-            }
             // A lost batch may have put other entries in their places.
             if std::mem::replace(&mut next, position + header.bytes(self.shape.sector_size as u64))
                 != position
@@ -147,12 +135,9 @@ impl<'a> Replay<'a> {
                 match record {
                     Record::Append { group, entry, .. } | Record::Place { group, entry, .. } => {
                         appended.insert((group, entry.position.sequence), entry.position);
-                        traces.reaches.insert(group, entry.position);
                     }
                     Record::Commit { group, sequence } => {
-                        traces
-                            .commits
-                            .extend(appended.get(&(group, sequence)).map(|it| (group, *it)));
+                        commits.extend(appended.get(&(group, sequence)).map(|it| (group, *it)));
                     }
                     _ => {}
                 }

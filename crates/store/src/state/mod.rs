@@ -238,10 +238,8 @@ impl State {
         }
     }
 
-    /// The group may be one that has split off in records that are lost. Its parent then stands for it.
     pub fn note_reach(&mut self, group: GroupId, reach: Position) {
-        let own = GroupId(group.0 % (1 << self.index.group_bits()));
-        if let Some(log) = self.logs.get_mut(own).filter(|log| log.last() < reach) {
+        if let Some(log) = self.logs.get_mut(group).filter(|log| log.commit < reach) {
             log.reach = log.reach.max(Some(reach));
         }
     }

@@ -167,7 +167,7 @@ impl Store {
     pub fn note_reach(&mut self, group: GroupId, reach: Position) {
         if self.format_in_use() < ballast_map::Format::NINE {
             self.core.state.note_reach(group, reach);
-        } else if self.log(group).is_some_and(|log| log.last() < reach) {
+        } else if self.log(group).is_some_and(|log| log.commit < reach) {
             self.record(Record::NoteReach { group, reach });
         }
     }

@@ -22,7 +22,7 @@ pub struct Marker {
     pub mark: Mark,
 }
 
-/// The last entry of a group that a node's disk has called durable, which its host keeps beside the marker.
+/// The last entry of a group that a node knows to be committed, which its host keeps beside the marker.
 ///
 /// A mark convicts only its own disk. This can show that the other members have gone back too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -30,4 +30,4 @@ pub use judge::{Continuity, LastSeen, judge};
 pub use marker::{Marker, Reach};
 pub use proofs::{Deposit, KeptProof, KeptProofs, Proof};
 pub use remnant::Remnant;
-pub use witness::{is_witness, may_lack_a_write, suffices};
+pub use witness::{is_witness, suffices};

@@ -20,11 +20,3 @@ pub fn suffices(reports: &[(NodeId, Report)], absent: &[NodeState]) -> bool {
     reports.iter().any(|(_, report)| report.witness && report.rotten.is_empty())
         || absent.iter().all(|state| *state == NodeState::Lost)
 }
-
-/// Whether a log that ends at `last` may lack an acknowledged write, of which one of `reports` has only a trace.
-///
-/// Unproved disks that lack an entry may have forgotten it. Only a witness shows that it was never acknowledged.
-pub fn may_lack_a_write(last: Position, reports: &[(NodeId, Report)]) -> bool {
-    reports.iter().any(|(_, report)| !report.rotten.is_empty() && report.last() > last)
-        && !reports.iter().any(|(_, report)| report.witness && report.last() <= last)
-}

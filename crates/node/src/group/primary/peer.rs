@@ -15,14 +15,13 @@
 //! damaged blocks.
 //!
 //! Without a witness, a stale copy counts too. Its tail can win, since an entry is as good there as anywhere.
-//! And if it has lost an entry that nobody else has, the others may have forgotten that, so all are stale.
 
 use std::time::Duration;
 
 use ballast_map::{Members, NodeId, Time};
 use ballast_store::tail_weight;
 use ballast_wire::control::Trouble;
-use ballast_wire::old_disks::{may_lack_a_write, suffices};
+use ballast_wire::old_disks::suffices;
 use ballast_wire::replica::{Lead, Report};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
@@ -226,10 +225,6 @@ impl Primary {
             return replica.distrust(cx);
         }
         let (from, winner) = choose(candidates(&reports, commit), &replica.acting, commit);
-        if may_lack_a_write(winner.last(), &reports) {
-            self.peering.reporters().into_iter().for_each(|node| self.mark_stale(node));
-            return replica.distrust(cx);
-        }
         replica.learn_commit(cx, commit);
         let keep = agreed(&replica.report(cx), &winner);
         if keep < replica.last(cx).sequence {
