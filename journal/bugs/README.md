@@ -39,21 +39,21 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
 - [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md), which is open: a monitor whose disk is known to hang counts as a voter
 - [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md), which is open: `maintenance begin` calls two monitors' hosts safe to stop together
-- [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md), which is open: `drain --wait` says "Drained, and safe to remove" after an `undrain`
-- [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md), which is open: a refused `node remove A B` has removed and revoked A, and does not say so
+- [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md): `drain --wait` says "Drained, and safe to remove" after an `undrain`
+- [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md): a refused `node remove A B` has removed and revoked A, and does not say so
 - [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md), which is open: a lost block of a deleted parent leaves the cluster "Healthy"
-- [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
+- [steps-9](steps-9-up-forgets-a-node-that-was-added.md): `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md), which is open: A `volume delete --force` that is refused has ended the running VM's attachment
-- [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md), which is open: `volume export` that gets SIGINT leaves its snapshot, and says nothing
+- [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
 - [leads-30](leads-30-for-a-lost-block-status-names-a.md), which is open: For a lost block `status` names a volume that reads rightly and not the clone that gets EIO, `scrub --wait` exits 0, and a flattening that succeeds exits 1
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md), which is open: A snapshot that ends a dead holder fails, and blames a stalled group that does not exist
-- [mons-4](mons-4-two-confirmed-orders-undo-each-other.md), which is open: two confirmed orders undo each other
-- [mons-8](mons-8-a-refused-create-count-or-clone-count.md), which is open: a refused `create --count` or `clone --count` has made 1,000 volumes
-- [daily-4](daily-4-df-says-that-a-loss-fits-which.md), which is open: `df` says that a loss fits which does not
-- [daily-5](daily-5-health-says-failing-when-data-begins-to.md), which is open: `health` says "Failing" when data begins to move
-- [daily-6](daily-6-maintenance-of-a-monitors-host-fires-an.md), which is open: maintenance of a monitor's host fires an alert
-- [daily-7](daily-7-events-forgets-a-retired-host.md), which is open: `events` forgets a retired host
+- [mons-4](mons-4-two-confirmed-orders-undo-each-other.md): two confirmed orders undo each other
+- [mons-8](mons-8-a-refused-create-count-or-clone-count.md): a refused `create --count` or `clone --count` has made 1,000 volumes
+- [daily-4](daily-4-df-says-that-a-loss-fits-which.md): `df` says that a loss fits which does not
+- [daily-5](daily-5-health-says-failing-when-data-begins-to.md): `health` says "Failing" when data begins to move
+- [daily-6](daily-6-maintenance-of-a-monitors-host-fires-an.md): maintenance of a monitor's host fires an alert
+- [daily-7](daily-7-events-forgets-a-retired-host.md): `events` forgets a retired host
 - [disks-6](disks-6-a-full-file-system-stops-reads-too.md), which is open: a full file system stops reads too, and `status` then blames the disks
 - [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md), which is open: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
 - [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md), which is open: replacing a monitor revokes the gateway of the same name
@@ -85,6 +85,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
 - [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes keep large requests out
 - [ci-6](ci-6-a-scenario-took-every-epoch-for-a-lag.md): a scenario took every epoch for a lag
+- [upgrade-lanes](upgrade-lanes-an-upgraded-gateway-was-called-old.md): An upgraded gateway was called old
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

@@ -1,6 +1,6 @@
 # daily-4: `df` says that a loss fits which does not
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved.
 
 - **Class:** false report. **It takes** plain use, with four unequal racks.
 - **Promise:** N48.
@@ -8,3 +8,7 @@
 - **Cause:** `monitor/src/state/space.rs:34` tries only the largest host, and the one that leaves its rack smallest. Here those are in an oversized rack and alone in a tiny one, and neither is the worst.
 - **A fix to try:** Try the largest host of every rack, and keep the answer until the layout or the use has changed.
 - **Script:** `df-says-that-a-loss-fits-which-does-not.py`
+
+**Fix.** The largest host of each failure domain is tried. Of those that leave as much of their domains, only the largest is, so a fleet of equal racks costs one trial.
+
+**Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.

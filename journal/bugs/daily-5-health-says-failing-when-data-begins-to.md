@@ -1,6 +1,6 @@
 # daily-5: `health` says "Failing" when data begins to move
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved.
 
 - **Class:** false report. **It takes** plain use.
 - **Promises:** P66, P130 and N47.
@@ -9,3 +9,7 @@
 - **Cause:** `monitor/src/planner/groups.rs:125` excuses a new interval whose report is on its way only if a member has just lagged. Any other new interval counts as stalled.
 - **A fix to try:** Give that grace to every new interval whose members are all alive and proved.
 - **Script:** `health-fails-when-data-begins-to-move.py`
+
+**Fix.** A new interval is also excused if the group last said that it was active. As before, its members must be alive and proved, and the excuse ends within two seconds.
+
+**Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.

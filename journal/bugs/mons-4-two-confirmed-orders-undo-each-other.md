@@ -1,6 +1,6 @@
 # mons-4: two confirmed orders undo each other
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved.
 
 **Class:** broken promise. **It breaks** P44 and P84, since a confirmed order has no effect. **It takes** plain use.
 
@@ -11,3 +11,9 @@
 **Fix to try.** Send only the fields that were given, and the growth, and let the state add them up. Failing that, send the number and the value that was read, and try again if they have changed.
 
     ./racing-orders-undo-each-other.py
+
+**Fix.** The orders `grow` and `change_limits` carry only the change, and the state adds it up as it applies them. Both commands name the volume by its number.
+
+**Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.
+
+**Cost.** The orders need format 9, so until `upgrade finish` the commands still work out the whole value.

@@ -8,3 +8,5 @@
 - **Cause:** `apply_all` (`ballast/src/backup/import.rs`) uses a section's name as it is, and only after its data. `VOLUME@NAME` renames only the last. `ImportStep::Resize` cannot shrink.
 - **A fix to try:** Map such names, in `from` too, and say so. Let an import shrink its volume once it has zeroed the end.
 - **Script:** `sound-images-from-ceph-are-refused.py`
+
+**Half mended.** A character that Ballast does not allow in a name now becomes its code, so `daily-00:00` is `daily-00_3A00`. A shrunk image is still refused, but the error now says why and what to do. Importing it needs a volume that can shrink, which restores and gateways do not expect.

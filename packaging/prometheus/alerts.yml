@@ -27,7 +27,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The cluster is full, and writes that need new space get ENOSPC.", runbook: full-cluster}
       - alert: BallastMonitorAbsent
-        expr: max by (job) (ballast_monitors_absent) > 0
+        expr: max by (job) (ballast_monitors_absent{ordered!="true"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A monitor is not voting.", runbook: lost-quorum}

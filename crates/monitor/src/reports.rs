@@ -60,6 +60,11 @@ impl Reports {
         self.heard_of(id, group).filter(|heard| heard.active).map_or(Epoch(0), |it| it.interval)
     }
 
+    /// Whether the group's last word, of whichever interval, is that it was active.
+    pub fn was_active(&self, id: GroupId) -> bool {
+        self.heard.get(id.0 as usize).is_some_and(|heard| heard.active)
+    }
+
     pub fn is_active(&self, id: GroupId, group: &Group) -> bool {
         self.heard_of(id, group).is_some_and(|heard| heard.active)
     }

@@ -105,10 +105,18 @@ impl<R: Read> Rbd<R> {
         }
     }
 
+    /// Ceph allows any character. One that we do not becomes its code, so `a:b` is `a_3Ab`.
     fn name(&mut self) -> anyhow::Result<Option<String>> {
         let length = u32::from_le_bytes(take_array(&mut self.input)?);
         ensure!(length <= MAX_DATA, DAMAGED);
-        let name = String::from_utf8(take(&mut self.input, length.try_into()?)?)?;
+        let mut name = String::new();
+        for byte in take(&mut self.input, length.try_into()?)? {
+            let trial = format!("{}{}", if name.is_empty() { "" } else { "a" }, char::from(byte));
+            match ballast_monitor::admin::check_name(&trial) {
+                Ok(()) => name.push(byte.into()),
+                Err(_) => name += &format!("_{byte:02X}"),
+            }
+        }
         Ok(Some(name).filter(|name| !name.is_empty()))
     }
 }

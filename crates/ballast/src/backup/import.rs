@@ -219,6 +219,12 @@ impl Import<'_> {
                 next.as_ref().is_none_or(|next| next.from == section.to),
                 "the stream's diffs are out of order"
             );
+            ensure!(
+                next.as_ref()
+                    .is_none_or(|next| next.size.div_ceil(SECTOR) >= section.size.div_ceil(SECTOR)),
+                "the image has shrunk since one of its snapshots, and a volume can only grow. Delete the \
+                 larger snapshots and export it again, or import a plain `rbd export` with --raw"
+            );
             let name = name.filter(|_| next.is_none()).or(section.to.as_deref());
             match (&next, name) {
                 (None, _) => self.close(&ImportStep::Finish(name.map(String::from)))?,

@@ -11,6 +11,7 @@ mod events;
 mod explain;
 mod hosts;
 mod libvirt;
+mod litter;
 mod manual;
 mod moment;
 mod monitor;
@@ -18,6 +19,7 @@ mod node;
 mod nvme;
 mod output;
 mod settings;
+mod several;
 mod snapshot;
 mod status;
 mod top;
@@ -73,6 +75,14 @@ pub struct Options {
 impl Options {
     fn route<'a>(&self, client: &'a Client, gateway: &'a str) -> anyhow::Result<Route<'a>> {
         Ok(Route { cluster: self.credential()?.identity().cluster, client, gateway })
+    }
+
+    /// This program again, with the same cluster and credential.
+    fn command(&self) -> anyhow::Result<std::process::Command> {
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.arg("--cluster").arg(self.cluster()?);
+        command.envs(self.credential.iter().map(|path| ("BALLAST_CREDENTIAL", path)));
+        Ok(command)
     }
 
     fn cluster(&self) -> anyhow::Result<&Path> {

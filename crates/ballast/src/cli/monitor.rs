@@ -159,9 +159,9 @@ impl Monitor {
             Self::DeclareLost { names, yes } => {
                 confirm_loss(yes, RISK_OF_LOSS, &names)?;
                 let client = options.client()?;
-                for name in &names {
-                    client.order(&["monitors", name, "lost"], &())?;
-                }
+                super::several::each(&names, "declared lost", |name| {
+                    client.order(&["monitors", name, "lost"], &())
+                })?;
                 options.done(format!("No longer awaited: {}.", names.join(", ")))
             }
             Self::OkToStop { name } => ok_to_stop(options, &name),

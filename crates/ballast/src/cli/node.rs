@@ -11,7 +11,7 @@ use ballast_monitor::admin::{
 use super::events::describe_event;
 use super::hosts::{self, Places};
 use super::output::{confirm, confirm_loss, fields, table, word};
-use super::{Options, wait};
+use super::{Options, several, wait};
 use crate::local::{self, DiskArgs};
 
 #[derive(clap::Subcommand)]
@@ -146,9 +146,9 @@ impl Node {
             Self::DeclareLost { names, wait, yes } => {
                 confirm_loss(yes, RISK_OF_LOSS, &names)?;
                 let client = options.client()?;
-                for name in &names {
-                    client.order(&["nodes", name], &NodeOrder::DeclareLost)?;
-                }
+                several::each(&names, "declared lost", |name| {
+                    client.order(&["nodes", name], &NodeOrder::DeclareLost)
+                })?;
                 wait.finish(options, format!("Declared lost: {}.", names.join(", ")))
             }
             Self::Salvage { target, yes } => {
@@ -183,8 +183,14 @@ impl Targets {
         hosts::wait_for(&client, &nodes, "nodes still hold data", |it| {
             (it.draining && !it.is_empty && !it.keeps_lost_blocks).into()
         })?;
-        let mut all = client.status()?.nodes.into_iter();
-        if let Some(node) = all.find(|it| it.keeps_lost_blocks && nodes.contains(&it.name)) {
+        let mut all = wait::until_clean(&client)?.nodes;
+        all.retain(|node| nodes.contains(&node.name));
+        if let Some(node) =
+            all.iter().find(|it| !it.draining || !it.is_empty && !it.keeps_lost_blocks)
+        {
+            return Err(anyhow!("somebody has ended the drain of {}, so keep its disk", node.name));
+        }
+        if let Some(node) = all.iter().find(|it| it.keeps_lost_blocks) {
             return Err(anyhow!(
                 "{} keeps some data, since it may yet read a block that is lost. Overwrite the \
                  blocks that `ballast status` lists, or give them up with `ballast node remove`",
@@ -202,7 +208,9 @@ impl Targets {
         if !others.is_empty() {
             nodes.extend(hosts::advice(&client, &others)?.nodes);
         }
-        nodes.iter().try_for_each(|name| client.order(&["nodes", name], &NodeOrder::Remove))?;
+        several::each(&nodes, "removed", |name| {
+            client.order(&["nodes", name], &NodeOrder::Remove)
+        })?;
         let outcome = format!("Removed for good, with credentials revoked: {}.", nodes.join(", "));
         self.wait.finish(options, outcome)
     }

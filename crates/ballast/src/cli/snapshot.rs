@@ -1,10 +1,12 @@
 //! `ballast snapshot`.
 
 use std::fmt;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,6 +18,7 @@ use ballast_monitor::admin::{
 };
 use ballast_verify::cluster::Cluster;
 
+use super::litter::Litter;
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
 use super::{Options, wait};
@@ -187,7 +190,7 @@ impl Snapshot {
                 options.show::<Vec<_>>(&client.get(&["snapshots", &volume])?, |all| list(all))
             }
             Self::Diff { old, new } => options.show(&new.diff(&client, &old)?, |all| extents(all)),
-            Self::Export(export) => export.run(options, &client),
+            Self::Export(export) => export.run(options, &client, &Litter::watch()?),
             Self::Import(import) => import.run(options, &client),
             Self::Rollback { snapshot, yes, force } => {
                 let volume = &snapshot.volume;
@@ -232,14 +235,24 @@ impl Export {
     ) -> anyhow::Result<()> {
         let snapshot =
             SnapshotName { volume, name: format!("export-{:08x}", rand::random::<u32>()) };
+        let litter = Litter::watch()?;
+        // It can be deleted only once this process has ended, and so closed it.
+        let mut delete = options.command()?;
+        delete.args(["snapshot", "delete", "--yes", &snapshot.to_string()]);
+        delete.stdin(Stdio::null()).stdout(io::stderr()).process_group(0);
+        let words = format!("The export is unfinished. Deleting its snapshot, {snapshot}.");
+        litter.add(move || {
+            _ = delete.spawn();
+            note(words);
+        });
         snapshot.order(client, &SnapshotOrder::Create)?;
         let export = Self { snapshot, file, from: None, by_name: false, gateway };
-        let outcome = export.run(options, client);
+        let outcome = export.run(options, client, &litter);
         let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));
         outcome.and(deleted.with_context(|| format!("cannot delete {}", export.snapshot)))
     }
 
-    fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
+    fn run(&self, options: &Options, client: &Client, litter: &Litter) -> anyhow::Result<()> {
         let (gateway, bar, Self { snapshot, file, .. }) =
             (self.gateway.uri(options)?, wait::bar()?, self);
         let route = options.route(client, &gateway)?;
@@ -258,6 +271,8 @@ impl Export {
         ensure!(!file.exists(), "{} already exists", file.display());
         let folder = std::path::absolute(file)?.parent().with_context(cannot)?.to_owned();
         let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cannot)?;
+        let path = draft.path().to_owned();
+        litter.add(|| _ = fs::remove_file(path));
         let outcome = export(&mut draft)?;
         draft.as_file().sync_all().with_context(cannot)?;
         draft.persist_noclobber(file).with_context(cannot)?;

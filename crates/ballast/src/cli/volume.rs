@@ -1,25 +1,27 @@
 //! `ballast volume`.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
+use ballast_map::Format;
 use ballast_monitor::admin::{
-    Error, Location, NewVolume, SnapshotOrder, Usage, VolumeDetail, VolumeOrder, VolumeSummary,
-    VolumeUsage, with_number,
+    Error, Location, NewVolume, SnapshotOrder, SomeLimits, Usage, VolumeDetail, VolumeOrder,
+    VolumeSummary, VolumeUsage, check_name, with_number,
 };
 use ballast_wire::control::Limits;
-use ballast_wire::share::{MAX_WEIGHT, Weight};
+use ballast_wire::share::MAX_WEIGHT;
 
 use super::Options;
 use super::attach::{Attach, holders};
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::{Export, Gateway, Import, SnapshotName};
-use super::wait;
+use super::{several, wait};
 use crate::output::note;
 
 /// Each batch is one entry in the monitors' log.
@@ -218,9 +220,9 @@ impl Volume {
             Self::Create(create) => create.run(options, &client),
             Self::Clone { snapshot, names, count: each } => {
                 let names = numbered(&names, each);
-                for batch in names.chunks(CREATED_AT_ONCE) {
-                    snapshot.order(&client, &SnapshotOrder::Clone(batch.to_vec()))?;
-                }
+                make(&client, &names, |names| {
+                    snapshot.order(&client, &SnapshotOrder::Clone(names.to_vec()))
+                })?;
                 options.done(format!("Created {} of {snapshot}.", count(names.len(), "clone")))
             }
             Self::Flatten { name, give_up_lost_blocks, wait } => {
@@ -246,21 +248,25 @@ impl Volume {
             }
             Self::Confirm { names, holder } => {
                 let confirm = VolumeOrder::Confirm(holder);
-                names.iter().try_for_each(|name| client.order(&["volumes", name], &confirm))?;
+                several::each(&names, "confirmed", |name| {
+                    client.order(&["volumes", name], &confirm)
+                })?;
                 options.done(format!("Confirmed {}.", names.join(", ")))
             }
             Self::Resize { name, size } => {
-                let present = client.get::<VolumeDetail>(&["volumes", &name])?.size;
-                let size = match size {
-                    NewSize::To(size) => size,
-                    NewSize::By(more) => present.saturating_add(more),
+                let present: VolumeDetail = client.get(&["volumes", &name])?;
+                let resize = match size {
+                    NewSize::To(size) if size < present.size => {
+                        bail!(
+                            "{name} holds {}, and a volume can only grow",
+                            show_size(present.size)
+                        )
+                    }
+                    NewSize::To(size) => VolumeOrder::Resize(size),
+                    NewSize::By(more) => VolumeOrder::Grow(more),
                 };
-                ensure!(
-                    size >= present,
-                    "{name} holds {}, and a volume can only grow",
-                    show_size(present)
-                );
-                order(&name, VolumeOrder::Resize(size), &format!("now holds {}", show_size(size)))
+                let size = show_size(change(&client, &present, resize)?.size);
+                options.done(format!("{name} now holds {size}."))
             }
             Self::Rename { name, new } => {
                 order(&name, VolumeOrder::Rename(new.clone()), &format!("is now {new}"))
@@ -285,10 +291,16 @@ impl Volume {
             }
             Self::Share { name } => order(&name, VolumeOrder::Share(true), "is shared"),
             Self::Unshare { name } => order(&name, VolumeOrder::Share(false), "is not shared"),
-            Self::Limit(limit) => {
-                let present: VolumeDetail = client.get(&["volumes", &limit.name])?;
-                let limits = limit.applied_to(present.limits);
-                order(&limit.name, VolumeOrder::Limit(limits), &format!("has {}", show(limits)))
+            Self::Limit(Limit { name, iops, bandwidth, burst, weight }) => {
+                let some = SomeLimits {
+                    operations_per_second: iops,
+                    bytes_per_second: bandwidth,
+                    burst,
+                    weight,
+                };
+                let present = client.get(&["volumes", &name])?;
+                let limits = change(&client, &present, VolumeOrder::ChangeLimits(some))?.limits;
+                options.done(format!("{name} has {}.", show(limits)))
             }
             Self::Grant { name, gateways, all, .. } => {
                 let known = client.status()?.gateways;
@@ -310,15 +322,46 @@ fn delete(client: &Client, names: &[String], force: bool) -> anyhow::Result<()> 
         client.get::<VolumeDetail>(&["volumes", name]).map(|it| with_number(name, it.id))
     };
     let numbered: Vec<_> = names.iter().map(number).collect::<Result<_, _>>()?;
-    for (done, (name, numbered)) in names.iter().zip(&numbered).enumerate() {
+    let mut numbered = numbered.iter();
+    several::each(names, "deleted", |_| {
+        let numbered = numbered.next().expect("each name has its number");
         let order = |order| patiently(|| client.order(&["volumes", numbered], order));
         let detached = if force { order(&VolumeOrder::Detach(None)) } else { Ok(()) };
-        match detached.and_then(|()| order(&VolumeOrder::Delete)) {
-            outcome if done == 0 => outcome?,
-            outcome => outcome.with_context(|| format!("only those before {name} were deleted"))?,
+        detached.and_then(|()| order(&VolumeOrder::Delete))
+    })
+}
+
+/// One order makes all of its volumes or none, so the names are checked first if it takes several.
+fn make(
+    client: &Client,
+    names: &[String],
+    order: impl FnMut(&[String]) -> Result<(), ClientError>,
+) -> anyhow::Result<()> {
+    if names.len() > CREATED_AT_ONCE {
+        let volumes: Vec<VolumeSummary> = client.get(&["volumes"])?;
+        let mut taken: HashSet<_> = volumes.iter().map(|volume| &volume.name).collect();
+        for name in names {
+            check_name(name)?;
+            ensure!(taken.insert(name), Error::Exists(format!("volume {name}")));
         }
     }
-    Ok(())
+    several::in_batches(names, CREATED_AT_ONCE, "created", order)
+}
+
+/// Gives an order that may be relative, and returns the volume as it then is.
+fn change(
+    client: &Client,
+    present: &VolumeDetail,
+    order: VolumeOrder,
+) -> anyhow::Result<VolumeDetail> {
+    let order = match order.made_absolute(present.size, present.limits) {
+        Some(absolute) if client.status()?.format < Format::NINE.0 => absolute,
+        _ => order,
+    };
+    patiently(|| client.order(&["volumes", &with_number(&present.name, present.id)], &order))?;
+    client
+        .get(&["volumes", &present.name])
+        .context("the order has been carried out, but its result cannot be shown")
 }
 
 /// A gateway takes a moment to detach a volume whose last client has just left.
@@ -336,10 +379,12 @@ pub fn patiently<T>(order: impl Fn() -> Result<T, ClientError>) -> Result<T, Cli
 
 impl Create {
     fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
-        let volumes = self.volumes();
-        for batch in volumes.chunks(CREATED_AT_ONCE) {
-            client.order(&["volumes"], &batch)?;
-        }
+        let volumes = numbered(&self.names, self.count);
+        let new =
+            |name: &String| NewVolume { name: name.clone(), size: self.size, shared: self.shared };
+        make(client, &volumes, |names| {
+            client.order(&["volumes"], &Vec::from_iter(names.iter().map(new)))
+        })?;
         let size = show_size(self.size);
         if self.size < SUSPICIOUSLY_SMALL {
             note(format!(
@@ -348,27 +393,22 @@ impl Create {
             ));
         }
         if !options.json {
-            self.remark_on_room(client, &volumes);
+            self.remark_on_room(client, volumes.len());
         }
         options.done(match &volumes[..] {
-            [one] => format!("Created {}, of {size}.", one.name),
+            [one] => format!("Created {one}, of {size}."),
             [first, .., last] => {
-                format!(
-                    "Created {} volumes of {size}, from {} to {}.",
-                    volumes.len(),
-                    first.name,
-                    last.name
-                )
+                format!("Created {} volumes of {size}, from {first} to {last}.", volumes.len())
             }
             [] => unreachable!("a name is required"),
         })
     }
 
     /// Said only by the command that crosses the line. The volumes exist whether or not this works.
-    fn remark_on_room(&self, client: &Client, volumes: &[NewVolume]) {
+    fn remark_on_room(&self, client: &Client, volumes: usize) {
         let Ok(status) = client.status() else { return };
         let (room, promised) = (status.space.usable_bytes(), status.provisioned_bytes);
-        let added = volumes.iter().fold(0_u64, |sum, it| sum.saturating_add(it.size));
+        let added = self.size.saturating_mul(volumes as u64);
         if promised > room && (promised.saturating_sub(added) <= room || added > room) {
             let [promised, room] = [promised, room].map(show_size);
             note(format!(
@@ -377,29 +417,11 @@ impl Create {
             ));
         }
     }
-
-    fn volumes(&self) -> Vec<NewVolume> {
-        let names = numbered(&self.names, self.count).into_iter();
-        names.map(|name| NewVolume { name, size: self.size, shared: self.shared }).collect()
-    }
 }
 
 fn numbered(names: &[String], count: Option<u32>) -> Vec<String> {
     let Some(count) = count else { return names.to_vec() };
     names.iter().flat_map(|name| (0..count).map(move |index| format!("{name}-{index}"))).collect()
-}
-
-impl Limit {
-    fn applied_to(&self, present: Limits) -> Limits {
-        let burst =
-            if present == Limits::default() { Duration::from_secs(1) } else { present.burst };
-        Limits {
-            operations_per_second: self.iops.unwrap_or(present.operations_per_second),
-            bytes_per_second: self.bandwidth.unwrap_or(present.bytes_per_second),
-            burst: self.burst.unwrap_or(burst),
-            weight: self.weight.map_or(present.weight, Weight),
-        }
-    }
 }
 
 fn list(volumes: &[VolumeSummary]) -> String {

@@ -166,10 +166,13 @@ fn watch(plan: &mut Plan, pids: &Pids, news: &Receiver<News>) -> anyhow::Result<
         match news.recv()? {
             News::Stop => return Ok(()),
             News::Serving(nodes_up) => {
+                // Nodes may have been added, or members started again, meanwhile.
+                let (latest, _turn) = take_plan(&plan.dir, "ballast up")?;
+                plan.disks = latest.disks;
                 let welcome = welcome(plan, nodes_up);
                 (serving, plan.founded) = (true, true);
                 plan.save()?;
-                process::publish(plan, pids)?;
+                publish_running(plan, pids.clone())?;
                 // A failure to print is no reason to stop a cluster.
                 _ = print(welcome);
             }
@@ -225,10 +228,17 @@ fn take_plan(dir: &Path, elsewhere: &str) -> anyhow::Result<(Plan, File)> {
     Ok((plan.with_context(|| format!("not a local cluster: elsewhere, use `{elsewhere}`"))?, turn))
 }
 
-fn publish_running(plan: &Plan) -> anyhow::Result<()> {
-    let mut everyone = process::published(plan)?;
-    everyone.extend(process::running(plan));
-    process::publish(plan, &everyone)
+fn publish_running(plan: &Plan, mut known: Pids) -> anyhow::Result<()> {
+    known.extend(process::running(plan));
+    process::publish(plan, &known)
+}
+
+/// Until `up` has announced the cluster there is no list, and it will find the newcomers itself.
+fn publish_newcomers(plan: &Plan) -> anyhow::Result<()> {
+    if !plan.dir.join("cluster.json").exists() {
+        return Ok(());
+    }
+    publish_running(plan, process::published(plan)?)
 }
 
 /// Starts those of these members of a running local cluster that have ended.
@@ -246,7 +256,7 @@ pub fn start_again(dir: &Path, names: &[String]) -> anyhow::Result<String> {
     let pids = start(&members, &[])?;
     thread::sleep(START_CHECK);
     check_alive(&members, &pids)?;
-    publish_running(&plan)?;
+    publish_newcomers(&plan)?;
     Ok(format!("Running: {}.", names.join(", ")))
 }
 
@@ -260,6 +270,7 @@ fn check_alive(members: &[Member], pids: &Pids) -> anyhow::Result<()> {
 /// start leaves no trace.
 pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
     let (mut plan, _turn) = take_plan(dir, "ballast join")?;
+    ensure!(plan.founded, "the cluster has yet to serve: wait until `up` has announced it");
     let (client, mut names) = (plan.client()?, Vec::new());
     client.status()?;
     let cluster = plan.cluster_dir().admin()?.identity().cluster;
@@ -291,7 +302,7 @@ pub fn add_node(dir: &Path, args: &DiskArgs) -> anyhow::Result<Vec<String>> {
             bail!(failure);
         }
         names.push(node.name());
-        publish_running(&plan)?;
+        publish_newcomers(&plan)?;
     }
     Ok(names)
 }

@@ -7,7 +7,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::response::IntoResponse;
-use ballast_map::{FailureDomain, Format, MonitorId};
+use ballast_map::{FailureDomain, MonitorId};
 use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
@@ -329,11 +329,6 @@ async fn reinstate(session: Session, Path(name): Path<String>) -> Answer {
 /// Have reads stop waiting for a gateway that has not been heard since a power cut
 #[utoipa::path(post, path = "/v1/gateways/{name}/lost", responses((status = OK)))]
 async fn declare_gateway_lost(session: Session, Path(name): Path<String>) -> Answer {
-    // A monitor of the release before could not read the order.
-    if session.status().await?.format < Format::NINE.0 {
-        let why = "nothing waits for a gateway until the upgrade is finished";
-        return Err(admin::Error::Refused(why.into()).into());
-    }
     session.order(Order::DeclareGatewayLost { name }).await
 }
 

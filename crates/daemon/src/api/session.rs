@@ -172,6 +172,10 @@ impl Session {
                 return Err(ApiError::OtherRestore(last));
             }
         }
+        if order.needs_format_9() && self.status().await?.format < ballast_map::Format::NINE.0 {
+            let why = "this order is new in release 0.4, so first run `ballast upgrade finish`";
+            return Err(admin::Error::Refused(why.into()).into());
+        }
         self.request(self.sign(order)).await
     }
 

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use ballast_monitor::admin::{LossOutcome, MonitorState, NodeCondition, Query, Reply, Status};
+use ballast_monitor::admin::{
+    LossOutcome, MonitorState, MonitorStatus, NodeCondition, Query, Reply, Status,
+};
 use tokio::time::timeout;
 
 use super::Page;
@@ -104,8 +106,15 @@ fn describe_members(page: &mut Page, status: &Status) {
     page.single("lags_total", "How often the present nodes have begun to lag.", lags);
     let missed = status.gateways.iter().filter(|gateway| gateway.is_missed());
     page.single("gateways_silent", "Gateways that went silent with volumes open.", missed.count());
+    let is_in_maintenance = |monitor: &&MonitorStatus| {
+        let beside = || status.nodes.iter().filter(|it| it.address.ip() == monitor.address.ip());
+        beside().next().is_some() && beside().all(|node| node.in_maintenance)
+    };
     let absent = status.monitors.iter().filter(|monitor| !monitor.votes());
-    page.single("monitors_absent", "Monitors that are down or catching up.", absent.count());
+    let (ordered, others): (Vec<_>, Vec<_>) = absent.partition(is_in_maintenance);
+    page.family("monitors_absent", "Monitors that are down or catching up.")
+        .sample(&[("ordered", "false")], others.len())
+        .sample(&[("ordered", "true")], ordered.len());
 }
 
 fn describe_space(page: &mut Page, Status { space, .. }: &Status) {

@@ -7,6 +7,7 @@
 mod bounds;
 mod events;
 mod latency;
+mod relative;
 pub mod schema;
 mod space;
 mod view;
@@ -24,6 +25,7 @@ use utoipa::ToSchema;
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
 pub use latency::{Cause, LatencyHistory, LatencySample};
+pub use relative::SomeLimits;
 pub(crate) use space::tenants_limit;
 pub use space::{Loss, LossOutcome, Space};
 pub use view::*;
@@ -306,6 +308,17 @@ pub enum Order {
     },
 }
 
+impl Order {
+    /// Whether a monitor of release 0.3 could not read it, so that it must wait for `upgrade finish`.
+    pub fn needs_format_9(&self) -> bool {
+        matches!(
+            self,
+            Self::DeclareGatewayLost { .. }
+                | Self::Volume { order: VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_), .. }
+        )
+    }
+}
+
 /// From its first step until its last, an import's volume opens only as `VOLUME~TOKEN`. Nobody else can
 /// resize it or take a snapshot of it. A rollback or a deletion ends the import.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -475,6 +488,10 @@ pub enum VolumeOrder {
     /// Has each lost block there read as an old copy, if no member has its checksum and some node has
     /// kept one. The bytes may lack later writes. Answered by how many were accepted, and are still lost.
     AcceptOld(ByteRange),
+    /// Adds so many bytes to its size. Only from format 9 on.
+    Grow(u64),
+    /// Changes only the limits that are given. Only from format 9 on.
+    ChangeLimits(SomeLimits),
 }
 
 /// What a new attachment does about the others.

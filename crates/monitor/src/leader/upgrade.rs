@@ -51,7 +51,8 @@ impl Leader {
         )))
     }
 
-    /// Of each gateway that is up or has volumes open, with whether it is up.
+    /// Of each gateway that is up or has volumes open, with whether it is up. One that is up is judged
+    /// by the lanes that are, since an earlier run of it may have had more.
     fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
         let state = world.state;
         let lanes = state.map.gateways.iter().filter_map(|(&id, &life)| {
@@ -60,6 +61,9 @@ impl Leader {
             let is_at_work = is_up || lane.volumes.iter().any(is_held);
             is_at_work.then(|| (lane.name.clone(), lane.version, is_up))
         });
-        lanes.collect()
+        let (mut up, down): (BTreeSet<_>, BTreeSet<_>) = lanes.partition(|(.., is_up)| *is_up);
+        let running: BTreeSet<_> = up.iter().map(|(name, ..)| name.clone()).collect();
+        up.extend(down.into_iter().filter(|(name, ..)| !running.contains(name)));
+        up
     }
 }

@@ -120,13 +120,15 @@ impl Groups {
             counts.degraded += u32::from(live < ballast_map::COPIES || needs_mending);
             counts.no_copy += u32::from(live == 0);
             counts.one_copy += u32::from(live == 1);
-            // A drop or a return takes milliseconds, but the news that it is over may be batched.
+            // A change of members takes milliseconds, but the news that it is over may be batched.
             // A group whose members have restarted may be waiting for a witness instead.
             let is_changing = live == group.acting.len()
+                && live > 1
                 && group.interval > self.asked_in[0]
                 && state.doubts[id.0 as usize].unproved.is_empty()
                 && self.reports.heard_of(id, group).is_none()
-                && group.nodes().any(|node| self.has_just_lagged(state, node));
+                && (self.reports.was_active(id)
+                    || group.nodes().any(|node| self.has_just_lagged(state, node)));
             counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
         }

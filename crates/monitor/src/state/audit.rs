@@ -3,11 +3,12 @@
 //! Old orders and old verdicts are forgotten separately, so that a night of snapshots does not push
 //! out the evening's incident, nor a storm of verdicts the record of who deleted a volume.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{State, push_bounded};
+use super::{Node, State, push_bounded};
 use crate::admin::{
     Event, EventFilter, EventKind, ImportStep, Order, SnapshotOrder, VolumeOrder, abridge,
     split_number,
@@ -18,6 +19,7 @@ const OLD_VERDICTS_KEPT: usize = 1 << 12;
 const OLD_ORDERS_KEPT: usize = 1 << 16;
 /// In bytes. An order may name thousands of members.
 const MAX_NAMES: usize = 200;
+const REMOVED_FROM: &str = "removed from ";
 
 /// The events that are no longer among the recent ones, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +50,15 @@ impl State {
         self.events.push_back(Event { number, unix_ms, kind, subject, detail, by });
     }
 
+    /// It names the node's host and rack, by which its events can then still be found.
+    pub(super) fn record_removal(&mut self, Node { name, host, rack, .. }: Node) {
+        let detail = match self.has_format_9() {
+            true => format!("{REMOVED_FROM}host={host}, rack={rack}"),
+            false => "removed".into(),
+        };
+        self.record(EventKind::Ordered, name, detail);
+    }
+
     fn last_event(&self) -> u64 {
         self.events.back().map_or(0, |event| event.number)
     }
@@ -60,11 +71,11 @@ impl State {
         giver: Option<String>,
         carry_out: impl FnOnce(&mut Self) -> bool,
     ) {
-        let before = self.last_event();
+        let (before, order) = (self.last_event(), self.make_absolute(Cow::Borrowed(order)));
         self.step.giver = giver;
         if carry_out(self)
             && self.last_event() == before
-            && let Some((subject, detail)) = describe(order)
+            && let Some((subject, detail)) = describe(&order)
         {
             self.record(EventKind::Ordered, subject, detail);
         }
@@ -74,9 +85,21 @@ impl State {
     /// Oldest first.
     pub fn find_events(&self, filter: &EventFilter) -> Vec<Event> {
         let name = filter.name.as_deref();
-        let in_place =
-            self.nodes.values().filter(|it| [Some(&*it.host), Some(&*it.rack)].contains(&name));
-        let nodes: BTreeSet<_> = in_place.map(|node| &node.name).collect();
+        let OldEvents { orders, verdicts } = &self.old_events;
+        let all = || orders.iter().chain(verdicts).chain(&self.events);
+        let is_it = |label: &str| {
+            name.is_some_and(|it| it == label || label.split_once('=').unzip().1 == Some(it))
+        };
+        let present = self.nodes.values().filter(|Node { name, host, rack, .. }| {
+            [("node", name), ("host", host), ("rack", rack)]
+                .iter()
+                .any(|(kind, name)| is_it(&format!("{kind}={name}")))
+        });
+        let removed = all().filter(|event| {
+            event.detail.strip_prefix(REMOVED_FROM).is_some_and(|it| it.split(", ").any(is_it))
+        });
+        let nodes: BTreeSet<_> =
+            present.map(|node| &node.name).chain(removed.map(|event| &event.subject)).collect();
         let times = filter.since_ms.unwrap_or(0)..=filter.until_ms.unwrap_or(u64::MAX);
         let is_wanted = |event: &&Event| {
             event.number > filter.after
@@ -84,9 +107,7 @@ impl State {
                 && (filter.by.is_none() || event.by == filter.by)
                 && name.is_none_or(|name| mentions(event, name) || nodes.contains(&event.subject))
         };
-        let OldEvents { orders, verdicts } = &self.old_events;
-        let mut found: Vec<_> =
-            orders.iter().chain(verdicts).chain(&self.events).filter(is_wanted).collect();
+        let mut found: Vec<_> = all().filter(is_wanted).collect();
         found.sort_by_key(|event| event.number);
         let first = filter.last.map_or(0, |last| found.len().saturating_sub(last as usize));
         found.drain(first..).cloned().collect()
@@ -169,6 +190,7 @@ fn describe_for_volume(order: &VolumeOrder) -> String {
                 weight.unwrap_or_default()
             )
         }
+        VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_) => unreachable!("it has been resolved"),
         VolumeOrder::Grant(None) => "volume granted to every gateway".into(),
         VolumeOrder::Grant(Some(names)) if names.is_empty() => {
             "volume granted to no gateway".into()

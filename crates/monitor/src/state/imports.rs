@@ -76,7 +76,9 @@ impl State {
     /// The order as it is to be judged. A step of an import that still has its volume becomes the
     /// ordinary order that does the same, if there is one.
     pub fn resolve<'a>(&self, order: &'a Order) -> Result<Cow<'a, Order>, Error> {
-        let Order::Import { volume, token, step } = order else { return self.check_number(order) };
+        let Order::Import { volume, token, step } = order else {
+            return self.check_number(order).map(|order| self.make_absolute(order));
+        };
         if matches!(step, ImportStep::Create { .. } | ImportStep::Begin { .. }) {
             return Ok(Cow::Borrowed(order));
         }

@@ -1,4 +1,4 @@
-//! Orders that mean one particular volume or snapshot, and not whatever has its name when they arrive.
+//! What an order means as it arrives: which volume or snapshot, and what that is to become.
 
 use std::borrow::Cow;
 
@@ -6,6 +6,15 @@ use super::State;
 use crate::admin::{Error, Order, split_number};
 
 impl State {
+    pub(super) fn make_absolute<'a>(&self, given: Cow<'a, Order>) -> Cow<'a, Order> {
+        let Order::Volume { name, order } = &*given else { return given };
+        let found = self.catalogue.find(split_number(name).0).ok();
+        match found.and_then(|(_, volume)| order.made_absolute(volume.size, volume.limits)) {
+            Some(order) => Cow::Owned(Order::Volume { name: name.clone(), order }),
+            None => given,
+        }
+    }
+
     /// The order with a plain name, unless that has passed to something with another number.
     pub(super) fn check_number<'a>(&self, order: &'a Order) -> Result<Cow<'a, Order>, Error> {
         let (Order::Volume { name, .. } | Order::Snapshot { name, .. }) = order else {

@@ -186,6 +186,9 @@ impl State {
             VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) | VolumeOrder::Confirm(_) => {
                 unreachable!("it changes no terms, so it takes another path")
             }
+            VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_) => {
+                unreachable!("it has been resolved")
+            }
             VolumeOrder::AcceptOld(range) => return self.record_acceptance(name, range),
             VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::FlattenWithoutLostBlocks => {
@@ -357,7 +360,7 @@ impl State {
         self.forget_member(Role::Node, id.0.into(), &node.name);
         self.revoke_removed_node(&node.name);
         self.change(Change::Node(id, None));
-        self.record(EventKind::Ordered, node.name, "removed");
+        self.record_removal(node);
         Ok(())
     }
 

@@ -19,8 +19,8 @@ impl State {
         host.into_iter().chain(rack.flatten()).collect()
     }
 
-    /// Trying each place would take the square of the fleet's size. So it tries the largest, and the
-    /// one that leaves its failure domain smallest.
+    /// Trying each place would take the square of the fleet's size. So it tries the largest of each
+    /// failure domain, and of those that leave as much of their domains, only the largest again.
     fn worst_loss(&self, of: FailureDomain, place: fn(&Node) -> &String) -> Option<Loss> {
         let (mut places, mut domains) = (BTreeMap::new(), BTreeMap::new());
         for node in self.nodes.values().filter(|node| node.takes_data()) {
@@ -28,10 +28,13 @@ impl State {
             *places.entry((place(node), domain)).or_insert(0) += size;
             *domains.entry(domain).or_insert(0) += size;
         }
-        let sized = || places.iter().map(|(&(name, it), &size)| (name, size, domains[it] - size));
-        let largest = sized().max_by_key(|&(_, size, _)| size)?;
-        let narrowest = sized().min_by_key(|&(.., left)| left)?;
-        let losses = [narrowest, largest].map(|(name, _, left)| {
+        let mut by_size = Vec::from_iter(places);
+        by_size.sort_by_key(|&(_, size)| size);
+        let largest = by_size.iter().map(|&((name, domain), size)| (domain, (size, name)));
+        let mut largest = Vec::from_iter(BTreeMap::from_iter(largest));
+        largest.sort_by_key(|&(_, (size, _))| size);
+        let by_rest = largest.into_iter().map(|(it, (size, name))| (domains[it] - size, name));
+        let losses = BTreeMap::from_iter(by_rest).into_iter().map(|(left, name)| {
             let outcome = if domains.len() - usize::from(left == 0) < COPIES {
                 LossOutcome::TooFewDomains
             } else if self.check_room_on(|id| place(&self.nodes[&id]) != name).is_ok() {
@@ -41,7 +44,7 @@ impl State {
             };
             Loss { of, name: name.clone(), outcome }
         });
-        losses.into_iter().max_by_key(|loss| loss.outcome)
+        losses.max_by_key(|loss| loss.outcome)
     }
 
     /// Why the copies on the nodes that are down cannot all be rebuilt on the rest, if they cannot.

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
 """Ceph allows a colon in a snapshot's name, and lets an image shrink. Neither image can be imported with its snapshots, and the
-error comes only after data has been copied. The control has a plain name and an image that grows."""
+error comes only after data has been copied. The control has a plain name and an image that grows.
+An argument chooses one case."""
 
 import struct
+import sys
 
 from rig import IS_CONTROL, MIB, Cluster, finish, isolate
 
@@ -27,6 +29,7 @@ def image(snapshot, first, last):
 isolate(110)
 c = Cluster()
 cases = {"plain": (b"daily", MIB, 2 * MIB)} if IS_CONTROL else {"colon": (b"daily-00:00", MIB, MIB), "shrunk": (b"daily", 2 * MIB, MIB)}
+cases = {name: case for name, case in cases.items() if name in sys.argv} or cases
 failures = []
 for name, case in cases.items():
     with open(name, "wb") as file:
