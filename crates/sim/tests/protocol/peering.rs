@@ -207,6 +207,7 @@ fn a_copy_is_not_caught_up_until_it_holds_the_tail_that_its_primary_inherited() 
     s.lose(Route::between(a, b).only("Commit"));
     s.write(block(0, 0));
     s.replace_disk(a, None);
+    s.lose_marker(a);
 
     // The one copy of the write is in the tail of a member that does not know it to be committed.
     s.lose(Route::between(b, a).only("Append"));
