@@ -296,6 +296,7 @@ class BallastDriver(driver.VolumeDriver):
         elif not (host := connector.get("nqn") or self._host_called(volume, connector)):
             LOG.info("%s is attached to no host.", volume.name)
         elif self._is_needed(volume, host, connector):
+            _check_is_really_needed(volume, host, connector, is_forced=kwargs.get("force", False))
             # Two of a host's instances share one connection, which the last to leave ends.
             threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
         else:
@@ -413,6 +414,17 @@ def _check_is_migration(volume: objects.Volume, host: str) -> None:
     else:
         return
     raise client.Conflict(f"{volume.name} {why}. Delete the attachment that is left over, with `openstack volume attachment delete`")
+
+
+def _check_is_really_needed(volume: objects.Volume, host: str, leaving: Connector, *, is_forced: bool) -> None:
+    """An instance that is evacuated or forced off may still run. A neighbour that has a newer record elsewhere may be migrating, or long gone."""
+    records = Records(volume)
+    staying = records.staying_on(host, is_only_host=False, leaving=leaving)
+    if staying and all(records.has_arrived_elsewhere(it, host) for it in staying) and (is_forced or records.may_be_evacuated(host, leaving)):
+        raise client.Conflict(
+            f"{host} could still write {volume.name}, for the sake of instances that seem to have moved. Wait for their migrations, "
+            f"or if those have ended, run `openstack volume attachment delete` for {', '.join(it.id for it in staying)}"
+        )
 
 
 def _limits(volume_type_id):

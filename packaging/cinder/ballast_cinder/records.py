@@ -49,6 +49,18 @@ class Records:
         gone = {it.id for it in self._ended_by(leaving, host)} if leaving else set()
         return [it for it in here if it.id not in gone]
 
+    def may_be_evacuated(self, host: str, leaving: Connector) -> bool:
+        """Nova reserves an instance's next record before it ends the last, and connects it afterwards."""
+        later = {it.id for record in self._ended_by(leaving, host) for it in self._after(record)}
+        return any(it.id in later for it in self.pending)
+
+    def has_arrived_elsewhere(self, record: Record, host: str) -> bool:
+        return self._is_moving(record, host) and any(it.connector for it in self._after(record))
+
+    def _after(self, record: Record) -> list[Record]:
+        """Its instance's later records."""
+        return [it for it in self.all if _instance(it) == _instance(record) and it.created_at > record.created_at]
+
     def _ended_by(self, connector: Connector, host: str) -> list[Record]:
         here = self.on(host)
         if TAG in connector:
@@ -64,7 +76,7 @@ class Records:
 
     def _is_moving(self, record: Record, host: str) -> bool:
         """Whether its instance has later records, and none of them is on the host."""
-        later = {it.id for it in self.all if _instance(it) == _instance(record) and it.created_at > record.created_at}
+        later = {it.id for it in self._after(record)}
         return bool(later) and later.isdisjoint(it.id for it in self.on(host))
 
 

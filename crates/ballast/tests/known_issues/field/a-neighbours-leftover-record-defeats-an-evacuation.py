@@ -1,8 +1,10 @@
 #!/usr/bin/python3
 """Two instances on host 0 share a multiattach volume. One migrates to host 1, and Nova's deletion of its first attachment is lost.
-Later host 0 hangs, its only instance is evacuated to host 2, and host 0 runs again. With `control` no deletion is lost."""
+Later host 0 hangs, its only instance is evacuated to host 2, and host 0 runs again. With `control` no deletion is lost.
+With `stays` the neighbour does not migrate."""
 
 import signal
+import sys
 import time
 import uuid
 from contextlib import suppress
@@ -14,8 +16,9 @@ instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_
 attachment, left = attach(volume, 0, instance), attach(volume, 0, neighbour)
 disk = connect(attachment, 0)
 disk.write("at first")
-moved = connect(attach(volume, 1, neighbour), 1)
-moved.write("the neighbour's", 1)
+if "stays" not in sys.argv:
+    moved = connect(attach(volume, 1, neighbour), 1)
+    moved.write("the neighbour's", 1)
 if CONTROL:
     detach(volume, left)
 
@@ -23,11 +26,10 @@ cluster.signal("gateway-0", signal.SIGSTOP)
 reserved = API.attachment_create(ADMIN, volume, instance)
 try:
     detach(volume, attachment)
-    rebuilt = attach(volume, 2, reserved=reserved)
 except Exception as error:
-    assert not CONTROL, error
-    finish(0, f"the evacuation was refused: {str(error).splitlines()[0]}")
-new = connect(rebuilt, 2)
+    assert not CONTROL and left.id in str(error), error
+    detach(volume, left), detach(volume, attachment)
+new = connect(attach(volume, 2, reserved=reserved), 2)
 new.write("the evacuated instance's write")
 # The driver goes on watching a departure for 15 s.
 time.sleep(20)
