@@ -332,12 +332,13 @@ impl Handshake {
         let name = read_string(&mut data)?;
         let queries = data.try_get_u32()?;
         let mut chosen = listing && queries == 0;
-        let mut old = None;
+        // A name that ends with a colon stands for all that begin so.
+        let mut old = (chosen && name.contains('@')).then_some("");
         for _ in 0..queries {
             let query = read_string(&mut data)?;
             chosen |= query == ALLOCATION || (listing && query == "base:");
-            old = old
-                .or(query.strip_prefix(CHANGED).filter(|it| !it.is_empty() && name.contains('@')));
+            let named = query.strip_prefix(CHANGED).or((query == "ballast:").then_some(""));
+            old = old.or(named.filter(|it| (listing || !it.is_empty()) && name.contains('@')));
         }
         no_more(data)?;
         if chosen {
