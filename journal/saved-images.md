@@ -31,5 +31,4 @@ Refusing after any write would send every member of a guests' cluster to an oper
 
 - A wrong image passes if its file was written or touched during the rightful save, and is of no save that the monitors have heard of.
 - A disk with no attachment, as on a shared volume, is unguarded from QEMU's stop until its save is heard. A save that is reported late vouches for nothing there.
-- A snapshot that a saved domain reads is not checked.
 - Until `upgrade finish`, format 8's rule holds, and with it attach-5, attach-6, attach-15, steps-2, leads-4 and clients1-7.

@@ -26,11 +26,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md), which is open: a vhost source's crash frees its target
 - [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md), which is open: a migrated guest with no attachment never writes
 - [mends4-3](mends4-3-a-closed-source-does-not-free-its.md), which is open: a closed source does not free its target
-- [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md), which is open: a replaced sharer's image is restored
-- [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md), which is open: one read during a domain's start lets strangers write
-- [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md), which is open: a confirmation outlasts a write or a start
-- [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
-- [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
+- [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md): a replaced sharer's image was restored
+- [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md): one read during a domain's start let strangers write
+- [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md): a confirmation outlasted a write or a start
+- [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md): a domain that started under 0.3 kept no stranger out
+- [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md): a neighbour's leftover record defeated an evacuation
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md), which is open: a flattening ends while a salvage is due, and the clone reads zeroes
@@ -44,6 +44,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md), which is open: a lost block of a deleted parent leaves the cluster "Healthy"
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md): `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
+- [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
+- [field-10](field-10-nbd-does-not-list-the-context-of.md): NBD did not list the context of changes
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md), which is open: A `volume delete --force` that is refused has ended the running VM's attachment
 - [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
 - [leads-30](leads-30-for-a-lost-block-status-names-a.md), which is open: For a lost block `status` names a volume that reads rightly and not the clone that gets EIO, `scrub --wait` exits 0, and a flattening that succeeds exits 1
@@ -184,6 +186,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [clients1-7](clients1-7-a-reader-was-restored-onto-another-volume.md): a domain with a read-only disk was restored onto another volume
 - [attach-15](attach-15-a-replaced-vms-image.md): a replaced VM's image was restored in place of its successor's
 - [leads-4](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock (k-5)
+- [k-63](k-63-snapshots-and-block-devices.md): the hook checked neither snapshots nor the host's block devices
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

@@ -1,9 +1,13 @@
-# mends6-3: one read during a domain's start lets strangers write
+# mends6-3: one read during a domain's start let strangers write
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the [independent attempt on the records of saves](../checks/mends6.md).
 
-- **Class and promise.** Lost write. libvirt.md says that any other client of the bare name only reads. It takes plain use.
-- **Seen.** A tool read a block over TCP while the domain started. Another process later overwrote the guest's block over TCP, in 2 of 2 runs.
-- **Cause.** `is_stranger` notes every origin that connects during the start, and the anonymous one stands for all of loopback.
-- **Fix to try.** Note an anonymous origin only if the domain's disk uses TCP, and otherwise only its QEMU.
-- `a-reader-during-a-start-lets-strangers-write.py`
+**How it showed.** A tool read a block over TCP while the domain started. Another process later overwrote the guest's block over TCP.
+
+**Cause.** Whoever connected during the start counted as the domain, and all clients on loopback have one origin.
+
+**Fix.** The gateway knows the domain's QEMU by the UUID in its arguments. Once that has connected, every other client only reads, those that came earlier too (`gateway/domains/clients.rs`). This only ever refuses more than before.
+
+**What is left.** If the disk is on TCP, or the gateway cannot see QEMU's process, clients still look alike, as in [guests-8b](guests-8b-a-proxy-hides-a-death.md). A tool can write in the moment between the attachment and QEMU's connection.
+
+**Tests.** `a_tool_that_connects_while_a_domain_starts_lets_nobody_write`, and `attach/a-reader-during-a-start-lets-strangers-write.py`, which failed before the fix.

@@ -1,10 +1,13 @@
-# mends6-4: a confirmation outlasts a write or a start
+# mends6-4: a confirmation outlasted a write or a start
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the [independent attempt on the records of saves](../checks/mends6.md).
 
-- **Class and promise.** Old memory on a newer disk, N23. libvirt.md says that a confirmation lasts until the next start or write. It takes plain use.
-- **Seen.** A shared volume was confirmed while a reader had it open, and then written. The image of a disk that is not `<shareable/>` was restored, in 2 of 2 runs.
-  On a `<readonly/>` disk, the confirmed image was restored, and then one from before a write, in 2 of 2 runs.
-- **Cause.** `confirm_image` sets `expects_writes` for good if anyone has the volume open. `RestoreToRead` uses up no confirmation.
-- **Fix to try.** Let a confirmation survive writes only for a `<shareable/>` disk, and let each reading domain use it once.
-- `a-confirmation-outlasts-a-write-or-a-start.py [readonly]`
+**How it showed.** A shared volume was confirmed while a reader had it open, and then written, and an image was still restored. On a `<readonly/>` disk, one confirmation admitted the latest image and then an older one.
+
+**Cause.** The monitors guessed from the volume's users whether the next guest would expect writes. A domain that only read used nothing up.
+
+**Fix.** The hook says whether the disk is `<shareable/>`, and only such a disk is admitted after a write. A reader's start ends a confirmation, and its restore narrows that to the one image, so that a restore which fails can be tried again.
+
+**Tests.** `a_confirmation_outlasts_a_write_only_for_a_guest_that_expects_it` and `a_reader_uses_a_confirmation_up`, which were written after the fix, and `attach/a-confirmation-outlasts-a-write-or-a-start.py`, which failed before it.
+
+**Cost.** Format 9 has two more steps. A start takes one more round with the monitors for each disk that is only read.

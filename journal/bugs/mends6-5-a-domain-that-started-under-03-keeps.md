@@ -1,9 +1,13 @@
-# mends6-5: a domain that started under 0.3 keeps no stranger out
+# mends6-5: a domain that started under 0.3 kept no stranger out
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the [independent attempt on the records of saves](../checks/mends6.md).
 
-- **Class and promise.** Lost write, as for mends6-3. It takes a rolling upgrade.
-- **Seen.** Another process overwrote the running guest's block after `upgrade finish`, in 3 of 3 runs.
-- **Cause.** Only a start makes the `.clients` note, and without one nobody is a stranger.
-- **Fix to try.** Where a domain has only a `.held` note, take its clients from those that the monitors know.
-- `a-domain-started-under-0.3-keeps-no-stranger-out.py`, which needs release 0.3 in `PREVIOUS_BALLAST`.
+**How it showed.** Another process overwrote the running guest's block after the upgrade.
+
+**Cause.** Only a start noted a domain's clients, and without that note nobody was a stranger.
+
+**Fix.** As for [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md), QEMU is recognised whenever it connects or comes through a reload. Until then, a process that is seen not to be it only reads.
+
+**What is left.** A client on TCP can still write between a restart into this release and the return of such a domain's QEMU. A reload leaves no such gap.
+
+**Test.** `attach/a-domain-started-under-0.3-keeps-no-stranger-out.py`, which failed before the fix.

@@ -134,6 +134,19 @@ impl Gateway {
         client
     }
 
+    /// This client of a bare name is a domain's QEMU, so any other process at its door is a stranger.
+    pub fn note_domain(&mut self, client: ClientId) {
+        let clients = &self.lane.volumes.clients;
+        let Some(own) = clients.get(&client) else { return };
+        let Volume { presence, clients: all, .. } = &self.lane.volumes[own.volume];
+        let is_stranger = |it: &ClientId| {
+            clients[it].entry.door == own.entry.door
+                && presence.origins.get(it) != presence.origins.get(&client)
+        };
+        let strangers = Vec::from_iter(all.iter().copied().filter(is_stranger));
+        strangers.into_iter().for_each(|it| self.note_stranger(it));
+    }
+
     pub(crate) fn note_gone_for_good(&mut self, client: ClientId) {
         for (_, volume) in &mut self.lane.volumes.all {
             volume.presence.origins.remove(&client);

@@ -82,11 +82,18 @@ pub enum DomainStep {
         /// As in its [`DomainStep::Restore`].
         written_ms: u64,
     },
-    /// As [`DomainStep::Restore`], for a disk that it only reads. It changes nothing. Format 9 only.
+    /// As [`DomainStep::Restore`], for a disk that it only reads. Format 9 only.
     RestoreToRead {
         /// The same.
         written_ms: u64,
     },
+    /// As [`DomainStep::Restore`], for a disk that its guest expects others to write. Format 9 only.
+    RestoreToShare {
+        /// The same.
+        written_ms: u64,
+    },
+    /// As [`DomainStep::Start`], for a disk that it only reads. Format 9 only.
+    StartToRead,
 }
 
 /// What the hook knows of a domain's save, and of one of its disks.
@@ -112,6 +119,7 @@ impl DomainStep {
     pub fn in_format_8(self) -> Self {
         match self {
             Self::RestoreToRead { .. }
+            | Self::StartToRead
             | Self::SaveImage(Save { is_read_only: true, .. })
             | Self::SaveImage(Save { is_late: true, was_attached: false, .. })
             | Self::FailRestore { written_ms: 0 } => Self::Release,
@@ -122,8 +130,19 @@ impl DomainStep {
                 Self::Save { was_attached: true, began_ms: written_ms }
             }
             Self::ArriveToRead => Self::Arrive,
+            Self::RestoreToShare { written_ms } => Self::Restore { written_ms: Some(written_ms) },
             step => step,
         }
+    }
+
+    /// Whether the domain begins to read the volume, which concerns only its saved images.
+    pub fn begins_to_read(self) -> bool {
+        matches!(self, Self::RestoreToRead { .. } | Self::StartToRead)
+    }
+
+    /// Whether the domain boots or is restored, and means to write the volume.
+    pub fn begins_to_write(self) -> bool {
+        matches!(self, Self::Start | Self::Restore { .. } | Self::RestoreToShare { .. })
     }
 
     /// Whether the domain has ended on the gateway's machine.

@@ -417,10 +417,11 @@ def _check_is_migration(volume: objects.Volume, host: str) -> None:
 
 
 def _check_is_really_needed(volume: objects.Volume, host: str, leaving: Connector, *, is_forced: bool) -> None:
-    """An instance that is evacuated or forced off may still run. A neighbour that has a newer record elsewhere may be migrating, or long gone."""
+    """An instance that is evacuated or forced off may still run. A neighbour with a newer record may be migrating, or long gone."""
     records = Records(volume)
     staying = records.staying_on(host, is_only_host=False, leaving=leaving)
-    if staying and all(records.has_arrived_elsewhere(it, host) for it in staying) and (is_forced or records.may_be_evacuated(host, leaving)):
+    may_still_run = is_forced or records.may_be_evacuated(host, leaving)
+    if may_still_run and staying and all(records.has_arrived_elsewhere(it, host) for it in staying):
         raise client.Conflict(
             f"{host} could still write {volume.name}, for the sake of instances that seem to have moved. Wait for their migrations, "
             f"or if those have ended, run `openstack volume attachment delete` for {', '.join(it.id for it in staying)}"

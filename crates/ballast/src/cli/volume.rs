@@ -81,7 +81,7 @@ pub enum Volume {
     },
     /// Say that the attachments which a restore of the monitors has suspended are still right
     ///
-    /// For a volume that has no attachment, it says that nothing has changed it since its libvirt domain
+    /// For a snapshot, or a volume with no attachment, it says that nothing has changed it since its libvirt domain
     /// was saved. For a domain that waits on a migration's target, it says that the domain has not been
     /// replaced. A holder that is wrongly confirmed overwrites its successor's data.
     Confirm {

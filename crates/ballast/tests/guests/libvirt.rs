@@ -529,3 +529,39 @@ fn another_gateways_volume_needs_a_token_and_any_other_server_is_left_unharmed()
     output_of(&mut prepare("vm1", &format!("transport='unix' socket='{socket}'"))).unwrap();
     sh(&cluster, &format!("nbdinfo --size 'nbd+unix:///vm1?socket={socket}'"));
 }
+
+#[test]
+fn a_tool_that_connects_while_a_domain_starts_lets_nobody_write() {
+    let (cluster, host) = one_hypervisor();
+    let mut create = host.create(&cluster, example("protocol='nbd'")).spawn().unwrap();
+    let note = host.dir.join(format!("vhost/vm1~{UUID}.held"));
+    while !note.is_symlink() {
+        assert!(create.try_wait().unwrap().is_none_or(|it| it.success()));
+    }
+    let early = Raw::open(&cluster.uri(0, "vm1")).unwrap();
+    assert!(create.wait().unwrap().success());
+    for mut tool in [early, Raw::open(&cluster.uri(0, "vm1")).unwrap()] {
+        assert_ne!(tool.write(0, b"tool"), 0);
+    }
+}
+
+/// Only the header of the domain's own disk names the snapshot.
+#[test]
+fn an_image_is_restored_only_onto_the_snapshot_that_it_was_saved_with() {
+    let (cluster, host) = one_hypervisor();
+    let image = cluster.scratch("image").display().to_string();
+    cluster.run("snapshot create vm1@base").unwrap();
+    let backing = format!("nbd+unix:///vm1@base?socket={}/nbd.sock", host.dir.display());
+    sh(&cluster, &format!("qemu-img create -f qcow2 -F raw -b '{backing}' gateway-0/top.qcow2"));
+    let disk = "<disk type='file'><driver name='qemu' type='qcow2' error_policy='stop'/>
+        <source file='/run/ballast/top.qcow2'/><target dev='vda' bus='virtio'/></disk>";
+    output_of(&mut host.create(&cluster, disk)).unwrap();
+    for line in ["save vm1", "restore", "save vm1"] {
+        host.run(&format!("{line} {image}"));
+    }
+    cluster.run("snapshot delete vm1@base --yes").unwrap();
+    cluster.run("snapshot create vm1@base").unwrap();
+    refused(&mut host.virsh(&format!("restore {image}")), CHANGED);
+    cluster.run("volume confirm vm1@base").unwrap();
+    host.run(&format!("restore {image}"));
+}

@@ -8,11 +8,10 @@
 //! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
 //! note, `VOLUME~UUID.held`, says what the domain has been given.
 //!
-//! The bare name leads every client to the domain's attachment. So the gateway notes who connects while
-//! the domain starts, in `VOLUME~UUID.clients`. Once it has started, any other client only reads.
-//!
 //! A gateway of release 0.3 drops a step that it does not know. So orders and notes hold only its steps,
 //! and a note beside each has the step in full.
+
+pub(super) mod clients;
 
 use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
@@ -21,7 +20,6 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use ballast_wire::control::{AttachError, DomainStep, Save, split_token, with_token};
-use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -125,7 +123,7 @@ impl Use {
         let step = if is_reader { DomainStep::ArriveToRead } else { step };
         let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;
         // The monitors may have heard, though no answer has come.
-        let is_a_check = matches!(step, DomainStep::Copy | DomainStep::RestoreToRead { .. });
+        let is_a_check = step == DomainStep::Copy || step.begins_to_read();
         if !is_a_check && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
             notes::write(&self.note(directory, HELD)?, "yes")?;
             _ = fs::remove_file(self.note(directory, CLIENTS)?);
@@ -197,28 +195,4 @@ pub(super) async fn await_ends(directory: &Path, name: &str) -> Result<(), Attac
         }
     };
     timeout(HEARD_LIMIT, heard).await.map_err(|_| AttachError::NoQuorum)
-}
-
-/// Notes a new client of this bare name. Returns whether domains have that, and the client is none of them.
-pub(super) fn is_stranger(directory: &Path, name: &str, origin: Option<Origin>) -> bool {
-    let notes_of = |suffix| {
-        let all = Use::noted(directory, suffix).filter(|it| it.volume == name);
-        let read = |path: PathBuf| {
-            let clients: Origins = serde_json::from_str(&notes::read(&path)?).ok()?;
-            Some((path, clients))
-        };
-        Vec::from_iter(all.flat_map(|it| it.note(directory, suffix)).filter_map(read))
-    };
-    let starting = notes_of(STARTING);
-    for (path, clients) in &starting {
-        let clients =
-            Origins::from_iter(clients.iter().copied().take(MAX_IDENTIFIED).chain(origin));
-        // A list that lacked the domain would shut it out.
-        if notes::write(path, &serde_json::to_string(&clients).expect("it is plain data")).is_err()
-        {
-            _ = fs::remove_file(path);
-        }
-    }
-    let known = Origins::from_iter(notes_of(CLIENTS).into_iter().flat_map(|it| it.1));
-    starting.is_empty() && !known.is_empty() && origin.is_none_or(|it| !known.contains(&it))
 }

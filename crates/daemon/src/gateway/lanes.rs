@@ -19,6 +19,7 @@ use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
+use super::domains::clients::{self, Relation};
 use super::gate::Gate;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Witnesses};
@@ -258,11 +259,7 @@ impl Lanes {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
-        // Behind a proxy all clients look alike.
-        let notes = self.vhost.as_ref().filter(|_| self.route == Route::Direct);
-        let is_stranger = !matches!(opener, Opener::Resumed(_))
-            && notes.is_some_and(|it| super::domains::is_stranger(it, &volume, origin));
-        let (reply, opened) = oneshot::channel();
+        let (name, (reply, opened)) = (volume.clone(), oneshot::channel());
         let (give, place) = oneshot::channel();
         lane_handle.clone().tell(move |lane, now| {
             let (show, grant) = watch::channel(None);
@@ -273,8 +270,16 @@ impl Lanes {
         drop(choosing);
         let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
-        if let Some(client) = place.client.filter(|_| is_stranger) {
-            place.lane_handle.tell(move |lane, _| lane.gateway.note_stranger(client));
+        // Behind a proxy all clients look alike.
+        let notes = self.vhost.as_ref().filter(|_| self.route == Route::Direct);
+        let relation = notes.and_then(|it| clients::meet(it, &name, origin));
+        // A guest that has come through a reload has the rights that it had.
+        if let Some(client) = place.client.filter(|_| !matches!(opener, Opener::Resumed(_))) {
+            place.lane_handle.tell(move |lane, _| match relation {
+                Some(Relation::Stranger) => lane.gateway.note_stranger(client),
+                Some(Relation::IsIt) => lane.gateway.note_domain(client),
+                Some(Relation::MayBeIt) | None => {}
+            });
         }
         let standing =
             Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };

@@ -37,6 +37,16 @@ pub fn of_host(socket: &impl AsFd, route: Route, host: &str) -> Origin {
     Origin { identity: Some(Identity::NvmeHost(hash(host))), ..of(socket, route) }
 }
 
+/// The command line of its process, if that can be seen.
+pub fn arguments(origin: Origin) -> Option<Vec<String>> {
+    let Identity::Process { namespace, pid } = origin.identity? else { return None };
+    let line = fs::read(format!("/proc/{pid}/cmdline")).ok().filter(|it| !it.is_empty())?;
+    // A `/proc` from another namespace has other numbers.
+    let is_own = fs::read_link("/proc/self").ok()? == Path::new(&std::process::id().to_string());
+    let words = String::from_utf8_lossy(&line).split('\0').map(str::to_owned).collect();
+    (is_own && Some(namespace) == *PID_NAMESPACE).then_some(words)
+}
+
 /// Whether no client of this origin can ever connect again.
 ///
 /// A process's end is no proof. It may have been a launcher or a proxy, or have forked.

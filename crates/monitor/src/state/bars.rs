@@ -151,7 +151,7 @@ impl State {
     pub fn has_client_in_the_way(&self, id: VolumeId, gateway: u32, step: DomainStep) -> bool {
         // In format 8 a domain that only reads arrives in the same way.
         let is_arrival = step == DomainStep::Arrive && self.has_format_9();
-        (is_arrival || matches!(step, DomainStep::Start | DomainStep::Restore { .. }))
+        (is_arrival || step.begins_to_write())
             && self.catalogue.get(id).is_some_and(|it| !it.is_shared())
             && self.bars.present_on(id, gateway).next().is_some()
     }

@@ -39,7 +39,7 @@ impl State {
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
         self.check_image(volume, holder, step)?;
-        if let DomainStep::RestoreToRead { .. } = step {
+        if step.begins_to_read() {
             return Ok(Hindrances::default());
         }
         if step == DomainStep::Copy {
@@ -114,10 +114,12 @@ impl State {
         let was_barred = self.check_unbarred(&name, gateway).is_err();
         self.gateway_mut(lane).last_step = token;
         match step {
-            DomainStep::Copy | DomainStep::RestoreToRead { .. } => return,
+            DomainStep::Copy => return,
+            _ if step.begins_to_read() => return self.follow_step(id, gateway, &holder, step),
             DomainStep::ArriveToRead => return self.add_reader(id, gateway, holder),
             _ => self.end_readers(id, |at, domain| at == gateway && domain == holder),
         }
+        let is_latest = self.volume_mut(id).attachments.saved.is_latest_run(&holder, gateway);
         self.follow_step(id, gateway, &holder, step);
         // A domain is also released when it has failed to start, which says nothing of any other.
         let has_been_here = own.is_some() || self.has_shut_out(&name, gateway, &holder);
@@ -126,7 +128,7 @@ impl State {
         }
         match (step, own) {
             (_, None) if step.is_end() && was_barred => {}
-            _ if step.is_end() => self.release_domain(id, gateway, own, holder, step),
+            _ if step.is_end() => self.release_domain(id, gateway, own, holder, step, is_latest),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
             (_, own) => {
@@ -140,6 +142,7 @@ impl State {
         }
     }
 
+    /// It `is_latest` unless another instance of the domain has begun since.
     fn release_domain(
         &mut self,
         id: VolumeId,
@@ -147,6 +150,7 @@ impl State {
         own: Option<u64>,
         holder: String,
         step: DomainStep,
+        is_latest: bool,
     ) {
         let ended = own.and_then(|number| self.end_attachment(id, number));
         let was_owner = ended.as_ref().is_some_and(Attachment::is_owner);
@@ -159,9 +163,10 @@ impl State {
             // One that has lost its attachment has been replaced.
             None => is_free && is_alone && !was_attached,
         };
+        let was_a_sharer = volume.is_shared() && is_latest;
         match step {
             DomainStep::SaveImage(save) if save.is_late && !was_owner => {}
-            DomainStep::SaveImage(save) if save.is_read_only || volume.is_shared() => {
+            DomainStep::SaveImage(save) if save.is_read_only || was_a_sharer => {
                 self.vouch_for_image(id, gateway, &holder, step);
             }
             DomainStep::SaveImage(save) if was_the_writer(save.was_attached) => {

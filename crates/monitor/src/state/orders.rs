@@ -69,6 +69,11 @@ impl State {
             Order::Volume { name, order: VolumeOrder::Detach(holder) } => {
                 self.order_detach(&name, holder.as_deref())?
             }
+            Order::Volume { name, order: VolumeOrder::Confirm(None) }
+                if self.has_format_9() && name.contains('@') =>
+            {
+                self.confirm_snapshot(&name)?
+            }
             Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
                 self.confirm_target(&name, holder.as_deref())?;
                 self.order_confirm(&name, holder.as_deref())?

@@ -5,6 +5,8 @@
 //! has written. So a save is known by when it began and ended, and an image by its file's time. Saves
 //! that no longer fit are remembered too: an image that may be one of theirs is refused.
 
+mod runs;
+
 use std::ops::RangeInclusive;
 
 use ballast_map::VolumeId;
@@ -12,6 +14,8 @@ use ballast_wire::control::{AttachError, DomainStep, Save};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Volume};
+use crate::admin::Error;
+use runs::Runs;
 
 /// Many domains may read one volume. Beyond this the oldest image needs a confirmation.
 const MAX_RECORDS: usize = 4096;
@@ -28,7 +32,7 @@ pub enum Saved {
     Current(String, u32, u64),
     Outdated,
     /// Oldest first.
-    Recorded(Vec<Record>),
+    Recorded(Vec<Record>, Runs),
 }
 
 /// One save, or an operator's word.
@@ -36,8 +40,9 @@ pub enum Saved {
 pub struct Record {
     /// An operator's word is for whichever domain is restored next.
     domain: Option<String>,
-    /// When its image was written. An operator's word is for any time.
+    /// When its image was written. An operator's word is for any time, until it has been used.
     written_ms: Option<RangeInclusive<u64>>,
+    is_word: bool,
     /// Its guest expects others to write, for as long as the volume is shared.
     expects_writes: bool,
     fit: Fit,
@@ -49,20 +54,47 @@ enum Fit {
     /// It has been admitted on the gateway with this number, and fits again only if its guest never runs.
     Loaded(u32),
     Outdated,
+    /// An operator's word for a shared volume that has been written since.
+    FitsSharers,
+}
+
+/// One that is about to be restored.
+#[derive(Clone, Copy)]
+struct Image {
+    written_ms: Option<u64>,
+    /// Its guest expects others to write the volume.
+    is_shareable: bool,
+}
+
+impl Image {
+    fn of(step: DomainStep) -> Option<Self> {
+        let (written_ms, is_shareable) = match step {
+            DomainStep::Restore { written_ms } => (written_ms, false),
+            DomainStep::RestoreToRead { written_ms } => (Some(written_ms), false),
+            DomainStep::RestoreToShare { written_ms } => (Some(written_ms), true),
+            _ => return None,
+        };
+        // The hook says zero if it has not found the file.
+        Some(Self { written_ms: written_ms.filter(|it| *it != 0), is_shareable })
+    }
 }
 
 impl Record {
+    const WORD: Self = Self {
+        domain: None,
+        written_ms: None,
+        is_word: true,
+        expects_writes: false,
+        fit: Fit::Fits,
+    };
+
     fn is_for(&self, domain: &str) -> bool {
         self.domain.as_ref().is_none_or(|it| it == domain)
     }
 
-    fn is_word(&self) -> bool {
-        self.written_ms.is_none()
-    }
-
-    fn covers(&self, domain: &str, written_ms: Option<u64>) -> bool {
+    fn covers(&self, domain: &str, image: Image) -> bool {
         let is_within =
-            |save: &RangeInclusive<u64>| written_ms.is_some_and(|it| save.contains(&it));
+            |save: &RangeInclusive<u64>| image.written_ms.is_some_and(|it| save.contains(&it));
         self.is_for(domain) && self.written_ms.as_ref().is_none_or(is_within)
     }
 }
@@ -75,6 +107,8 @@ impl Saved {
 
     /// The volume is about to be written, or has a new owner.
     pub(super) fn note_write(&mut self, is_shared: bool) {
+        let words = self.records_mut().iter_mut().filter(|it| it.is_word && is_shared);
+        words.filter(|it| it.fit == Fit::Fits).for_each(|it| it.fit = Fit::FitsSharers);
         self.outdate_where(|it| minds(it, is_shared));
     }
 
@@ -83,41 +117,58 @@ impl Saved {
         self.outdate_where(|_| true);
     }
 
+    /// See [`Runs::is_latest`].
+    pub(super) fn is_latest_run(&self, domain: &str, gateway: u32) -> bool {
+        !matches!(self, Self::Recorded(_, runs) if !runs.is_latest(domain, gateway))
+    }
+
     fn outdate_where(&mut self, is_chosen: impl Fn(&Record) -> bool) {
-        let Self::Recorded(records) = self else { return *self = Self::Outdated };
+        let Self::Recorded(records, _) = self else { return *self = Self::Outdated };
         records.iter_mut().filter(|it| is_chosen(it)).for_each(|it| it.fit = Fit::Outdated);
-        records.retain(|it| it.fit != Fit::Outdated || !it.is_word());
+        records.retain(|it| it.fit != Fit::Outdated || !it.is_word);
         let outdated = records.iter().filter(|it| it.fit == Fit::Outdated).count();
         let oldest = records.extract_if(.., |it| it.fit == Fit::Outdated);
         oldest.take(outdated.saturating_sub(MAX_OUTDATED)).for_each(drop);
     }
 
     fn records(&self) -> &[Record] {
-        if let Self::Recorded(records) = self { records } else { &[] }
+        if let Self::Recorded(records, _) = self { records } else { &[] }
     }
 
     fn records_mut(&mut self) -> &mut [Record] {
-        if let Self::Recorded(records) = self { records } else { &mut [] }
+        if let Self::Recorded(records, _) = self { records } else { &mut [] }
+    }
+
+    /// Whatever format 8 has left admits no image, and is dropped.
+    fn recorded(&mut self) -> (&mut Vec<Record>, &mut Runs) {
+        match self {
+            Self::Recorded(records, runs) => (records, runs),
+            _ => {
+                *self = Self::Recorded(Vec::new(), Runs::default());
+                self.recorded()
+            }
+        }
     }
 
     fn add(&mut self, record: Record) {
-        let Self::Recorded(records) = self else { return *self = Self::Recorded(vec![record]) };
+        let (records, _) = self.recorded();
         records.push(record);
         records.drain(..records.len().saturating_sub(MAX_RECORDS));
     }
 
     /// The place of the record that admits this image.
-    fn find(&self, domain: &str, written_ms: Option<u64>) -> Result<usize, AttachError> {
+    fn find(&self, domain: &str, image: Image) -> Result<usize, AttachError> {
         let records = self.records();
-        let covers = |it: &Record| it.covers(domain, written_ms);
-        let is_in_doubt = records.iter().any(|it| covers(it) && it.fit != Fit::Fits);
-        let admits =
-            |it: &Record| covers(it) && it.fit == Fit::Fits && (it.is_word() || !is_in_doubt);
+        let covers = |it: &Record| it.covers(domain, image);
+        let fits =
+            |it: &Record| it.fit == Fit::Fits || it.fit == Fit::FitsSharers && image.is_shareable;
+        let is_in_doubt = records.iter().any(|it| covers(it) && !it.is_word && !fits(it));
+        let admits = |it: &Record| covers(it) && fits(it) && (it.is_word || !is_in_doubt);
         let is_unchanged = matches!(self, Self::Current(saved, ..) if saved == domain)
-            || records.iter().any(|it| it.is_for(domain) && it.fit == Fit::Fits);
+            || records.iter().any(|it| it.is_for(domain) && fits(it));
         let refusal = if is_unchanged { AttachError::OldImage } else { AttachError::Changed };
         let admitting = records.iter().enumerate().filter(|(_, it)| admits(it));
-        admitting.max_by_key(|(_, it)| it.is_word()).map(|(place, _)| place).ok_or(refusal)
+        admitting.max_by_key(|(_, it)| it.is_word).map(|(place, _)| place).ok_or(refusal)
     }
 
     /// The domain runs, or has just run. No earlier image of it fits, and an operator's word is used up.
@@ -125,18 +176,34 @@ impl Saved {
         self.outdate_where(|it| it.is_for(domain));
     }
 
-    fn load(&mut self, gateway: u32, domain: &str, written_ms: Option<u64>) {
-        let found = self.find(domain, written_ms);
-        if let (Ok(place), Self::Recorded(records)) = (found, &mut *self) {
-            let record = records.remove(place);
+    fn load(&mut self, gateway: u32, domain: &str, image: Image) {
+        if let Ok(place) = self.find(domain, image) {
+            let record = self.recorded().0.remove(place);
             self.note_run(domain);
             self.add(Record { domain: Some(domain.into()), fit: Fit::Loaded(gateway), ..record });
+        }
+    }
+
+    /// A reader outdates no image. An operator's word holds from now on only for the one that it has.
+    fn note_reader(&mut self, domain: &str, image: Option<Image>) {
+        let is_unused = |it: &Record| it.written_ms.is_none() && it.is_for(domain);
+        if !self.records().iter().any(is_unused) {
+            return;
+        }
+        self.outdate_where(is_unused);
+        if let Some(written_ms) = image.and_then(|it| it.written_ms) {
+            let (domain, written_ms) = (Some(domain.into()), Some(written_ms..=written_ms));
+            self.add(Record { domain, written_ms, ..Record::WORD });
         }
     }
 }
 
 fn minds(record: &Record, is_shared: bool) -> bool {
-    record.fit == Fit::Fits && !(is_shared && record.expects_writes)
+    match record.fit {
+        Fit::Fits => !(is_shared && record.expects_writes),
+        Fit::FitsSharers => !is_shared,
+        Fit::Loaded(_) | Fit::Outdated => false,
+    }
 }
 
 impl State {
@@ -147,12 +214,8 @@ impl State {
         domain: &str,
         step: DomainStep,
     ) -> Result<(), AttachError> {
-        let written_ms = match step {
-            DomainStep::Restore { written_ms } if self.has_format_9() => written_ms,
-            DomainStep::RestoreToRead { written_ms } => Some(written_ms),
-            _ => return Ok(()),
-        };
-        volume.attachments.saved.find(domain, written_ms).map(drop)
+        let image = Image::of(step).filter(|_| self.has_format_9());
+        image.map_or(Ok(()), |it| volume.attachments.saved.find(domain, it).map(drop))
     }
 
     /// For a step that is being taken. It makes no image fit, since the domain may have been replaced.
@@ -168,10 +231,14 @@ impl State {
         }
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
-        match step {
-            DomainStep::Restore { written_ms } => saved.load(gateway, domain, written_ms),
-            DomainStep::Start | DomainStep::Arrive => saved.note_run(domain),
-            DomainStep::FailRestore { .. } => {}
+        if step.begins_to_write() || matches!(saved, Saved::Recorded(..)) {
+            saved.recorded().1.follow(domain, gateway, step);
+        }
+        match (step, Image::of(step)) {
+            (_, image) if step.begins_to_read() => saved.note_reader(domain, image),
+            (_, Some(image)) => saved.load(gateway, domain, image),
+            (DomainStep::Start | DomainStep::Arrive, _) => saved.note_run(domain),
+            (DomainStep::FailRestore { .. }, _) => {}
             _ if saved.records().iter().any(is_loaded) => saved.outdate_where(is_loaded),
             _ => {}
         }
@@ -183,6 +250,7 @@ impl State {
             saved.add(Record {
                 domain: Some(domain.into()),
                 written_ms,
+                is_word: false,
                 expects_writes: save.is_shareable,
                 fit: Fit::Outdated,
             });
@@ -214,8 +282,14 @@ impl State {
         self.revise_doors(id);
     }
 
-    /// An operator says that the next image to be restored fits. Those who are using a shared volume just
-    /// then would outdate that at once, so their writes are taken to be expected.
+    /// The same as [`State::confirm_image`], for the snapshot with this whole name.
+    pub(super) fn confirm_snapshot(&mut self, name: &str) -> Result<(), Error> {
+        let (volume, snapshot) = name.split_once('@').unwrap_or_default();
+        self.confirm_image(self.find_snapshot(volume, snapshot)?.1);
+        Ok(())
+    }
+
+    /// An operator says that the next image to be restored fits the volume as it is now.
     ///
     /// A confirmation that may be meant for an attachment says nothing of images.
     pub(super) fn confirm_image(&mut self, id: VolumeId) {
@@ -226,9 +300,7 @@ impl State {
                 self.volume_mut(id).attachments.saved = Saved::Unknown;
             }
         } else if all.values().all(|it| volume.is_shared() && !it.is_suspended) {
-            let expects_writes = volume.is_shared() && self.users_of(volume).next().is_some();
-            let word = Record { domain: None, written_ms: None, expects_writes, fit: Fit::Fits };
-            self.volume_mut(id).attachments.saved.add(word);
+            self.volume_mut(id).attachments.saved.add(Record::WORD);
             self.revise_doors(id);
         }
     }

@@ -29,7 +29,7 @@ impl Attachments {
             Saved::Current(domain, place, _) => {
                 domain == holder && (*place == gateway || !self.images.contains(&gateway))
             }
-            Saved::Outdated | Saved::Recorded(_) => false,
+            Saved::Outdated | Saved::Recorded(..) => false,
         }
     }
 

@@ -40,7 +40,6 @@ pub enum Transport {
 /// An error stands for a Ballast disk that the hook cannot look after. `usual` is the directory of
 /// the gateway that the hook was installed for.
 pub fn find<'a>(domain: &'a Document<'a>, usual: &Path) -> Vec<anyhow::Result<Disk<'a>>> {
-    let is_metadata = |node: Node| node.ancestors().any(|it| it.has_tag_name("metadata"));
     let examine = |node: Node<'a, 'a>| match node.tag_name().name() {
         "source" => of_source(node, usual).transpose(),
         "arg" => check_argument(node.attribute("value")?, usual).err().map(Err),
@@ -110,6 +109,16 @@ fn setting<'a>(source: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
 pub fn is_writable(source: Node) -> bool {
     let is_backing = source.ancestors().any(|it| it.has_tag_name("backingStore"));
     !is_backing && setting(source, "readonly").is_none()
+}
+
+/// Whether it is part of what libvirt only stores for others.
+pub fn is_metadata(node: Node) -> bool {
+    node.ancestors().any(|it| it.has_tag_name("metadata"))
+}
+
+/// Whether this export is a volume, and has no token.
+pub fn is_bare_volume(export: &str) -> bool {
+    !export.is_empty() && !export.contains(['~', '@'])
 }
 
 pub fn child<'a, 'b>(node: Node<'a, 'b>, name: &str) -> Option<Node<'a, 'b>> {

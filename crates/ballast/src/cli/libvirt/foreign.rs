@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use roxmltree::{Document, Node};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 
-use super::disks::{Disk, NBD_PORT, child, is_writable};
+use super::disks::{Disk, NBD_PORT, child, is_bare_volume, is_metadata, is_writable};
 
 /// Longer than a gateway waits for its monitors.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -29,13 +29,13 @@ const MAX_ANSWER: u32 = 4096;
 
 /// The `known` disks are this machine's gateways'.
 pub fn check(domain: &Document, known: &[Disk]) -> anyhow::Result<()> {
-    let is_metadata = |node: &Node| node.ancestors().any(|it| it.has_tag_name("metadata"));
     let sources = domain.descendants().filter(|it| it.attribute("protocol") == Some("nbd"));
-    for source in sources.filter(|it| !is_metadata(it) && known.iter().all(|own| own.source != *it))
+    for source in
+        sources.filter(|it| !is_metadata(*it) && known.iter().all(|own| own.source != *it))
     {
         let export = source.attribute("name").unwrap_or_default();
-        let is_bare_volume = !export.is_empty() && !export.contains(['~', '@']);
-        if let Some(host) = child(source, "host").filter(|_| is_bare_volume && is_writable(source))
+        if let Some(host) =
+            child(source, "host").filter(|_| is_bare_volume(export) && is_writable(source))
         {
             let is_gateway = is_gateway(host)
                 .with_context(|| format!("cannot tell whether {export}'s server is Ballast's"))?;

@@ -4,9 +4,11 @@
 
 mod arrival;
 mod daemon;
+mod devices;
 mod disks;
 mod foreign;
 mod image;
+mod reading;
 mod ticket;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,17 +74,22 @@ impl Hook {
         let domain = Domain { name, uuid, xml, disks, directory };
         if self.operation == "prepare" {
             foreign::check(xml, disks)?;
+            devices::check(xml)?;
         }
         match &*self.operation {
             // A migration's source is released if it succeeds, and its target if it fails after `prepare`.
             "release" => domain.release(),
+            "stopped" if domain.is_reading() => domain.note_ending(),
             _ if disks.is_empty() => Ok(()),
             // Only the target is told of a migration.
             "migrate" => Ok(print(domain.arrival().announce(xml)?).map(drop)?),
             "restore" => domain.expect_restore(),
             "prepare" => domain.prepare(),
             // Only now has libvirt read from each image's header what backs it.
-            "start" => disks.iter().try_for_each(Disk::check),
+            "start" => {
+                disks.iter().try_for_each(Disk::check)?;
+                domain.begin_to_read_the_rest()
+            }
             "started" => {
                 _ = fs::remove_file(domain.note("loading"));
                 for disk in domain.bare_disks().filter(|it| it.is_writable()) {
@@ -117,9 +124,9 @@ impl Domain<'_> {
         self.disks.iter().filter(|disk| disk.export == disk.volume())
     }
 
-    /// Those of them that it only reads, and that others can change.
-    fn read_volumes(&self) -> impl Iterator<Item = &Disk<'_>> {
-        self.bare_disks().filter(|it| !it.is_writable() && !it.is_snapshot())
+    /// Those of them that it only reads. Even a snapshot can be deleted, and another given its name.
+    fn read_disks(&self) -> impl Iterator<Item = &Disk<'_>> {
+        self.bare_disks().filter(|it| !it.is_writable())
     }
 
     fn expect_restore(&self) -> anyhow::Result<()> {
@@ -153,18 +160,23 @@ impl Domain<'_> {
                 handover::begin_opening(&disk.directory, disk.volume(), self.uuid)?;
             }
         }
-        if let DomainStep::Restore { written_ms: Some(written_ms) } = step {
-            let check = DomainStep::RestoreToRead { written_ms };
-            self.read_volumes().try_for_each(|it| self.use_of(it).begin(&it.directory, check))?;
+        self.begin_to_read(step)?;
+        if let DomainStep::Restore { .. } = step {
             // An attachment that an earlier run has left here must not pass for this restore's own.
             let mut writable = self.bare_disks().filter(|it| it.is_writable());
             writable.try_for_each(|it| self.use_of(it).end(&it.directory, DomainStep::Release))?;
             notes::write(&self.note("loading"), &loading.unwrap_or_default())?;
         }
-        // What is only read needs no attachment, except to be open on both sides of a migration.
-        let mut attached =
-            self.bare_disks().filter(|it| it.is_writable() || step == DomainStep::Arrive);
-        attached.try_for_each(|disk| self.use_of(disk).begin(&disk.directory, step))
+        for disk in self.bare_disks().filter(|it| it.is_writable()) {
+            let step = match step {
+                DomainStep::Restore { written_ms: Some(written_ms) } if disk.is_shareable() => {
+                    DomainStep::RestoreToShare { written_ms }
+                }
+                step => step,
+            };
+            self.use_of(disk).begin(&disk.directory, step)?;
+        }
+        Ok(())
     }
 
     /// QEMU runs by now, and a migration's source has yet to send it anything.
@@ -216,6 +228,7 @@ impl Domain<'_> {
         let loaded_ms =
             notes::read(&self.note("loading")).and_then(|it| it.split(' ').next()?.parse().ok());
         _ = fs::remove_file(self.note("loading"));
+        let read = self.end_reading();
         let directories = self.disks.iter().map(|it| &*it.directory).chain([self.directory]);
         let held = BTreeSet::from_iter(directories.flat_map(|directory| {
             Use::held(directory, self.uuid).into_iter().map(move |it| (directory, it))
@@ -223,20 +236,23 @@ impl Domain<'_> {
         // An unplugged disk is no longer in the XML.
         held.iter().for_each(|(directory, it)| handover::forget(directory, &it.volume));
         let mut ends = BTreeMap::from_iter(held.iter().map(|it| (it.clone(), DomainStep::Release)));
-        for disk in self.read_volumes().chain(self.bare_disks().filter(|it| it.is_writable())) {
-            let used = (&*disk.directory, Use { is_read_only: false, ..self.use_of(disk) });
-            let is_read_only = !disk.is_writable();
+        if let Some(Ending::Saved { began_ms, ended_ms }) = ending {
+            let save = Save { began_ms, ended_ms, is_read_only: true, ..Save::default() };
+            ends.extend(
+                read.iter().map(|(at, it)| ((&**at, it.clone()), DomainStep::SaveImage(save))),
+            );
+        }
+        for disk in self.bare_disks().filter(|it| it.is_writable()) {
+            let used = (&*disk.directory, self.use_of(disk));
             let was_attached = held.contains(&used);
             let step = match (ending, loaded_ms) {
                 (Some(Ending::Saved { began_ms, ended_ms }), _) => DomainStep::SaveImage(Save {
                     began_ms,
                     ended_ms,
                     was_attached,
-                    is_read_only,
                     is_shareable: disk.is_shareable(),
-                    is_late: false,
+                    ..Save::default()
                 }),
-                _ if is_read_only => continue,
                 (Some(Ending::Migrated), _) => DomainStep::Depart { was_attached },
                 (None, Some(written_ms)) if was_attached => DomainStep::FailRestore { written_ms },
                 (None | Some(Ending::Final), _) => DomainStep::Release,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Format, GatewayId};
+use ballast_map::{Format, GatewayId, Incarnation};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -79,7 +79,10 @@ impl History {
     }
 
     fn admits(&self, image: u64) -> bool {
-        let step = DomainStep::Restore { written_ms: Some(image) };
+        self.allows(DomainStep::Restore { written_ms: Some(image) })
+    }
+
+    fn allows(&self, step: DomainStep) -> bool {
         self.state.hindrances(self.volume().1, 0, DOMAIN, step).is_ok()
     }
 
@@ -90,13 +93,18 @@ impl History {
         image
     }
 
-    /// A tool on the third gateway asks only if its door is shut.
-    fn write(&mut self) {
-        let (lane, volume, token) =
-            (GatewayId { number: 2, lane: 0 }, self.volume().0, self.tick());
+    /// Returns the lane, its life and its token.
+    fn open(&mut self, number: u32) -> (GatewayId, Incarnation, u64) {
+        let (lane, volume, token) = (GatewayId { number, lane: 0 }, self.volume().0, self.tick());
         let life = self.state.map.gateways[&lane];
         let attach = GatewayCommand::Attach { volume, token, resumes: None, attachment: None };
         self.apply(Command::Gateway(lane, life, attach));
+        (lane, life, token)
+    }
+
+    /// A tool on the third gateway asks only if its door is shut.
+    fn write(&mut self) {
+        let ((lane, life, token), volume) = (self.open(2), self.volume().0);
         let door = self.state.doors(self.volume().1, lane).pop().unwrap();
         if !door.may_write {
             self.apply(Command::Doors(volume, DoorCommand::Write { lane, life, door: door.id }));
@@ -200,5 +208,50 @@ fn neither_a_late_save_with_no_attachment_nor_an_earlier_format_admits_an_image(
     for old in [Saved::Unknown, Saved::Current(DOMAIN.into(), 0, 0)] {
         history.state.volume_mut(history.volume().0).attachments.saved = old;
         assert!(!history.admits(image));
+    }
+}
+
+#[test]
+fn on_a_shared_volume_only_the_save_of_a_domains_latest_instance_counts() {
+    use DomainStep::{Arrive, Release, Start};
+    let depart = DomainStep::Depart { was_attached: true };
+    for (steps, saved_on, fits) in [
+        (&[(0, Start), (1, Start)][..], 1, true),
+        (&[(0, Start), (1, Start)], 0, false),
+        (&[(0, Start), (1, Start), (1, Release)], 0, false),
+        (&[(0, Start), (1, Arrive), (0, depart)], 1, true),
+        (&[(0, Start), (1, Arrive), (1, Release)], 0, true),
+        (&[(0, Start), (1, Arrive)], 1, false),
+        (&[(0, Start), (1, Start), (2, Arrive), (0, depart)], 2, false),
+        (&[(0, Start), (1, Start), (1, Release), (1, Arrive), (0, depart)], 1, false),
+    ] {
+        let mut history = History::new(true);
+        steps.iter().for_each(|&(gateway, step)| history.step(gateway, step));
+        let image = history.save(saved_on, Save { is_shareable: true, ..Save::default() });
+        assert_eq!(history.admits(image), fits, "{steps:?} and a save on {saved_on}");
+    }
+}
+
+#[test]
+fn a_confirmation_outlasts_a_write_only_for_a_guest_that_expects_it() {
+    let mut history = History::new(true);
+    history.open(2);
+    history.change("a", VolumeOrder::Confirm(None));
+    assert!(history.admits(1));
+    history.write();
+    let as_sharer = DomainStep::RestoreToShare { written_ms: 1 };
+    assert!(!history.admits(1) && history.allows(as_sharer));
+    history.step(0, as_sharer);
+    assert!(!history.allows(as_sharer));
+}
+
+#[test]
+fn a_reader_uses_a_confirmation_up() {
+    let restore = |written_ms| DomainStep::RestoreToRead { written_ms };
+    for (step, admitted) in [(restore(7), [true, false]), (DomainStep::StartToRead, [false; 2])] {
+        let mut history = History::new(false);
+        history.change("a", VolumeOrder::Confirm(None));
+        history.step(0, step);
+        assert_eq!([7, 6].map(|it| history.allows(restore(it))), admitted);
     }
 }

@@ -1,0 +1,81 @@
+//! The volumes and snapshots that a domain only reads.
+//!
+//! libvirt names a backing store from an image's header at `start`, but neither at `prepare` nor when the
+//! domain ends. So a note carries the step forward to `start`, and the whole list to the end.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use ballast_daemon::gateway::domains::Use;
+use ballast_daemon::gateway::notes;
+use ballast_wire::control::DomainStep;
+use serde::{Deserialize, Serialize};
+
+use super::{Domain, image};
+
+const NOTE: &str = "reading";
+
+#[derive(Serialize, Deserialize)]
+struct Reading {
+    step: DomainStep,
+    /// Each that has taken it, with its gateway's directory unless that has the note.
+    done: BTreeSet<(Option<PathBuf>, String)>,
+}
+
+impl Domain<'_> {
+    /// To be called at `prepare`, with the domain's own step.
+    pub(super) fn begin_to_read(&self, step: DomainStep) -> anyhow::Result<()> {
+        let step = match step {
+            DomainStep::Restore { written_ms: Some(written_ms) } => {
+                DomainStep::RestoreToRead { written_ms }
+            }
+            // Another hook has been here.
+            DomainStep::Start if self.reading().is_some() => return Ok(()),
+            DomainStep::Start => DomainStep::StartToRead,
+            step => step,
+        };
+        self.go_on(Reading { step, done: BTreeSet::new() })
+    }
+
+    /// To be called at `start`. There is no note if the hook has seen no disk until now.
+    pub(super) fn begin_to_read_the_rest(&self) -> anyhow::Result<()> {
+        self.go_on(self.reading().unwrap_or_else(|| {
+            let image = image::expected_ms(self.xml, self.uuid, self.directory);
+            let restore = image.map(|written_ms| DomainStep::RestoreToRead { written_ms });
+            Reading { step: restore.unwrap_or(DomainStep::StartToRead), done: BTreeSet::new() }
+        }))
+    }
+
+    pub(super) fn is_reading(&self) -> bool {
+        self.reading().is_some()
+    }
+
+    /// Returns all that it has read, each with its gateway's directory.
+    pub(super) fn end_reading(&self) -> Vec<(PathBuf, Use)> {
+        let noted = self.reading().into_iter().flat_map(|it| it.done);
+        _ = fs::remove_file(self.note(NOTE));
+        let named = self.read_disks().map(|it| (Some(it.directory.clone()), it.export.clone()));
+        let resolve = |(directory, volume): (Option<PathBuf>, _)| {
+            let used = Use { volume, uuid: self.uuid.into(), is_read_only: false };
+            (directory.unwrap_or_else(|| self.directory.into()), used)
+        };
+        noted.chain(named).map(resolve).collect()
+    }
+
+    fn reading(&self) -> Option<Reading> {
+        serde_json::from_str(&notes::read(&self.note(NOTE))?).ok()
+    }
+
+    fn go_on(&self, mut reading: Reading) -> anyhow::Result<()> {
+        for disk in self.read_disks() {
+            let directory = Some(disk.directory.clone()).filter(|it| it != self.directory);
+            if reading.done.insert((directory, disk.export.clone())) {
+                self.use_of(disk).begin(&disk.directory, reading.step)?;
+            }
+        }
+        notes::write(&self.note(NOTE), &serde_json::to_string(&reading)?)
+            .context("has its gateway started?")
+    }
+}
