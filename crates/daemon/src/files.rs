@@ -17,7 +17,7 @@ pub fn read(path: &Path) -> anyhow::Result<String> {
 
 /// Gives a file new contents, durably and all at once.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    replace_with_mode(path, contents.as_ref(), 0o644)
+    replace_with_mode(path, contents.as_ref(), 0o644, Owner::Kept)
 }
 
 /// As [`replace`], for the owner's eyes only; or in the package's directory, also for its daemons'.
@@ -25,10 +25,25 @@ pub fn replace_secret(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result
     let is_setgid = |directory: &Path| directory.metadata().is_ok_and(|it| it.mode() & 0o2000 != 0);
     let mode =
         if path.starts_with(SYSTEM_DIR) && is_setgid(SYSTEM_DIR.as_ref()) { 0o640 } else { 0o600 };
-    replace_with_mode(path, contents.as_ref(), mode)
+    replace_with_mode(path, contents.as_ref(), mode, Owner::KeptInGuardedFolder)
 }
 
-fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<()> {
+/// As [`replace`], for the eyes of this process's user alone, wherever it is and whoever had the file.
+pub fn replace_private(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    replace_with_mode(path, contents.as_ref(), 0o600, Owner::Writer)
+}
+
+/// Whose a file is once it has been replaced.
+#[derive(Clone, Copy)]
+enum Owner {
+    Kept,
+    /// When root renews a daemon's credential, the daemon must still be able to read it. But where
+    /// anybody may leave a file, to have left one earns no secret.
+    KeptInGuardedFolder,
+    Writer,
+}
+
+fn replace_with_mode(path: &Path, contents: &[u8], mode: u32, owner: Owner) -> anyhow::Result<()> {
     if fs::read(path).is_ok_and(|present| present == contents) {
         return Ok(());
     }
@@ -39,8 +54,13 @@ fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<
         fs::create_dir_all(directory)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.set_permissions(Permissions::from_mode(mode))?; // Whatever the umask.
-        if let Ok(old) = path.metadata() {
-            // When root renews a daemon's credential, the daemon must still be able to read it.
+        let keeps_owner = match owner {
+            Owner::Kept => true,
+            // The sticky bit marks a folder that a group shares.
+            Owner::KeptInGuardedFolder => directory.metadata()?.mode() & 0o1002 == 0,
+            Owner::Writer => false,
+        };
+        if keeps_owner && let Ok(old) = path.metadata() {
             _ = fchown(&file, Some(old.uid()), Some(old.gid()));
         }
         let written = file.write_all(contents).and_then(|()| file.sync_all());

@@ -3,6 +3,7 @@
 //! It changes over when somebody replaces the file. It asks the monitors for a new one when the old has
 //! a year left, or when an operator tells every daemon to. A new credential is on the disk before it is
 //! used, and the old one stays good until it ends, so a failure at any step costs only a retry.
+//! Its key is on the disk before it asks, so the monitors know a retry for the same request.
 //! Last it tells the monitors which one it uses, since a certificate that is signed may never be.
 
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::Method;
-use ballast_monitor::admin::CREDENTIAL_LIFETIME;
+use ballast_monitor::admin::{CREDENTIAL_LIFETIME, first_serial};
 use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Orders, TrustError};
 
@@ -70,12 +71,12 @@ pub fn authorities_digest(credential: &Credential) -> u64 {
 
 /// Never returns. It needs a thread of its own from the start, since none may be had later.
 pub(crate) fn look_after(keyring: Keyring, path: PathBuf, authority: Option<PathBuf>) {
-    // While the signing key is being replaced, the monitors must hear even of the one that it starts with.
-    let first = keyring.credential();
-    let reported = (first.authorities().len() == 1).then_some(first.identity().serial);
-    let mut care = Care { keyring, path, authority, obeyed: None, unsaved: None, reported };
+    // The one that it starts with may have been put there while it was down. A founder's first is on no record.
+    let Identity { name, serial, .. } = keyring.identity();
+    let reported = (serial == first_serial(&name)).then_some(serial);
+    let mut care = Care { keyring, path, authority, obeyed: None, reported };
     let (mut modified, mut retry_at, mut retry) = (None, Instant::now(), RENEWAL_POLL);
-    let mut secret_modified = None;
+    let (mut secret_modified, mut last_order) = (None, 0);
     loop {
         thread::sleep(RENEWAL_POLL);
         if has_changed(&SwitchSecret::path_beside(&care.path), &mut secret_modified) {
@@ -83,11 +84,15 @@ pub(crate) fn look_after(keyring: Keyring, path: PathBuf, authority: Option<Path
         }
         if has_changed(&care.path, &mut modified) {
             adopt(&care.keyring, load(&care.path));
-            (care.unsaved, retry_at) = (None, Instant::now());
+            retry_at = Instant::now();
         }
-        let Some(orders) = care.keyring.orders().filter(|_| Instant::now() >= retry_at) else {
+        let Some(orders) = care.keyring.orders() else { continue };
+        if std::mem::replace(&mut last_order, orders.renew_before_ms) != last_order {
+            (retry_at, retry) = (Instant::now(), RENEWAL_POLL);
+        }
+        if Instant::now() < retry_at {
             continue;
-        };
+        }
         match care.take_turn(&orders) {
             Ok(()) => retry = RENEWAL_POLL,
             Err(error) => {
@@ -108,9 +113,6 @@ struct Care {
     path: PathBuf,
     authority: Option<PathBuf>,
     obeyed: Option<u64>,
-    /// Signed under this order, and not yet on the disk. A daemon gets only a few in a day, and only one
-    /// as it moves to a new signing key.
-    unsaved: Option<(u64, Credential)>,
     /// The serial number that the monitors need hear no more of.
     reported: Option<u64>,
 }
@@ -118,7 +120,7 @@ struct Care {
 impl Care {
     fn take_turn(&mut self, orders: &Orders) -> anyhow::Result<()> {
         let (order, expiry) = (orders.renew_before_ms, self.keyring.credential().expiry());
-        if self.unsaved.is_some() || is_due(expiry, SystemTime::now(), order, self.obeyed) {
+        if is_due(expiry, SystemTime::now(), order, self.obeyed) {
             self.renew(orders).context("cannot renew the credential")?;
         } else {
             self.obeyed = Some(order);
@@ -127,24 +129,30 @@ impl Care {
     }
 
     fn renew(&mut self, orders: &Orders) -> anyhow::Result<()> {
-        let (order, credential) = match self.unsaved.take() {
-            Some(unsaved) => unsaved,
-            None => (orders.renew_before_ms, self.apply(orders)?),
-        };
-        save(&self.path, &renewed_path(&self.path), &credential)
-            .inspect_err(|_| self.unsaved = Some((order, credential.clone())))?;
+        let renewed = renewed_path(&self.path);
+        // A daemon gets only a few certificates in a day, and only one as it moves to a new signing key.
+        let key_path = renewed.with_added_extension("next-key");
+        let credential = self.apply(orders, next_key(&key_path)?).inspect_err(|error| {
+            if let Some(ClientError::Refused(_)) = error.downcast_ref() {
+                // The certificate for this key may have been revoked.
+                _ = fs::remove_file(&key_path);
+            }
+        })?;
+        save(&self.path, &renewed, &credential)?;
+        _ = fs::remove_file(&key_path);
         adopt(&self.keyring, Ok(credential));
-        self.obeyed = Some(order);
+        self.obeyed = Some(orders.renew_before_ms);
         Ok(())
     }
 
-    fn apply(&self, orders: &Orders) -> anyhow::Result<Credential> {
-        let key = KeyRequest::generate()?;
-        let (name, public_key) = (self.keyring.identity().name, key.public_key_pem());
+    fn apply(&self, orders: &Orders, key: KeyRequest) -> anyhow::Result<Credential> {
+        let (Identity { name, serial, .. }, public_key) =
+            (self.keyring.identity(), key.public_key_pem());
         // The monitors say so if they need one.
         let proof = self.switch_secret().map(|it| it.proof(&name, &public_key)).unwrap_or_default();
         let request = RenewalRequest { public_key, proof };
-        let Certified { certificates } = self.client(orders)?.post(&["renewal"], &request)?;
+        let Certified { certificates } =
+            self.client(orders)?.post_under(serial, &["renewal"], &request)?;
         let credential = key.complete(&certificates)?;
         ensure!(
             credential.expiry() > SystemTime::now() + RENEW_WITH_LEFT,
@@ -177,6 +185,15 @@ impl Care {
     fn client(&self, orders: &Orders) -> anyhow::Result<Client> {
         Client::new(self.keyring.client_config(), orders.monitors.iter().copied())
     }
+}
+
+/// The key of a renewal that was cut short, or else a new one, which is saved first.
+fn next_key(path: &Path) -> anyhow::Result<KeyRequest> {
+    if !path.try_exists()? {
+        files::replace_secret(path, KeyRequest::generate()?.to_pem())?;
+    }
+    KeyRequest::from_pem(&files::read(path)?)
+        .with_context(|| format!("{} is damaged; delete it", path.display()))
 }
 
 /// An order that comes while the daemon runs is always obeyed. Only one that it finds at its start is

@@ -219,6 +219,11 @@ impl Monitor {
         &self.state.map
     }
 
+    /// The nodes that an operator has removed, as far as this monitor has applied the log.
+    pub fn removed_nodes(&self) -> &BTreeSet<NodeId> {
+        self.state.removed_nodes()
+    }
+
     /// Whether some monitor is known to have been elected.
     pub fn knows_a_leader(&self) -> bool {
         self.consensus.leader().is_some()

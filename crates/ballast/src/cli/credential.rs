@@ -11,7 +11,7 @@ use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
 use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, TokenSummary};
-use ballast_runtime::trust::{self, Authority, Role};
+use ballast_runtime::trust::{self, Authority, KEY_HOLDER, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
@@ -109,9 +109,19 @@ fn own_authority(cluster: &ClusterDir) -> anyhow::Result<Authority> {
     Ok(Authority::from_pem(&files::read(&cluster.authority_path())?)?)
 }
 
-/// Its credential lasts only until the monitors have signed one, which they keep on record.
+/// Its credential is on no record. The key never leaves this process, so it need not end, which would
+/// depend on the clock.
 fn stopgap_client(cluster: &ClusterDir, authority: &Authority) -> anyhow::Result<Client> {
-    cluster.client(authority.issue(Role::Admin, 0, "admin", Duration::from_secs(60))?)
+    cluster.client(authority.issue(Role::Admin, KEY_HOLDER, "admin", Duration::MAX)?)
+}
+
+/// For the orders that take the signing key. Without it, the monitors say where to find it.
+pub fn key_holder(options: &Options) -> anyhow::Result<Client> {
+    let cluster = ClusterDir::new(options.cluster()?);
+    if options.credential()?.identity().role == Role::Admin && cluster.authority_path().exists() {
+        return stopgap_client(&cluster, &own_authority(&cluster)?);
+    }
+    options.client()
 }
 
 /// Once a new key signs, the monitors sign nothing for an admin of the old. Having the new one will do.

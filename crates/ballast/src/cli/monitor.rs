@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -10,6 +11,7 @@ use ballast_daemon::units::show_size;
 use ballast_monitor::admin::MonitorStatus;
 
 use super::Options;
+use super::credential::key_holder;
 use super::output::{confirm, confirm_loss, table, word};
 use crate::cluster_dir::ClusterDir;
 use crate::deploy::{self, NewMonitor};
@@ -143,7 +145,7 @@ impl Monitor {
             Self::List => options.show(&options.client()?.status()?.monitors, |all| list(all)),
             Self::Found { yes } => {
                 confirm(yes, RISK_OF_FOUNDING, "new")?;
-                options.client()?.order(&["founding", "anew"], &())?;
+                key_holder(options)?.order(&["founding", "anew"], &())?;
                 options.done("The monitors have a cluster.".into())
             }
             Self::Add(new) => {
@@ -158,7 +160,7 @@ impl Monitor {
             }
             Self::DeclareLost { names, yes } => {
                 confirm_loss(yes, RISK_OF_LOSS, &names)?;
-                let client = options.client()?;
+                let client = key_holder(options)?;
                 super::several::each(&names, "declared lost", |name| {
                     client.order(&["monitors", name, "lost"], &())
                 })?;
@@ -182,9 +184,11 @@ fn back_up(options: &Options, file: &Path, outdated: bool) -> anyhow::Result<()>
     let path: &[_] = if outdated { &["backup", "outdated"] } else { &["backup"] };
     let backup = options.client()?.download(path)?;
     let mut target = file.to_owned();
-    if file.symlink_metadata().is_ok() {
+    if let Ok(present) = file.symlink_metadata() {
         let refusal = || format!("{} is left as it is; name another file", file.display());
         ensure!(!outdated, "an outdated state replaces nothing, so {}", refusal());
+        let is_own = [0, rustix::process::geteuid().as_raw()].contains(&present.uid());
+        ensure!(is_own || !present.is_symlink(), "it is another user's link, so {}", refusal());
         // To replace a link would leave the file that it names stale.
         target = file.canonicalize().with_context(refusal)?;
         ensure!(target.is_file(), "a backup needs a regular file, so {}", refusal());
@@ -193,7 +197,7 @@ fn back_up(options: &Options, file: &Path, outdated: bool) -> anyhow::Result<()>
         read.with_context(refusal)?;
         ballast_monitor::check_replacement(&old, &backup).with_context(refusal)?;
     }
-    files::replace_secret(&target, &backup)?;
+    files::replace_private(&target, &backup)?;
     options.done(format!("Saved {} to {}.", show_size(backup.len() as u64), file.display()))
 }
 

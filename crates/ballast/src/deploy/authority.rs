@@ -48,7 +48,7 @@ pub fn replace_authority(
     );
     let authority = match (step, sample.authorities().len(), next_path.exists()) {
         (Step::Begin, 1, _) => {
-            let next = Authority::generate(present.cluster())?;
+            let next = present.successor()?;
             files::replace_secret(&next_path, next.to_pem())?;
             present.also_trusting(Some(&next))
         }

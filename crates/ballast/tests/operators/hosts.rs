@@ -230,7 +230,8 @@ fn a_daemon_that_cannot_save_its_credential_is_not_called_renewed_nor_shut_out()
         "not complete for node-0.",
     );
     let signed: Vec<Value> = cluster.json("credential list").unwrap();
-    assert_eq!(signed.iter().filter(|it| it["name"] == "node-0").count(), 2);
+    // It asks for nothing until it has saved the key.
+    assert_eq!(signed.iter().filter(|it| it["name"] == "node-0").count(), 1);
 
     fs::remove_file(cluster.scratch("state")).unwrap();
     soon(&cluster, "credential replace-authority switch");

@@ -27,7 +27,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 
 use super::error::Problem;
-use super::{FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
+use super::{ASK_ANOTHER_HEADER, FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
 use crate::config::{Monitors, Ports};
 
 const STAGGER: Duration = Duration::from_millis(200);
@@ -149,6 +149,18 @@ impl Client {
         Ok(serde_json::from_slice(&self.send(Method::POST, path, serde_json::to_vec(body)?)?)?)
     }
 
+    /// A `post` that can be repeated at any time under the same idempotency `key`.
+    pub fn post_under<T: DeserializeOwned>(
+        &self,
+        key: u64,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let mut request = request_for(Method::POST, path, serde_json::to_vec(body)?)?;
+        request.headers_mut().insert(KEY_HEADER, key.into());
+        Ok(serde_json::from_slice(&outcome_of(self.ask(&request)?)?)?)
+    }
+
     /// A `post` whose answer says nothing but that it is done.
     pub fn order(&self, path: &[&str], body: &impl Serialize) -> Result<(), ClientError> {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
@@ -233,7 +245,8 @@ impl Client {
     ) -> Result<Response<Bytes>, ClientError> {
         let (start, mut patience) = (Instant::now(), std::pin::pin!(patience));
         let mut troubles = vec![Trouble::Silent; self.monitors.len()];
-        let mut attempts = JoinSet::new();
+        // The refusal of a monitor that cannot sign stands only if no other does better.
+        let (mut attempts, mut refusal) = (JoinSet::new(), None);
         let attempt = |index: usize, delay| {
             let exchange = exchange(self.tls.clone(), self.monitors[index], request.clone());
             async move {
@@ -244,7 +257,7 @@ impl Client {
         for index in 0..self.monitors.len() {
             attempts.spawn(attempt(index, STAGGER * index.clamped::<u32>()));
         }
-        loop {
+        while !attempts.is_empty() {
             let is_hopeless =
                 troubles.iter().all(|it| matches!(it, Trouble::Absent | Trouble::Failed(_)));
             let (index, outcome) = tokio::select! {
@@ -254,11 +267,20 @@ impl Client {
             };
             troubles[index] = match outcome {
                 Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Trouble::Alone,
+                Ok(answer) if answer.headers().contains_key(ASK_ANOTHER_HEADER) => {
+                    let why = self::refusal(answer.status(), answer.body()).to_string();
+                    (troubles[index], refusal) = (Trouble::Failed(why), Some(answer));
+                    continue;
+                }
                 Ok(answer) => return Ok(answer),
                 Err(error) if is_refused(&error) => Trouble::Absent,
                 Err(error) => Trouble::Failed(format!("{error:#}")),
             };
             attempts.spawn(attempt(index, RETRY_AFTER));
+        }
+        let is_open = troubles.iter().any(|it| matches!(it, Trouble::Silent | Trouble::Alone));
+        if let Some(refusal) = refusal.filter(|_| !is_open) {
+            return Ok(refusal);
         }
         let advice = advise(&troubles);
         let lines = self.monitors.iter().zip(troubles);

@@ -8,7 +8,7 @@ use ballast_runtime::trust::TrustError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::RESTORE_HEADER;
+use super::{ASK_ANOTHER_HEADER, RESTORE_HEADER};
 
 /// In bytes. An error may quote a request of any length.
 const MAX_PROBLEM: usize = 1000;
@@ -53,9 +53,11 @@ impl IntoResponse for ApiError {
         };
         let problem = Problem { error: admin::abridge(&self.to_string(), MAX_PROBLEM) };
         let mut response = (status, Json(problem)).into_response();
-        if let Self::OtherRestore(last) = self {
-            response.headers_mut().insert(RESTORE_HEADER, last.into());
-        }
+        match self {
+            Self::OtherRestore(last) => response.headers_mut().insert(RESTORE_HEADER, last.into()),
+            Self::NoAuthority(_) => response.headers_mut().insert(ASK_ANOTHER_HEADER, 1.into()),
+            _ => None,
+        };
         response
     }
 }

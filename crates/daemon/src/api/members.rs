@@ -12,7 +12,7 @@ use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
 };
-use ballast_runtime::trust::{Authority, Identity, Role, random_serial};
+use ballast_runtime::trust::{Anchor, Authority, Identity, Role, random_serial};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 use super::error::ApiError;
 use super::server::Api;
 use super::session::{Answer, Session, respond};
+use super::signer::serial_for;
 use crate::SwitchSecret;
 use crate::config::CREDENTIAL_LIFETIME;
 
@@ -118,16 +119,17 @@ async fn join(
     Path(secret): Path<String>,
     Json(application): Json<Application>,
 ) -> Answer {
-    let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    // In a task of its own, so that a stranger who hangs up does not get another turn any sooner.
-    let join = tokio::spawn(async move {
-        let _turn = turn;
+    in_turn(api, move |api| async move {
         if application.lacks_rack {
             check_no_rack_is_needed(&api, hash(&secret), &application.name).await?;
         }
-        certify(&api, Some(hash(&secret)), application, Request::Order).await
-    });
-    join.await.expect("a panic ends the process")
+        if Role::parse(&application.role).is_some_and(|role| member_role(role).is_none()) {
+            return Err(admin::Error::BadToken.into());
+        }
+        let (authority, token) = (api.signer().await?, Some(hash(&secret)));
+        certify(&api, &authority, token, application, random_serial(), Request::Order).await
+    })
+    .await
 }
 
 /// A token says what the failure domain was when it was made, which may since have changed.
@@ -155,7 +157,7 @@ async fn is_removed_for_join(
     Path((secret, node)): Path<(String, u32)>,
 ) -> Answer {
     let query = Query::IsRemoved { node, token: Some(hash(&secret)) };
-    ask_in_turn(&api, Request::Query(query)).await.map(respond)
+    ask_in_turn(api, Request::Query(query)).await.map(respond)
 }
 
 /// Whether all of a member's credentials have been revoked, with a token's secret instead of a credential
@@ -165,30 +167,30 @@ async fn is_shut_out(
     Path((secret, name)): Path<(String, String)>,
 ) -> Answer {
     let query = Query::IsShutOut { name, token: hash(&secret) };
-    ask_in_turn(&api, Request::Query(query)).await.map(respond)
+    ask_in_turn(api, Request::Query(query)).await.map(respond)
 }
 
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
-    certify(session.as_sponsor().await?, None, application, |order| session.sign(order)).await
+    let (authority, (api, caller)) = (session.signer().await?, session.holder()?);
+    let serial = serial_for(&authority, &(caller.serial, session.key, &application));
+    certify(api, &authority, None, application, serial, |order| session.sign(order)).await
 }
 
 /// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
 async fn certify(
     api: &Api,
+    authority: &Authority,
     token: Option<[u8; 32]>,
     application: Application,
+    serial: u64,
     request: impl FnOnce(Order) -> Request,
 ) -> Answer {
     let Application { role, name, public_key, .. } = application;
     let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
-    if token.is_some() && member_role(role).is_none() {
-        return Err(admin::Error::BadToken.into());
-    }
     admin::check_name(&name)?;
     Authority::vet(&public_key, &name)?;
-    let authority = api.authority().map_err(ApiError::NoAuthority)?;
 
     // Whoever has the old key may have made the token.
     if token.is_some() && authority.is_one_of_two() {
@@ -197,7 +199,6 @@ async fn certify(
         return Err(ApiError::Unidentified(why.into()));
     }
 
-    let serial = random_serial();
     let order = match member_role(role) {
         Some(role) => {
             let signers = authority.certificates_pem();
@@ -244,8 +245,14 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     let (api, old) = session.holder()?;
     let role = member_role(old.role).ok_or(ApiError::Forbidden(old.role.as_str()))?;
     Authority::vet(&request.public_key, &old.name)?;
-    let authority = api.authority().map_err(ApiError::NoAuthority)?;
-    let new = Identity { serial: random_serial(), ..old.clone() };
+    in_turn(api.clone(), move |_| sign_renewal(session, role, request)).await
+}
+
+async fn sign_renewal(session: Session, role: admin::Role, request: RenewalRequest) -> Answer {
+    let (api, old) = session.holder()?;
+    let authority = api.signer().await?;
+    let same_request = (role, &old.name, old.serial, session.key, &request.public_key);
+    let new = Identity { serial: serial_for(&authority, &same_request), ..old.clone() };
     let (name, number) = (old.name.clone(), old.number);
     let moves_to = session.predates(&authority).then(|| hash(authority.own_pem()));
     let RenewalRequest { public_key, proof } = request;
@@ -256,7 +263,7 @@ async fn renew(session: Session, Json(request): Json<RenewalRequest>) -> Answer 
     }
     let renewal =
         Renewal { role, name, number, old_serial: old.serial, serial: new.serial, moves_to };
-    ask_in_turn(api, Request::Order(Order::Renew(renewal))).await?;
+    (api.ask)(super::new_key(), Request::Order(Order::Renew(renewal))).await?;
     let certificates = authority.certify(&public_key, &new, CREDENTIAL_LIFETIME)?;
     Ok(Json(Certified { certificates }).into_response())
 }
@@ -275,15 +282,22 @@ async fn note_use(session: Session, Json(report): Json<CredentialInUse>) -> Answ
     let (api, holder) = session.holder()?;
     member_role(holder.role).ok_or(ApiError::Forbidden(holder.role.as_str()))?;
     let order = Order::NoteUse { serial: holder.serial, authorities: report.authorities };
-    ask_in_turn(api, Request::Order(order)).await.map(respond)
+    ask_in_turn(api.clone(), Request::Order(order)).await.map(respond)
 }
 
-/// Like a join, it takes its turn, so that a whole fleet's requests leave room for admins.
-async fn ask_in_turn(api: &Api, request: Request) -> Result<Reply, ApiError> {
+/// Daemons and strangers take turns, so that a whole fleet's requests leave room for admins.
+async fn in_turn<F>(api: Arc<Api>, work: impl FnOnce(Arc<Api>) -> F) -> F::Output
+where
+    F: Future<Output: Send> + Send + 'static,
+{
     let turn = api.joins.clone().acquire_owned().await.expect("the semaphore is never closed");
-    let asked = (api.ask)(super::new_key(), request);
-    let answer = tokio::spawn(async move { (asked.await, turn).0 });
-    Ok(answer.await.expect("a panic ends the process")?)
+    let work = work(api);
+    // In a task of its own, so that a caller who hangs up does not get another turn any sooner.
+    tokio::spawn(async move { (work.await, turn).0 }).await.expect("a panic ends the process")
+}
+
+async fn ask_in_turn(api: Arc<Api>, request: Request) -> Result<Reply, ApiError> {
+    Ok(in_turn(api, |api| (api.ask)(super::new_key(), request)).await?)
 }
 
 /// Have every daemon renew its credential now, or as soon as it next runs
@@ -310,6 +324,9 @@ async fn list_credentials(session: Session) -> Answer {
 /// Have every daemon refuse a certificate, and close the links that were made with it
 #[utoipa::path(delete, path = "/v1/credentials/{serial}", responses((status = OK)))]
 async fn revoke(session: Session, Path(serial): Path<u64>) -> Answer {
+    if serial >= Anchor::FIRST_SERIAL {
+        return Err(admin::Error::NotFound(format!("certificate: {serial}")).into());
+    }
     session.order(Order::Revoke { serial }).await
 }
 

@@ -8,6 +8,7 @@ mod members;
 mod routes;
 mod server;
 mod session;
+mod signer;
 
 pub use crate::diagnosis::Health;
 pub use client::{Client, ClientError};
@@ -21,6 +22,8 @@ pub use session::Session;
 const KEY_HEADER: &str = "idempotency-key";
 /// In an order, the last restore as of its first try. In the refusal of one that names another, the true one.
 const RESTORE_HEADER: &str = "ballast-restore";
+/// In a refusal that is this monitor's alone, so that another may do better.
+const ASK_ANOTHER_HEADER: &str = "ballast-ask-another";
 /// In each answer, the newest format that the monitor knows.
 const FORMAT_HEADER: &str = "ballast-format";
 

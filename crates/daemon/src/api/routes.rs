@@ -273,8 +273,11 @@ async fn ok_to_stop(session: Session, Path(names): Path<String>) -> Answer {
 }
 
 /// Have restarted monitors stop waiting for this one. It needs no quorum, and is refused with one
+///
+/// Only for an admin whose certificate has the number 1, which takes the signing key to make.
 #[utoipa::path(post, path = "/v1/monitors/{name}/lost", responses((status = OK)))]
 async fn declare_monitor_lost(session: Session, Path(name): Path<String>) -> Answer {
+    session.as_key_holder()?;
     session.request(Request::DeclareMonitorLost(name)).await
 }
 
@@ -332,11 +335,14 @@ async fn found(session: Session) -> Answer {
         session.as_admin().await?;
         return Ok(respond(Reply::Done));
     }
-    found_anew(session).await
+    session.request(Request::Found).await
 }
 
 /// The same, even if the monitors have had a cluster and lost their state
+///
+/// Only for an admin whose certificate has the number 1, which takes the signing key to make.
 #[utoipa::path(post, path = "/v1/founding/anew", responses((status = OK)))]
 async fn found_anew(session: Session) -> Answer {
+    session.as_key_holder()?;
     session.request(Request::Found).await
 }

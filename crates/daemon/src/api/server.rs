@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::map_response;
 use axum::response::Response;
@@ -40,15 +40,7 @@ pub struct Api {
     pub(super) readers: Line,
     /// Apart from the readers, so that a busy one does not silence the alerts.
     scrapes: Line,
-    authority: Option<PathBuf>,
-}
-
-impl Api {
-    /// Read anew for each signature, so that it can be replaced without a restart.
-    pub(super) fn authority(&self) -> anyhow::Result<Authority> {
-        let path = self.authority.as_ref().context("its configuration names no `authority`")?;
-        Ok(Authority::from_pem(&files::read(path)?)?)
-    }
+    pub(super) authority: Option<PathBuf>,
 }
 
 async fn name_format(mut response: Response) -> Response {
@@ -70,8 +62,8 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
         scrapes,
         authority: config.authority.clone(),
     });
-    if api.authority.is_some() {
-        api.authority()?;
+    if let Some(path) = &api.authority {
+        Authority::from_pem(&files::read(path)?)?;
     }
     let router =
         routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));

@@ -11,9 +11,10 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request, Status};
-use ballast_runtime::trust::{self, Identity, Role};
+use ballast_runtime::trust::{self, Demotion, Identity, Role};
 use rustls::pki_types::CertificateDer;
 use serde_json::json;
+use tokio::sync::OnceCell;
 
 use super::error::ApiError;
 use super::routes::{Report, ScrubRound};
@@ -32,7 +33,9 @@ pub struct Session {
     /// Absent on the plain port.
     identity: Option<Identity>,
     certificate: Option<CertificateDer<'static>>,
-    key: Key,
+    /// Set once the leader has said that the credential still holds.
+    standing: OnceCell<()>,
+    pub(super) key: Key,
     /// The last restore as of the first try. Absent if the caller has given no key, and so cannot retry.
     restore: Option<HeaderValue>,
 }
@@ -52,6 +55,7 @@ impl FromRequestParts<Arc<Api>> for Session {
             role,
             identity,
             certificate,
+            standing: OnceCell::new(),
             key: key_of(parts)?,
             restore: restore_of(parts),
         })
@@ -97,13 +101,48 @@ fn restore_of(parts: &Parts) -> Option<HeaderValue> {
 }
 
 impl Session {
-    /// This monitor may have been away during a revocation, so the leader is asked too.
+    /// Succeeds only for an admin whose credential still holds.
     pub async fn as_admin(&self) -> Result<&Api, ApiError> {
-        let serial = self.identity.as_ref().filter(|it| it.role == Role::Admin).map(|it| it.serial);
-        let serial = serial.ok_or(ApiError::Forbidden(self.role.as_str()))?;
-        match (self.api.ask)(super::new_key(), Request::Query(Query::IsRevoked { serial })).await? {
-            Reply::IsRevoked(false) => Ok(&self.api),
-            _ => Err(ApiError::Unidentified("this credential has been revoked".into())),
+        if self.role != Role::Admin {
+            return Err(ApiError::Forbidden(self.role.as_str()));
+        }
+        self.check_standing().await?;
+        Ok(&self.api)
+    }
+
+    /// This monitor may have been away during a revocation, so the leader is asked too.
+    async fn check_standing(&self) -> Result<(), ApiError> {
+        let check = || async {
+            for serial in self.serials()? {
+                if self.pass_on(Query::IsRevoked { serial }).await? != Reply::IsRevoked(false) {
+                    return Err(ApiError::Unidentified("this credential has been revoked".into()));
+                }
+            }
+            Ok(())
+        };
+        self.standing.get_or_try_init(check).await.copied()
+    }
+
+    /// Those whose revocation would end the caller's credential. A connection can outlast the trust in
+    /// its signer, and the certificate itself.
+    fn serials(&self) -> Result<Vec<u64>, ApiError> {
+        let Some((identity, certificate)) = self.identity.as_ref().zip(self.certificate.as_ref())
+        else {
+            return Ok(Vec::new());
+        };
+        let trusted: Vec<_> = self.api.keyring.credential().anchors().collect();
+        let signer = trusted.iter().find(|it| it.has_signed(certificate)).ok_or_else(|| {
+            ApiError::Unidentified("this credential has ended, or its signing key has".into())
+        })?;
+        let is_old = trusted.iter().any(|other| signer.precedes(other));
+        let retirement = is_old.then(|| signer.serial_for(Demotion::Retired));
+        Ok([identity.serial].into_iter().chain(retirement).collect())
+    }
+
+    async fn pass_on(&self, query: Query) -> admin::Answer {
+        match self.role {
+            Role::Admin => (self.api.ask)(super::new_key(), Request::Query(query)).await,
+            _ => self.api.readers.ask(&self.api.ask, query).await,
         }
     }
 
@@ -113,28 +152,53 @@ impl Session {
         self.certificate.as_ref().is_none_or(|certificate| !present.has_signed(certificate))
     }
 
-    /// An admin who may let others in, which one of the old authority may not.
-    pub(super) async fn as_sponsor(&self) -> Result<&Api, ApiError> {
-        let api = self.as_admin().await?;
-        if api.authority().is_ok_and(|present| self.predates(&present)) {
+    /// The key to sign with, for an admin who may let others in, which one of the old authority may not.
+    pub(super) async fn signer(&self) -> Result<trust::Authority, ApiError> {
+        let present = self.as_admin().await?.signer().await?;
+        if self.predates(&present) {
             let why = "your credential is not signed by this monitor's present key, so it admits nobody. \
                 Give each monitor the new `authority`, and renew your credential where that file is";
             return Err(admin::Error::Refused(why.into()).into());
         }
-        Ok(api)
+        Ok(present)
+    }
+
+    /// The same check, for an order that lets others in and signs nothing.
+    pub(super) async fn as_sponsor(&self) -> Result<(), ApiError> {
+        // A monitor that trusts one authority has no admins of another.
+        if self.api.keyring.credential().authorities().len() == 1 {
+            return self.as_admin().await.map(drop);
+        }
+        self.signer().await.map(drop)
+    }
+
+    /// For an order that needs no leader, so that nobody can say whether an admin has been revoked.
+    pub(super) fn as_key_holder(&self) -> Result<(), ApiError> {
+        match &self.identity {
+            Some(Identity { role: Role::Admin, number: trust::KEY_HOLDER, .. }) => {
+                self.serials().map(drop)
+            }
+            Some(Identity { role: Role::Admin, .. }) => {
+                let why = "without a quorum the monitors cannot tell whether an admin has been revoked, \
+                    so this takes the signing key. Run `ballast` with the cluster's own directory, or \
+                    copy a monitor's `authority.pem` into your directory's `credentials/`";
+                Err(admin::Error::Refused(why.into()).into())
+            }
+            _ => Err(ApiError::Forbidden(self.role.as_str())),
+        }
     }
 
     /// Who has shown a credential. The monitors have not been asked whether it is revoked.
-    pub(super) fn holder(&self) -> Result<(&Api, &Identity), ApiError> {
+    pub(super) fn holder(&self) -> Result<(&Arc<Api>, &Identity), ApiError> {
         Ok((&self.api, self.identity.as_ref().ok_or(ApiError::Forbidden(self.role.as_str()))?))
     }
 
     async fn ask(&self, key: Key, request: Request) -> Result<Reply, ApiError> {
         let api = match (self.role, &request) {
-            (Role::ReadOnly, Request::Query(query)) if !is_secret(query) => {
-                return Ok(self.api.readers.ask(&self.api.ask, query.clone()).await?);
+            (Role::Admin | Role::ReadOnly, Request::Query(query)) if !is_secret(query) => {
+                self.check_standing().await?;
+                return Ok(self.pass_on(query.clone()).await?);
             }
-            (Role::Admin, Request::Query(query)) if !is_secret(query) => &self.api,
             // They are for when there is no leader to ask.
             (Role::Admin, Request::DeclareMonitorLost(_) | Request::Found) => &self.api,
             _ => self.as_admin().await?,

@@ -65,6 +65,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let (monitor, file) = recover(config, machine)
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
+    keyring.follow_removals(monitor.removed_nodes());
     keyring.follow(monitor.map())?;
     let (done, saved) = reactor.mailbox();
     let (asker, questions) = reactor.mailbox();
@@ -257,6 +258,7 @@ impl MonitorDaemon {
                 _ = reply.send(answer);
             }
         }
+        self.keyring.follow_removals(self.monitor.removed_nodes());
         if self.monitor.map().epoch != epoch {
             self.keyring.follow(self.monitor.map())?;
         }

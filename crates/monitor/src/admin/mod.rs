@@ -317,6 +317,16 @@ impl Order {
                 | Self::Volume { order: VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_), .. }
         )
     }
+
+    /// Of the certificate that it puts on record, if it does.
+    pub(crate) fn new_serial(&self) -> Option<u64> {
+        match self {
+            Self::Enrol(Enrolment { serial, .. })
+            | Self::Certify(Certificate { serial, .. })
+            | Self::Renew(Renewal { serial, .. }) => Some(*serial),
+            _ => None,
+        }
+    }
 }
 
 /// From its first step until its last, an import's volume opens only as `VOLUME~TOKEN`. Nobody else can

@@ -254,10 +254,8 @@ impl Leader {
         if let Err(error) = &checked {
             return Some(Err(error.clone()));
         }
-        if let Order::Enrol(enrolment) = order
-            && let Some(answer) = state.settled_join(world.unix_ms, enrolment)
-        {
-            return Some(answer.map(Reply::Enrolled));
+        if let Some(answer) = state.settled_application(world.unix_ms, order) {
+            return Some(answer);
         }
         if world.now - since < super::groups::LET_GO_WITHIN
             && super::groups::awaits_marks(state, order)
@@ -347,6 +345,9 @@ impl Leader {
 
 /// Whether `order` is to be judged by the state that `command` leaves, and so waits for that.
 fn must_follow(order: &Order, command: &Command) -> bool {
+    if let (Some(serial), Command::Order(_, earlier, _)) = (order.new_serial(), command) {
+        return earlier.new_serial() == Some(serial);
+    }
     matches!(
         (order, command),
         (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }, _))

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::admin::{
-    Certificate, Enrolled, Enrolment, Error, EventKind, FIRST_ADMIN, MonitorInfo, Renewal, Role,
-    TokenSummary, check_name, first_serial,
+    Answer, Certificate, Enrolled, Enrolment, Error, EventKind, FIRST_ADMIN, MonitorInfo, Order,
+    Renewal, Reply, Role, TokenSummary, check_name, first_serial,
 };
 
 /// Numbers up to here are left to whoever makes certificates without asking, as `up` does.
@@ -189,6 +189,10 @@ impl State {
         unstarted.map(|((_, name), _)| name.clone()).collect()
     }
 
+    pub fn removed_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.removed
+    }
+
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.removed.contains(&node)
     }
@@ -318,6 +322,25 @@ impl State {
 
     pub fn check_node_token(&self, unix_ms: u64, hash: &[u8; 32]) -> Result<(), Error> {
         self.live_token(unix_ms, hash, Role::Node).map(drop).ok_or(Error::BadToken)
+    }
+
+    /// The answer to a request for a certificate that changes nothing, such as a copy of one that has
+    /// been carried out. All copies of a request name the same serial number.
+    pub fn settled_application(&self, unix_ms: u64, order: &Order) -> Option<Answer> {
+        if let Order::Enrol(enrolment @ Enrolment { join: Some(_), .. }) = order {
+            return Some(self.settled_join(unix_ms, enrolment)?.map(Reply::Enrolled));
+        }
+        let serial = order.new_serial()?;
+        self.members.certificates.iter().rfind(|it| it.serial == serial)?;
+        let reply = match order {
+            Order::Enrol(Enrolment { role, name, .. }) => self
+                .number_of(*role, name)
+                .map(|number| Reply::Enrolled(Enrolled { number, serial })),
+            Order::Renew(renewal) if self.is_revoked(renewal.old_serial) => None,
+            _ => Some(Reply::Done),
+        };
+        let why = "this request has been granted before, and its holder has been revoked or removed since";
+        Some(reply.filter(|_| !self.is_revoked(serial)).ok_or_else(|| Error::Invalid(why.into())))
     }
 
     /// The answer to a join that changes nothing: a refusal, or a repeat of an earlier one. The

@@ -1,7 +1,8 @@
 //! The thread that makes links, so that the data path never waits for public-key arithmetic.
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
@@ -27,6 +28,10 @@ const GIVE_UP: Duration = Duration::from_secs(10);
 const MAX_HANDSHAKE: Duration = Duration::from_secs(60);
 /// Strangers can hold no more descriptors than this.
 const MAX_ATTEMPTS: usize = 4096;
+/// An address keeps so many more than a newcomer's has, so that a crowd of hosts lets each other finish.
+const SURE_PLACES: usize = 16;
+/// So many are accepted at a time, or a flood of them would hold up the handshakes under way.
+const ACCEPTS_IN_A_TURN: usize = 256;
 /// After a failure, such as a lack of descriptors. No event says when that is over.
 const ACCEPT_AGAIN: Duration = Duration::from_secs(1);
 const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
@@ -204,9 +209,9 @@ impl Worker {
     }
 
     fn accept_all(&mut self, now: Instant) {
-        while let Some(listener) = &self.listener {
+        for _ in 0..ACCEPTS_IN_A_TURN {
+            let Some(listener) = &self.listener else { return };
             let accepted = match listener.accept() {
-                Ok(_) if self.attempts.len() >= MAX_ATTEMPTS => continue,
                 Ok((stream, address)) => self.admit(now, stream, address),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -219,6 +224,30 @@ impl Worker {
                 tracing::debug!(%error, "dropped a new connection");
             }
         }
+        self.accept_at = Some(now);
+    }
+
+    /// When all places are taken, the address that has the most gives up its oldest to one that has far fewer.
+    fn make_room_for(&mut self, newcomer: IpAddr) -> bool {
+        if self.attempts.len() < MAX_ATTEMPTS {
+            return true;
+        }
+        let callers = || self.attempts.iter().filter(|(_, it)| it.wanted.is_none());
+        let from = |source| callers().filter(move |(_, it)| it.address.ip() == source);
+        let own = from(newcomer).count();
+        // This makes a flood from one address cheap to turn away.
+        if 2 * own >= self.attempts.len() {
+            return false;
+        }
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        callers().for_each(|(_, it)| *counts.entry(it.address.ip()).or_default() += 1);
+        let most = counts.into_iter().max_by_key(|(_, count)| *count);
+        let oldest = most
+            .filter(|(_, count)| *count > own + SURE_PLACES)
+            .and_then(|(source, _)| from(source).min_by_key(|(_, it)| it.began));
+        let Some((key, _)) = oldest else { return false };
+        self.attempts.remove(key);
+        true
     }
 
     fn admit(
@@ -227,6 +256,9 @@ impl Worker {
         mut stream: TcpStream,
         address: SocketAddr,
     ) -> Result<(), HandshakeError> {
+        if !self.make_room_for(address.ip()) {
+            return Ok(());
+        }
         self.watch(self.attempts.vacant_key(), &mut stream)?;
         let handshake = Handshake::accept(stream, &self.config.keyring, self.config.lane)?;
         let stage = Stage::Greeting(Box::new(handshake));

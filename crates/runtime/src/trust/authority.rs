@@ -5,16 +5,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use ballast_map::ClusterId;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType, SubjectPublicKeyInfo,
 };
-use rustls::RootCertStore;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use webpki::EndEntityCert;
 
+use super::anchor::expiry_of;
 use super::identity::{ANY_DAEMON, cluster_uri, read_uri};
-use super::keyring::provider;
-use super::{ANY_MONITOR, Credential, Identity, Role, TrustError};
+use super::{ANY_MONITOR, Anchor, Credential, Identity, Role, TrustError};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
@@ -25,6 +24,8 @@ pub struct Authority {
     key: KeyPair,
     /// Its own, and then any other authority's that the holders of its credentials are to trust.
     certificate_pem: String,
+    /// The same certificates, parsed.
+    anchors: Vec<Anchor>,
 }
 
 /// P-256, which browsers take too. The library's default, P-384, makes a handshake several times
@@ -41,20 +42,38 @@ pub fn random_serial() -> u64 {
 impl Authority {
     /// Makes a new key and certificate for a cluster.
     pub fn generate(cluster: ClusterId) -> Result<Self, TrustError> {
+        Self::generate_with(&authority_params(cluster)?)
+    }
+
+    /// Makes the authority that is to replace this one. Its certificate ends later whatever the clock
+    /// says, since that is how a monitor tells which of two is the new one.
+    pub fn successor(&self) -> Result<Self, TrustError> {
+        let mut params = authority_params(self.cluster)?;
+        let earliest = expiry_of(&self.anchor().0) + Duration::from_secs(1);
+        params.not_after = params.not_after.max(earliest.into());
+        Self::generate_with(&params)
+    }
+
+    fn generate_with(params: &CertificateParams) -> Result<Self, TrustError> {
         let key = new_key()?;
-        let certificate_pem = authority_params(cluster)?.self_signed(&key)?.pem();
-        Ok(Self { cluster, key, certificate_pem })
+        Self::from_pem(&(key.serialize_pem() + &params.self_signed(&key)?.pem()))
     }
 
     /// Reads an authority's file: a key, and then certificates.
     pub fn from_pem(pem: &str) -> Result<Self, TrustError> {
         let malformed = || TrustError::Malformed("an authority is a key and then a certificate");
         let (key, certificate) = pem.split_at(pem.find(CERTIFICATE_BEGINS).ok_or_else(malformed)?);
-        let der =
-            CertificateDer::from_pem_slice(certificate.as_bytes()).map_err(|_| malformed())?;
-        let (cluster, path, _) = read_uri(&der)?;
+        let anchors =
+            CertificateDer::pem_slice_iter(certificate.as_bytes()).map(|it| it.map(Anchor));
+        let anchors: Vec<_> = anchors.collect::<Result<_, _>>().map_err(|_| malformed())?;
+        let Anchor(own) = anchors.first().ok_or_else(malformed)?;
+        let (cluster, path, _) = read_uri(own)?;
         let key = KeyPair::from_pem(key).ok().filter(|_| path.is_empty()).ok_or_else(malformed)?;
-        Ok(Self { cluster, key, certificate_pem: certificate.to_owned() })
+        let public_key = EndEntityCert::try_from(own).map(|it| it.subject_public_key_info());
+        if !public_key.is_ok_and(|it| *it == *key.subject_public_key_info()) {
+            return Err(TrustError::Malformed("the authority's key and certificate do not match"));
+        }
+        Ok(Self { cluster, key, certificate_pem: certificate.to_owned(), anchors })
     }
 
     /// The private key alone, which is the same at every step of a replacement.
@@ -70,7 +89,18 @@ impl Authority {
     /// The same authority, whose credentials also trust `other`, or else nobody but itself.
     pub fn also_trusting(mut self, other: Option<&Self>) -> Self {
         self.certificate_pem = self.own_pem().to_owned() + other.map_or("", Self::own_pem);
+        self.anchors.splice(1.., other.map(Self::anchor).cloned());
         self
+    }
+
+    /// Its own certificate.
+    pub fn anchor(&self) -> &Anchor {
+        &self.anchors[0]
+    }
+
+    /// Those that its credentials trust, its own first.
+    pub fn anchors(&self) -> &[Anchor] {
+        &self.anchors
     }
 
     /// The certificates of the authorities that its credentials trust, its own first.
@@ -85,14 +115,10 @@ impl Authority {
 
     /// Whether this authority itself has signed the certificate, and that has not expired.
     pub fn has_signed(&self, certificate: &CertificateDer) -> bool {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::from_pem_slice(self.own_pem().as_bytes()));
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build();
-        verifier.is_ok_and(|it| it.verify_client_cert(certificate, &[], UnixTime::now()).is_ok())
+        self.anchor().has_signed(certificate)
     }
 
-    /// Its own certificate.
+    /// Its own certificate, as PEM.
     pub fn own_pem(&self) -> &str {
         let second = self.certificate_pem.match_indices(CERTIFICATE_BEGINS).nth(1);
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
@@ -148,7 +174,9 @@ impl Authority {
         holder: &Identity,
         lifetime: Duration,
     ) -> Result<String, TrustError> {
-        assert_eq!(holder.cluster, self.cluster, "an authority signs only for its own cluster");
+        if holder.cluster != self.cluster {
+            return Err(TrustError::OtherCluster(holder.clone()));
+        }
         Self::vet(public_key_pem, &holder.name)?;
         let issuer = Issuer::new(authority_params(self.cluster)?, &self.key);
         let key = SubjectPublicKeyInfo::from_pem(public_key_pem)?;
@@ -233,6 +261,16 @@ mod tests {
     use rustls::server::WebPkiClientVerifier;
 
     use super::*;
+
+    #[test]
+    fn each_successor_is_later_though_the_clock_has_not_moved() {
+        let mut old = Authority::generate(ClusterId(1)).unwrap();
+        for _ in 0..5 {
+            let new = old.successor().unwrap();
+            assert!(old.anchor().precedes(new.anchor()) && !new.anchor().precedes(old.anchor()));
+            old = new;
+        }
+    }
 
     #[test]
     fn what_a_fast_clock_has_signed_is_good_at_once() {

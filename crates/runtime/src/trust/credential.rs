@@ -1,14 +1,14 @@
 //! All that one process or person needs to take part, in one PEM file.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 use std::{fmt, fs};
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use webpki::{EndEntityCert, KeyUsage};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use super::{Identity, TrustError};
+use super::anchor::expiry_of;
+use super::{Anchor, Identity, TrustError};
 
 /// A private key, its certificate, and the certificate of the authority that signed it, in that
 /// order. While the authority is being replaced, the other one's follows, and is trusted too.
@@ -62,19 +62,14 @@ impl Credential {
         &self.authorities
     }
 
-    /// The library gives the date only as the reason why a certificate will one day be refused.
+    /// The same authorities, in the same order.
+    pub fn anchors(&self) -> impl Iterator<Item = Anchor> {
+        self.authorities.iter().cloned().map(Anchor)
+    }
+
+    /// When it ends.
     pub fn expiry(&self) -> SystemTime {
-        let one_day = UnixTime::since_unix_epoch(Duration::MAX);
-        let refusal = EndEntityCert::try_from(&self.certificate).and_then(|certificate| {
-            let usage = KeyUsage::client_auth();
-            certificate.verify_for_usage(&[], &[], &[], one_day, usage, None, None).map(drop)
-        });
-        match refusal {
-            Err(webpki::Error::CertExpired { not_after, .. }) => {
-                UNIX_EPOCH + Duration::from_secs(not_after.as_secs())
-            }
-            _ => UNIX_EPOCH,
-        }
+        expiry_of(&self.certificate)
     }
 }
 

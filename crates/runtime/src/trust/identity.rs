@@ -13,6 +13,10 @@ pub const ANY_MONITOR: &str = "monitor.ballast";
 /// And one that every daemon's bears, so that one Prometheus job can scrape them all.
 pub(super) const ANY_DAEMON: &str = "metrics.ballast";
 
+/// The number of an admin who has signed its own certificate with the cluster's key. The monitors give
+/// every person the number zero.
+pub const KEY_HOLDER: u64 = 1;
+
 /// What a certificate's holder may act as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {

@@ -13,7 +13,7 @@ use rustls::server::{ClientCertVerifierBuilder, NoServerSessionStorage, WebPkiCl
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use super::{Credential, Identity, TrustError};
+use super::{Credential, Demotion, Identity, TrustError};
 
 /// Clones share one state, so that a renewal or a revocation reaches every thread.
 #[derive(Clone)]
@@ -27,8 +27,8 @@ struct Shared {
     orders: Mutex<Option<Orders>>,
     /// The latest format that a map has named, or zero.
     format: AtomicU8,
-    /// Those of the latest map.
-    nodes: Mutex<Vec<NodeId>>,
+    /// Only a monitor knows of any.
+    removed_nodes: Mutex<BTreeSet<NodeId>>,
     is_dismissed: AtomicBool,
     /// The epoch of the map that `revoked` is from.
     revoked_in: AtomicU64,
@@ -55,14 +55,14 @@ struct Configs {
 impl Keyring {
     /// Makes a keyring in which nothing is revoked.
     pub fn new(credential: Credential) -> Result<Self, TrustError> {
-        let configs = Mutex::new(Configs::new(&credential)?);
+        let configs = Mutex::new(Configs::new(&credential, &BTreeSet::new())?);
         Ok(Self(Arc::new(Shared {
             configs,
             revoked: Mutex::default(),
             revocations: 0.into(),
             orders: Mutex::default(),
             format: 0.into(),
-            nodes: Mutex::default(),
+            removed_nodes: Mutex::default(),
             is_dismissed: false.into(),
             revoked_in: 0.into(),
             refused: Mutex::default(),
@@ -85,7 +85,8 @@ impl Keyring {
         if (Identity { serial: old.serial, ..new.clone() }) != old {
             return Err(TrustError::NotARenewal { old, new });
         }
-        *lock(&self.0.configs) = Configs::new(&credential)?;
+        let revoked = lock(&self.0.revoked);
+        *lock(&self.0.configs) = Configs::new(&credential, &revoked)?;
         Ok(())
     }
 
@@ -101,7 +102,6 @@ impl Keyring {
     /// Takes in what a new map says about credentials. Fails if this program does not know the format
     /// that the cluster now uses, in which case the daemon must stop.
     pub fn follow(&self, map: &Map) -> Result<(), UnknownFormat> {
-        *lock(&self.0.nodes) = map.nodes.keys().copied().collect();
         self.follow_revocations(map);
         if !map.monitors.is_empty() {
             self.0.format.fetch_max(map.settings.format.0, Ordering::Relaxed);
@@ -120,6 +120,10 @@ impl Keyring {
         let is_newest = self.0.revoked_in.fetch_max(map.epoch.0, Ordering::Relaxed) <= map.epoch.0;
         if is_newest && *revoked != map.settings.revoked {
             revoked.clone_from(&map.settings.revoked);
+            let mut configs = lock(&self.0.configs);
+            if configs.credential.authorities().len() > 1 {
+                *configs = Configs::new(&configs.credential, &revoked).expect("it worked before");
+            }
             self.0.revocations.fetch_add(1, Ordering::Release);
         }
     }
@@ -149,9 +153,18 @@ impl Keyring {
         lock(&self.0.revoked).contains(&serial)
     }
 
-    /// Whether the holder of a revoked certificate is a node that is not in the map.
+    /// Takes in the monitors' record of removed nodes, which only grows.
+    pub fn follow_removals(&self, removed: &BTreeSet<NodeId>) {
+        let mut known = lock(&self.0.removed_nodes);
+        if known.len() != removed.len() {
+            known.clone_from(removed);
+        }
+    }
+
+    /// Whether the holder of a revoked certificate is a node that has been removed.
     pub(crate) fn is_former_node(&self, revoked: &Identity) -> bool {
-        matches!(revoked.peer(0), Some(Peer::Node(node)) if !lock(&self.0.nodes).contains(&node))
+        let removed = lock(&self.0.removed_nodes);
+        matches!(revoked.peer(0), Some(Peer::Node(node)) if removed.contains(&node))
     }
 
     pub(crate) fn dismiss(&self) {
@@ -197,9 +210,14 @@ impl Keyring {
 }
 
 impl Configs {
-    fn new(credential: &Credential) -> Result<Self, TrustError> {
+    /// It trusts the credential's signer, and any other authority there that has not been retired.
+    fn new(credential: &Credential, revoked: &BTreeSet<u64>) -> Result<Self, TrustError> {
         let mut roots = RootCertStore::empty();
-        credential.authorities().iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        for (index, anchor) in credential.anchors().enumerate() {
+            if index == 0 || !revoked.contains(&anchor.serial_for(Demotion::Retired)) {
+                roots.add(anchor.0)?;
+            }
+        }
         let roots = Arc::new(roots);
         let mut client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?

@@ -3,15 +3,17 @@
 //! A certificate's [`Identity`] is the only source of a peer's role and number, so no process can
 //! speak for another.
 
+mod anchor;
 mod authority;
 mod credential;
 mod identity;
 mod keyring;
 
+pub use anchor::{Anchor, Demotion};
 pub use authority::{Authority, KeyRequest, random_serial};
 pub use credential::Credential;
 pub(crate) use identity::server_name_of;
-pub use identity::{ANY_MONITOR, Identity, Role};
+pub use identity::{ANY_MONITOR, Identity, KEY_HOLDER, Role};
 pub use keyring::{Keyring, Orders};
 
 /// Why a credential cannot be made, used or believed.
@@ -45,6 +47,9 @@ pub enum TrustError {
         /// Who the new credential is for.
         new: Identity,
     },
+    /// An authority signs only for its own cluster.
+    #[error("{0} is of another cluster than the signing key")]
+    OtherCluster(Identity),
     /// Signing failed.
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
