@@ -59,19 +59,20 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [disks-6](disks-6-a-full-file-system-stops-reads-too.md), which is open: a full file system stops reads too, and `status` then blames the disks
 - [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md), which is open: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
 - [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md), which is open: replacing a monitor revokes the gateway of the same name
-- [guards-4](guards-4-the-old-key-outlives-its-replacement.md), which is open: the old key outlives its replacement
-- [guards-2](guards-2-an-old-admin-gets-the-new-key.md), which is open: an old admin gets the new key to sign
-- [guards-3](guards-3-an-old-admins-token-outlives-the-replacement.md), which is open: an old admin's token outlives the replacement
+- [guards-4](guards-4-the-old-key-outlives-its-replacement.md): the old key outlives its replacement
+- [guards-2](guards-2-an-old-admin-gets-the-new-key.md): an old admin gets the new key to sign
+- [guards-3](guards-3-an-old-admins-token-outlives-the-replacement.md): an old admin's token outlives the replacement
 - [guards-5](guards-5-a-revoked-admins-token-admits-a-gateway.md), which is open: a revoked admin's token admits a gateway
 - [guards-6](guards-6-reinstate-revives-the-wrong-certificate.md), which is open: `reinstate` revives the wrong certificate
-- [guards-7](guards-7-slow-connections-keep-daemons-out-of-the.md), which is open: slow connections keep daemons out of the monitors
-- [guards-10](guards-10-a-backup-ends-up-as-another-users.md), which is open: a backup ends up as another user's
-- [guards-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md), which is open: replacing the signing key revokes the cluster's own daemons
-- [guards-9](guards-9-another-clusters-key-crashes-the-monitors.md), which is open: another cluster's key crashes the monitors
+- [guards-7](guards-7-slow-connections-keep-daemons-out-of-the.md): slow connections keep daemons out of the monitors
+- [guards-10](guards-10-a-backup-ends-up-as-another-users.md): a backup ends up as another user's
+- [guards-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md): replacing the signing key revokes the cluster's own daemons
+- [guards-9](guards-9-another-clusters-key-crashes-the-monitors.md): another cluster's key crashes the monitors
 - [mons-2](mons-2-a-removal-and-a-revocation-that-come.md), which is open: a removal and a revocation that come together end the quorum for good
-- [guards-13](guards-13-a-slow-clock-stops-recover-admin.md), which is open: a slow clock stops `recover-admin`
-- [guards-14](guards-14-a-revoked-new-node-is-told-that.md), which is open: a revoked new node is told that it was removed
-- [mons-3](mons-3-one-credential-issue-is-carried-out-three.md), which is open: one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
+- [guards-13](guards-13-a-slow-clock-stops-recover-admin.md): a slow clock stops `recover-admin`
+- [guards-14](guards-14-a-revoked-new-node-is-told-that.md): a revoked new node is told that it was removed
+- [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
+- [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
 - [busy-3](busy-3-with-one-node-dead-short-lags-set.md), which is open: with one node dead, short lags set off needless rescues

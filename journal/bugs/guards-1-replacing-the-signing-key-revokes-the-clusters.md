@@ -1,6 +1,6 @@
 # guards-1: replacing the signing key revokes the cluster's own daemons
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of credentials and guards at 62589170 found it. Paths are under `crates/`, and line numbers are those of that time.
 
 - **Class.** Hang. It takes one fault: monitors that need over 0.2 s to answer while the daemons renew at `switch`.
 - **Promise.** P88: a new signing key works without downtime.
@@ -9,5 +9,10 @@
   With only the leader stalled, for 0.3 s at a time, it showed in 7 runs of 9, and with all stalled so in 5 of 6. In one of those, `renew-daemons` and `finish` both succeeded though a node had been revoked, and that node went down at the monitors' restart.
 - **What did not show.** With no stall it did not show, even with 106 daemons (1 run). Nor did it with a single stall of the leader for 2.5 s (1 run). No command hung for good: each failed after its own time limit.
 - **Cause.** `daemon/src/api/client.rs:216` sends the same request to the next monitor after 200 ms. Each monitor draws its own serial number and key for it (`daemon/src/api/members.rs:229` and `:265`), so `monitor/src/state/members.rs:138` counts a second move and revokes the first. The daemon may already have saved that one.
-- **Fix.** Keep a hash of the public key with each move, and answer a repeat with the same serial number, as a join does. Have `status` name a running daemon whose latest credential is revoked.
 - **Script.** `key-replacement-revokes-its-own-daemons.py`. It depends on timing, so run it several times to check a fix.
+
+**Fix.** All copies of a request get one serial number, and the leader answers a repeat without counting it. A daemon saves its next key before it asks, so a retry after a time-out or a crash is the same request. See [the design](../signing-keys.md).
+
+**Test.** Its two scripts, which failed before the fix. `a_daemon_that_dies_as_it_moves…` in `operators/keys.rs` was written after it.
+
+**Cost.** A daemon that cannot write beside its renewed credential asks for none.

@@ -1,6 +1,6 @@
 # guards-3: an old admin's token outlives the replacement
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of credentials and guards at 62589170 found it. Paths are under `crates/`, and line numbers are those of that time.
 
 - **Class.** Security. It takes an admin credential of the old key, and a monitor that cannot read its key between `finish` and its own renewal.
 - **Promise.** `security.md`: an admin of the old key admits nobody. `deploy.md`: `finish` withdraws every token.
@@ -8,5 +8,8 @@
   With a monitor whose configuration names no `authority` no timing is needed, and it showed in 4 of 4.
   The old admin must first put the two authorities in its own credential's file in the other order. Otherwise the token is accepted just the same, but `join` itself distrusts the monitors (2 runs of 2).
 - **Cause.** The check at `daemon/src/api/session.rs:119` passes if the file cannot be read. `ballast/src/deploy/authority.rs:59` withdraws the tokens while the monitors still accept the old key.
-- **Fix.** Refuse when the file cannot be read. Keep with each token the authority of its maker, and check that at the join.
 - **Script.** `old-admins-token-outlives-the-replacement.py`, also with `keyless`.
+
+**Fix.** While a monitor trusts two authorities, it lets an admin admit others only if it can read a current key. Otherwise the client asks another monitor. See [the design](../signing-keys.md).
+
+**Test.** Its script, which failed before the fix and is now an ordinary test.

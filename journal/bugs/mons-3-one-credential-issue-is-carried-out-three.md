@@ -1,6 +1,6 @@
 # mons-3: one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of the monitors at 62589170 found it. Paths are under `crates/`, and line numbers are those of that time.
 
 **Class:** false report. **It breaks** P84, P133 and N60.
 
@@ -10,6 +10,8 @@
 
 **Cause.** It is the mistake of mons-1 in another handler. `certify` draws a serial number and a key at each monitor (`daemon/src/api/members.rs:181` and `202`). The client keeps the first answer, and `reinstate` revives the last certificate (`monitor/src/state/reinstate.rs:28`), which nobody has. By reading, a daemon's ordinary renewal leaves such certificates too.
 
-**Fix to try.** Derive the serial number and the key from the caller, its idempotency key and the public key, so that all copies are one order. Have `reinstate` prefer the latest certificate whose use is on record.
-
     ./credential-is-issued-twice.py
+
+**Fix.** All copies of a request get one serial number, and the leader answers a repeat without a new record. See [the design](../signing-keys.md).
+
+**Test.** Its script, which failed before the fix and is now an ordinary test. `copies_of_a_request_for_a_certificate_make_one` was written after it.
