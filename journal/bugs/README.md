@@ -74,17 +74,21 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
+- [guards-13](guards-13-a-slow-clock-stops-recover-admin.md), which is open: a slow clock stops `recover-admin`
+- [guards-14](guards-14-a-revoked-new-node-is-told-that.md), which is open: a revoked new node is told that it was removed
+- [mons-3](mons-3-one-credential-issue-is-carried-out-three.md), which is open: one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
+- [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md): a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
-- [busy-3](busy-3-with-one-node-dead-short-lags-set.md), which is open: with one node dead, short lags set off needless rescues
-- [busy-4](busy-4-the-third-copy-delays-the-second.md), which is open: the third copy delays the second
+- [busy-3](busy-3-with-one-node-dead-short-lags-set.md): with one node dead, short lags set off needless rescues
+- [busy-4](busy-4-the-third-copy-delays-the-second.md): the third copy delays the second
 - [busy-5](busy-5-the-repair-of-a-last-copy-swamps.md), which is open: the repair of a last copy swamps other tenants
 - [busy-6](busy-6-a-rebuild-keeps-the-limit-of-the.md), which is open: a rebuild keeps the limit of the busy spell in which it began
 - [busy-7](busy-7-a-slow-member-is-kept-for-minutes.md), which is open: a slow member is kept for minutes, and `status` denies it
 - [busy-8](busy-8-a-slow-disk-hides-behind-floods.md), which is open: a slow disk hides behind floods
 - [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md), which is open: on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
-- [daily-1](daily-1-one-dead-host-or-rack-of-three.md), which is open: one dead host or rack of three gives ENOSPC on disks that are mostly empty
-- [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md), which is open: a dead host's rebuild fills the cluster, though `health` said that it would be held back
+- [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
+- [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md): a dead host's rebuild fills the cluster, though `health` said that it would be held back
 - [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
 - [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes keep large requests out
 - [ci-6](ci-6-a-scenario-took-every-epoch-for-a-lag.md): a scenario took every epoch for a lag

@@ -1,12 +1,13 @@
 # daily-2: a dead host's rebuild fills the cluster, though `health` said that it would be held back
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+Found by the independent check of daily operation at 62589170.
 
-- **Class:** broken promise. **It takes** one fault.
-- **Promises:** P51 (a rebuild is held back if a disk would end over 90% full) and N48 (the line "after a loss" is true).
-- **What showed:** Four hosts of six disks had 76% of their room used. `health` said that the loss of h3 would not fit, and that "its groups would stay on two copies". When h3 was killed, all six of its disks were rebuilt.
-  The fullest live disk reached 98%, what tenants could write fell from 116 MiB to nothing, and 40 of 40 first writes got ENOSPC. The script showed the bug in 3 runs of 3.
-  With three disks on each host, two were rebuilt and the live disks ended at 90% to 94% (one run).
-- **Cause:** `monitor/src/state/homes.rs:76` leaves a dead node's data out of the sum from the moment that it is put out, before any of it has been copied. So each node that goes out makes the next one seem to fit. `has_room_for` in `reserve.rs` avoids this very mistake.
-- **A fix to try:** Reckon the data as three copies of the groups' sizes, not as the sum of what the disks hold just now. Judge the nodes that are away together, as for daily-1. Drains, weights and `df` use the same sum.
-- **Script:** `a-dead-hosts-rebuild-fills-the-cluster.py`
+**How it showed.** Four hosts of six disks were 76% full, and `health` said that a host's loss would not fit. One was killed, and all its disks were rebuilt. The fullest reached 98%, and all of 40 first writes got ENOSPC.
+
+**Cause.** A dead node's data was left out of the sum as soon as its rebuild began, so each disk made the next seem to fit.
+
+**Fix.** Its data counts for as long as its groups have yet to be rebuilt. A host's disks are also judged together, as for [daily-1](daily-1-one-dead-host-or-rack-of-three.md).
+
+**Test.** `a_dead_host_is_rebuilt_only_if_all_of_it_fits` and `data_that_has_yet_to_be_rebuilt_counts_against_the_next_rebuild`.
+
+**Cost.** The new sum needs format 9. Copies that are half made count twice, so a drain that barely fits may be refused during a rebuild.

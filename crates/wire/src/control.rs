@@ -315,6 +315,8 @@ impl Stall {
     pub const AFTER: Duration = Duration::from_secs(2);
     /// How often it is reported from then on.
     pub const REPEAT: Duration = Duration::from_millis(500);
+    /// How long a wait for a node on leave must last to be [complained of](Trouble::HoldsUp).
+    pub const ON_LEAVE: Duration = Duration::from_millis(300);
     /// The leader reads no more of one message.
     pub const MAX_IN_REPORT: usize = 1024;
 }
@@ -343,6 +345,8 @@ pub enum Trouble {
     Full(GroupId),
     /// It was complained of as silent, and has been heard from after all, after this long.
     Over(Duration),
+    /// It is on leave, and this group has stood still for want of it. From format 9 on.
+    HoldsUp(GroupId),
 }
 
 /// What the leading monitor tells a node.

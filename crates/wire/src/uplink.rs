@@ -66,6 +66,7 @@ enum Sort {
     Disconnected,
     Silent,
     Full(GroupId),
+    HoldsUp,
 }
 
 impl Complaints {
@@ -79,6 +80,7 @@ impl Complaints {
             Trouble::Disconnected => Sort::Disconnected,
             Trouble::Silent(_) => Sort::Silent,
             Trouble::Full(group) => Sort::Full(group),
+            Trouble::HoldsUp(_) => Sort::HoldsUp,
         };
         if sort == Sort::Over {
             self.waiting.remove(&(complaint.node, Sort::Silent));

@@ -404,6 +404,7 @@ impl Leader {
                     self.groups.hear_full(world.state, node, group);
                 }
                 Trouble::Full(_) => {}
+                Trouble::HoldsUp(group) => self.long_lags.hear(&world.state.map, from, group, node),
                 Trouble::Disconnected | Trouble::Silent(_) => {
                     if let (Peer::Node(_), Trouble::Silent(lasted)) = (from, trouble) {
                         self.health.handle_silence(node, lasted);

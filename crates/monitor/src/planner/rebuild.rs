@@ -29,19 +29,15 @@ pub struct Rebuild {
     pub warning: Option<String>,
 }
 
-fn is_away(node: &Node) -> bool {
-    node.state() != NodeState::Up && node.takes_data() && !node.in_maintenance
-}
-
 impl Rebuild {
     pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
         let (now, state) = (world.now, world.state);
-        self.away_since.retain(|node, _| state.nodes.get(node).is_some_and(is_away));
+        self.away_since.retain(|node, _| state.nodes.get(node).is_some_and(Node::is_away));
         if now - self.last_check < CHECK_EVERY {
             return;
         }
         (self.last_check, self.warning) = (now, None);
-        let away = state.nodes.iter().filter(|(_, node)| is_away(node));
+        let away = state.nodes.iter().filter(|(_, node)| node.is_away());
         away.for_each(|(id, _)| _ = self.away_since.entry(*id).or_insert(now));
         if self.away_since.is_empty() {
             return;
@@ -51,7 +47,7 @@ impl Rebuild {
         overdue.sort_by_key(|node| self.refused.get(node));
         let mut room = None;
         for node in overdue.into_iter().take(max_at_once(state)) {
-            if let Err(why) = state.check_room(Some(node)) {
+            if let Err(why) = state.check_room_for_rebuild(node) {
                 self.warning =
                     Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
                 self.refused.insert(node, now);

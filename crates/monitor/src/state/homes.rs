@@ -63,6 +63,16 @@ impl State {
         self.check_room_on(|node| Some(node) != without)
     }
 
+    /// Likewise for a node that is to be rebuilt. Those of its domain that are away too are left out, or
+    /// a dead host's disks would be rebuilt onto each other.
+    pub fn check_room_for_rebuild(&self, id: NodeId) -> Result<(), String> {
+        let domain = self.domain_of(&self.nodes[&id]);
+        self.check_room_on(|other| {
+            let node = &self.nodes[&other];
+            other != id && !(node.is_away() && self.domain_of(node) == domain)
+        })
+    }
+
     /// Likewise, on those of them for which `stays` holds.
     pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), String> {
         let mut sites = self.sites();
@@ -73,8 +83,7 @@ impl State {
     fn check_fit(&self, sites: &[Site]) -> Result<(), String> {
         let groups = self.map.groups.len().max(1);
         let shares = placement::shares(groups, sites).map_err(|error| error.to_string())?;
-        let holders = self.nodes.values().filter(|node| !node.out || node.state().is_alive());
-        let used: u64 = holders.map(|node| u64::from(node.progress.used_segments)).sum();
+        let used: u64 = self.nodes.iter().map(|(id, node)| self.data_of(*id, node)).sum();
         for (site, share) in sites.iter().zip(shares) {
             let node = &self.nodes[&site.node];
             let segments = used * share.div_ceil(1 << 16) / (groups * ballast_map::COPIES) as u64;
@@ -90,6 +99,21 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// In segments, less what has been rebuilt elsewhere. Format 8 takes that to be done at once.
+    fn data_of(&self, id: NodeId, node: &Node) -> u64 {
+        let used = u64::from(node.progress.used_segments);
+        if !node.out || node.state().is_alive() {
+            return used;
+        }
+        let is_unfinished = |group: &&Group| {
+            group.informs(id)
+                || !group.acting.is_full() && group.learners.iter().any(|it| it.wanted)
+        };
+        let groups = node.vacated.iter().filter_map(|id| self.map.group(*id));
+        let unfinished = if self.has_format_9() { groups.filter(is_unfinished).count() } else { 0 };
+        used * unfinished as u64 / node.vacated.len().max(1) as u64
     }
 
     pub fn groups_wanted(&self) -> usize {
@@ -134,7 +158,11 @@ impl State {
     }
 
     pub(super) fn rebuild(&mut self, id: NodeId) {
-        if !self.nodes[&id].out && self.check_room(Some(id)).is_ok() {
+        let room = match self.has_format_9() {
+            true => self.check_room_for_rebuild(id),
+            false => self.check_room(Some(id)),
+        };
+        if !self.nodes[&id].out && room.is_ok() {
             self.vacate(id);
             self.node_mut(id).out = true;
             self.touch(id, EventKind::Rebuilding, "its copies are being rebuilt elsewhere");

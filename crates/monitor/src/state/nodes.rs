@@ -171,6 +171,11 @@ impl Node {
         !self.draining && !self.out
     }
 
+    /// Whether its copies will be rebuilt elsewhere, unless it is back in time.
+    pub fn is_away(&self) -> bool {
+        self.state() != NodeState::Up && self.takes_data() && !self.in_maintenance
+    }
+
     /// A restore has found its disk, as of the life `found`, in a group with no current copy. What the
     /// backup says of it is out of date. If it starts on one from an earlier life, that has been put back.
     pub(super) fn note_stranded(&mut self, found: Incarnation) {

@@ -296,7 +296,10 @@ impl Draft<'_> {
             nodes.take(COPIES).map(|node| self.learner(node)).collect();
         // A node that has lagged for seconds may go on for ever without a verdict, but it is better
         // than none.
-        let is_prompt = |node| !fleet.standing(node).lagged_long && !self.is_slow(node);
+        let is_prompt = |node| {
+            let lags = fleet.standing(node).lagged_long;
+            (!lags || self.is_making_second_copy(node)) && !self.is_slow(node)
+        };
         // While the group takes no writes, a substitute that has begun goes on beside a node that returns.
         let is_away = |node: NodeId| !group.home.contains(&node);
         if self.is_stalled() && group.learners.iter().any(|it| it.wanted && is_away(it.node)) {
@@ -307,7 +310,41 @@ impl Draft<'_> {
         }
         self.recruit(id, &mut learners, is_prompt);
         self.recruit(id, &mut learners, |_| true);
+        if fleet.has_format_9 && self.is_stalled() {
+            self.put_off_third_copy(&mut learners, is_prompt);
+        }
         learners
+    }
+
+    /// Whether it is the source or the target of the whole copy that a stalled group waits for. That
+    /// work is not braked, and itself makes them lag. The primary says if a target gets nowhere.
+    fn is_making_second_copy(&self, node: NodeId) -> bool {
+        let is_target =
+            self.group.learner(node).is_some_and(|it| it.wanted) && !self.may_have_copy(node);
+        self.fleet.has_format_9 && self.is_stalled() && (is_target || node == self.group.primary())
+    }
+
+    fn may_have_copy(&self, node: NodeId) -> bool {
+        self.doubts.former.is_some_and(|it| it.node == node)
+            || self.group.former_holders.contains(&node)
+    }
+
+    /// All would read from the one survivor. So a home that has yet to begin waits for the learner that
+    /// has, or else for the first.
+    fn put_off_third_copy(
+        &self,
+        learners: &mut ArrayVec<Learner, COPIES>,
+        is_prompt: impl Fn(NodeId) -> bool,
+    ) {
+        let can_wait = |node| {
+            let has_begun = self.group.learner(node).is_some() || self.may_have_copy(node);
+            self.group.home.contains(&node) && !has_begun
+        };
+        let is_fit = |node: &NodeId| is_prompt(*node) && self.fleet.fitness(*node) == Fitness::Good;
+        let wanted = learners.iter().filter(|it| it.wanted).map(|it| it.node);
+        if let Some(second) = wanted.filter(is_fit).min_by_key(|node| can_wait(*node)) {
+            learners.retain(|it| it.node == second || !can_wait(it.node));
+        }
     }
 
     /// Adds substitutes until the group has two healthy holders that could act together, among the
@@ -413,7 +450,10 @@ impl Draft<'_> {
             after.iter().chain(before).copied()
         });
         let roomy = all.clone().filter(|node| self.fleet.standing(*node).spare_copies > 0);
-        begun.chain(roomy).chain(all).find(is_fit)
+        // One that has begun is kept though it lags, so it had better not lag already.
+        let keeps_up =
+            |node: &NodeId| self.fleet.has_format_9 && !self.fleet.standing(*node).lagging;
+        begun.chain(roomy.clone().filter(keeps_up)).chain(roomy).chain(all).find(is_fit)
     }
 }
 

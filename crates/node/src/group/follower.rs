@@ -159,6 +159,16 @@ impl Follower {
         }
     }
 
+    /// A substitute that went on copying would share its source's disk with the one that replaced it.
+    pub fn quit_if_given_up(&mut self, cx: &Context, replica: &mut Replica) {
+        let layout = cx.layout(replica.id);
+        let is_given_up = !layout.involves(cx.id) && !layout.home.contains(&cx.id);
+        if is_given_up && replica.work.is_catching_up() {
+            replica.work.abandon();
+            self.stage = Stage::Quit;
+        }
+    }
+
     pub fn seek_consent(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         if !self.has_consent && cx.now >= self.next_prompt {
             self.next_prompt = cx.now + ASK_AFTER;

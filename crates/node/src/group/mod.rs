@@ -60,7 +60,7 @@ impl Group {
         Self { replica, role, reads: Reads::default() }
     }
 
-    /// Changes within an interval, to the learners or to who is alive, are met in `advance`.
+    /// Most changes within an interval, to the learners or to who is alive, are met in `advance`.
     pub fn follow_map(&mut self, cx: &mut Context) {
         if !replica::retains(cx, self.replica.id) {
             cx.retained.release(self.replica.id);
@@ -75,6 +75,8 @@ impl Group {
             self.end_interval(cx);
             self.replica.enter_interval(cx);
             self.role = Role::new(cx, &self.replica);
+        } else if let Role::Follower(follower) = &mut self.role {
+            follower.quit_if_given_up(cx, &mut self.replica);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, NodeId};
-use ballast_monitor::admin::{Order, Setting};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, seconds};
@@ -148,4 +148,15 @@ fn other_repair_does_not_stop_to_make_up_for_the_haste_of_a_second_copy() {
         assert!(copied(&mut cluster) > before, "nothing was copied in second {second}");
     }
     cluster.history.check();
+}
+
+#[test]
+fn a_substitute_that_has_been_given_up_stops_copying() {
+    let (mut cluster, _, learner) = half_repaired();
+    cluster.order_node(learner, NodeOrder::Sideline);
+    assert!(is_given_up(&mut cluster, learner, seconds(1)));
+    cluster.run_for(millis(100));
+    let used = |it: &Cluster| it.node(learner).unwrap().store().used_segments();
+    let before = used(&cluster);
+    assert!(!cluster.run_until(seconds(1), |it| used(it) > before));
 }

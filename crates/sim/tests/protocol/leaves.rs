@@ -333,3 +333,17 @@ fn a_group_whose_only_other_live_member_is_on_leave_soon_recruits() {
     assert!(s.now() - request.start < millis(500));
     s.end();
 }
+
+#[test]
+fn but_not_while_that_member_takes_its_writes() {
+    let mut s = script();
+    let [a, b, c, ..] = s.cast;
+    s.kill(b);
+    s.until_active(&[a, c]);
+    s.lag(c);
+    for _ in 0..30 {
+        s.write(block(0, 0));
+        assert!(!s.run_until(millis(50), |it| !it.map().groups[0].learners.is_empty()));
+    }
+    s.end();
+}

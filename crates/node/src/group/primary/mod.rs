@@ -154,6 +154,7 @@ impl Primary {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &mut Replica) -> bool {
         self.report_stall(cx, replica);
+        self.complain_of_laggards(cx, replica);
         self.tick_peering(cx, replica)
             | self.tick_backups(cx, replica)
             | self.learners.tick(cx, replica)

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
-use ballast_wire::control::Stall;
+use ballast_map::{Format, NodeId, Time};
+use ballast_wire::control::{Stall, Trouble};
 
 use super::Primary;
 use super::feed::Feed;
@@ -19,6 +19,7 @@ const FIRST_REPORT: Duration = Duration::from_secs(4);
 pub(super) struct Standstill {
     commit: u64,
     since: Time,
+    next_complaint: Duration,
     next_report: Duration,
 }
 
@@ -30,7 +31,7 @@ impl Primary {
         {
             return Vec::new();
         }
-        let mut nodes = self.awaited(cx, replica);
+        let mut nodes = self.awaited(cx, replica, Stall::AFTER);
         // One that gets nowhere with two others is the likelier cause.
         if nodes.len() > 1 && !nodes.contains(&cx.id) {
             nodes.push(cx.id);
@@ -40,8 +41,8 @@ impl Primary {
     }
 
     /// The live nodes that the next commit waits for, and the learners that are wanted in their place
-    /// and come no nearer. A copy that takes long, or waits for its source, is not among them.
-    fn awaited(&self, cx: &Context, replica: &Replica) -> Vec<NodeId> {
+    /// and have come no nearer for so `long`. A copy that is large, or waits for its source, is not among them.
+    fn awaited(&self, cx: &Context, replica: &Replica, long: Duration) -> Vec<NodeId> {
         let next = self.in_flight.front().map_or(0, |entry| entry.position.sequence);
         if replica.durable < next {
             return vec![cx.id];
@@ -50,7 +51,7 @@ impl Primary {
         let behind = streams.filter(|stream| stream.durable < next).map(|stream| stream.node);
         let layout = cx.layout(replica.id);
         let idle = self.learners.feeds.iter().filter(|feed| {
-            cx.now - feed.progressed >= Stall::AFTER
+            cx.now - feed.progressed >= long
                 && layout.learner(feed.node()).is_none_or(|learner| learner.wanted)
                 && self.nominee() != Some(feed.node())
                 && !is_kept_out(cx, replica, feed)
@@ -61,6 +62,18 @@ impl Primary {
         nodes.sort_unstable();
         nodes.dedup();
         nodes
+    }
+
+    /// A node on leave is waited for only by a group that has no other, and that one need not be patient.
+    pub(super) fn complain_of_laggards(&mut self, cx: &mut Context, replica: &Replica) {
+        let is_due = |it: &&mut Standstill| cx.now - it.since >= it.next_complaint;
+        let Some(stall) = self.stall.as_mut().filter(is_due) else { return };
+        stall.next_complaint += Stall::ON_LEAVE / 4;
+        for node in self.awaited(cx, replica, Stall::ON_LEAVE) {
+            if cx.map().is_lagging(node) && cx.map().settings.format >= Format::NINE {
+                cx.complain(node, Trouble::HoldsUp(replica.id));
+            }
+        }
     }
 
     pub(super) fn report_stall(&mut self, cx: &Context, replica: &Replica) {
@@ -77,6 +90,7 @@ impl Primary {
         let stall = self.stall.get_or_insert(Standstill {
             commit,
             since: cx.now,
+            next_complaint: Stall::ON_LEAVE,
             next_report: FIRST_REPORT,
         });
         let lasted = cx.now - stall.since;
