@@ -33,7 +33,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md): a neighbour's leftover record defeated an evacuation
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
-- [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md), which is open: a flattening ends while a salvage is due, and the clone reads zeroes
+- [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
 - [core1-5](core1-5-status-names-16-lost-blocks-for-each.md), which is open: `status` names 16 lost blocks for each node, and says that every other block is served
 - [core1-6](core1-6-accept-old-says-that-a-clone-has.md), which is open: `accept-old` says that a clone has lost nothing, while the block gives EIO
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
@@ -139,6 +139,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools1-5, tools1-6](tools1-5-a-restore-did-not-know-later-nodes.md): after a restore, `node remove` revoked nothing, and a running node had "never started"
 - [mends1-4](mends1-4-a-reload-blamed-the-quorum.md): a reload was refused for want of a quorum that was there
 - [mends5-1 to mends5-4](mends5-1-flaws-in-the-ranking.md): four flaws in the new ranking of old copies
+- [mends5-3](mends5-3-an-older-image-was-listed-first.md): after a restore an older image was listed first, and a salvage took groups of which another node had more
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that had served under an outdated restore stopped the true state
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

@@ -8,6 +8,6 @@ Found by an independent attempt to break [that ranking](../salvage-ranking.md).
 
 **Fix.** A node that was just dropped comes before the logs. A salvage takes only the named node's copies. No live node with a shorter log causes a refusal. A holder that is down and was never asked is waited for, unless its disk was blank.
 
-**Test.** The last four tests of `state/restore/tests/salvage.rs`.
+**Test.** Four tests of `state/restore/tests/salvage.rs`.
 
-**What is left.** In the third case `status` still lists the older image first, as release 0.3 did.
+In the third case `status` still listed the older image first. [That is now mended too](mends5-3-an-older-image-was-listed-first.md).

@@ -1,11 +1,13 @@
 # mends5-5: a flattening ends while a salvage is due, and the clone reads zeroes
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+Found by an independent attempt to break the fix of [rescue-6](rescue-6-work-went-on-across-a-salvage.md).
 
-This loses data that the cluster still had. Release 0.3 has it too. It is a case of rescue-6, and not the one that its page leaves open, since the flattening ends after the disks have gone back and the monitors know it.
+**How it showed.** Three of twelve disks went back during a flattening. The rest of the clone was in other groups, so the flattening ended while `status` asked for a salvage. The unwritten clone then read 1,024 blocks of zeroes while its parent was whole.
 
-Three of twelve disks go back during a flattening. The rest of the clone is in other groups, so the flattening ends and lets go of the parent while `status` asks for a salvage. Afterwards the unwritten clone read 1,024 blocks of zeroes while its parent was whole, in 3 of 3 runs.
+**Cause.** Only the salvage began flattenings again, and by then there was none. An import could end in the same way.
 
-Only the salvage begins flattenings again, and by then there is none. A fix to try is for `note_flattened` to finish nothing while a group is stranded.
+**Fix.** Neither ends while some group has no live member that is thought current, or while a gateway has yet to show its proofs for that volume. The flattening waits. The import is refused after 6.5 s.
 
-The script is `flattening-ends-before-the-salvage.py`.
+**Test.** `a_flattening_does_not_end_while_a_group_has_no_current_copy` and `nor_does_an_import`.
+
+**Cost.** A group that is wholly down holds them up even if they have nothing in it.

@@ -12,4 +12,4 @@ Found by the independent check of the tools for disasters at 62589170.
 
 **Cost.** It needs format 9, but for a restore and an export. `node declare-lost` fails running imports and exports too, and an export needs a quorum at its end.
 
-**What is left.** A flattening or an import that had finished before the disks went back is lost like any other write. So is a flattening that finishes in healthy groups between that and the salvage, which is mends5-5. The fix to try is to finish none while a group is stranded.
+**What is left.** A flattening or an import that had finished before the disks went back is lost like any other write. One that finished between that and the salvage was [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md).

@@ -13,12 +13,12 @@ use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
 };
 use ballast_wire::layers::CensusAnswer;
-use ballast_wire::old_disks::{Reach, Remnant};
+use ballast_wire::old_disks::Reach;
 use ballast_wire::{ChecksumKey, CopyState, Mark, Marker, Position, Requests};
 
 use crate::config::Config;
 use crate::context::Context;
-use crate::group::Groups;
+use crate::group::{Groups, remnant_of};
 use crate::news::News;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -170,9 +170,7 @@ impl Session {
                     .for_each(|(wanted, segments)| cx.quotas.hear(cx.now, wanted, segments));
             }
             ToNode::AskRemnants(groups) if self.is_serving() => {
-                let remnant = |id| cx.store.log(id).map(|log| Remnant::of(log.state, log.last()));
-                let all =
-                    groups.into_iter().map(|id| (id, remnant(id).unwrap_or(Remnant::Nothing)));
+                let all = groups.into_iter().map(|id| (id, remnant_of(cx, id)));
                 let (incarnation, remnants) = (cx.incarnation, all.collect());
                 cx.tell_monitor(FromNode::Remnants { incarnation, remnants });
             }

@@ -153,7 +153,7 @@ impl Node {
             }
             Self::Salvage { target, yes } => {
                 confirm(yes, CERTAIN_LOSS, &target.name)?;
-                order(target, NodeOrder::Salvage, "now has the copies that count")
+                salvage(options, target)
             }
             Self::Inventory { config } => {
                 let inventory = ballast_daemon::inventory(&ballast_daemon::load(&config)?)?;
@@ -224,6 +224,19 @@ impl Wait {
         }
         options.done(outcome)
     }
+}
+
+fn salvage(options: &Options, Target { name, wait }: Target) -> anyhow::Result<()> {
+    let client = options.client()?;
+    client.order(&["nodes", &name], &NodeOrder::Salvage)?;
+    let Some(next) = client.status()?.salvageable.into_iter().next() else {
+        return wait.finish(options, format!("{name} now has the copies that count."));
+    };
+    let outcome = format!(
+        "{name} has been salvaged, but some groups still have no current copy. {next} has the most \
+         of those, so run `ballast node salvage {next}` next."
+    );
+    if wait.wait { Err(anyhow!(outcome)) } else { options.done(outcome) }
 }
 
 fn ok_to_stop(options: &Options, names: &[String]) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ use ballast_wire::control::{FlattenObstacle, FlattenProgress, ToGateway};
 use super::World;
 use super::gateways::Gateways;
 use super::groups::Groups;
+use super::marks::Marks;
 use crate::admin::Key;
 use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
 
@@ -100,7 +101,7 @@ impl Layers {
         &mut self,
         world: &mut World,
         gateways: &mut Gateways,
-        groups: &Groups,
+        (groups, marks): (&Groups, &Marks),
         has_ticked: bool,
         commands: &mut Vec<Command>,
     ) {
@@ -108,7 +109,7 @@ impl Layers {
         if has_ticked {
             commands.extend(self.spread(state, groups).map(Command::Layers));
             commands.extend(self.reclaim(world).map(Command::Layers));
-            self.flatten(world, gateways, commands);
+            self.flatten(world, gateways, marks, commands);
         }
         self.waiting.retain(|volume, _| state.forest.unsettled.contains(volume));
         for &volume in &state.forest.unsettled {
@@ -201,14 +202,25 @@ impl Layers {
         (has_more && has_room).then_some(LayerCommand::Reclaim { finished: None })
     }
 
-    fn flatten(&mut self, world: &mut World, gateways: &Gateways, commands: &mut Vec<Command>) {
+    fn flatten(
+        &mut self,
+        world: &mut World,
+        gateways: &Gateways,
+        marks: &Marks,
+        commands: &mut Vec<Command>,
+    ) {
         let (now, state) = (world.now, world.state);
         let flattening = &state.forest.flattening;
         self.flattenings.retain(|export, ((gateway, _), _)| {
             flattening.contains_key(export) && is_granted(state, *export, *gateway)
         });
         for (&volume, &(life, FlattenProgress { done, .. })) in &self.flattenings {
-            if done > flattening[&volume] && state.is_current(life.0, life.1) {
+            let export = state.catalogue.get(volume).expect("a flattening is an export");
+            let is_up = |node| marks.is_fresh(world, node);
+            let must_wait =
+                || export.owner.is_some_and(|clone| state.may_have_lost_writes(clone, is_up));
+            let is_news = done > flattening[&volume] && state.is_current(life.0, life.1);
+            if is_news && (done < export.size || !must_wait()) {
                 let flattened = GatewayCommand::Flattened { volume, done };
                 commands.push(Command::Gateway(life.0, life.1, flattened));
             }
@@ -231,6 +243,10 @@ impl Layers {
 /// Why an order that waited for a map to spread has failed.
 pub const UNSPREAD: &str = "the volume was taken from a gateway, and a node of a group that is \
     stalled has yet to hear of that; see `ballast status`";
+
+/// Why an import may not end.
+pub const MAY_HAVE_HOLES: &str = "some group has no current copy on a live node, or has yet to \
+    prove one, so the import may have holes; see `ballast status`";
 
 fn is_granted(state: &State, export: VolumeId, gateway: GatewayId) -> bool {
     state.catalogue.get(export).is_some_and(|it| it.is_granted_to(&state.gateways[&gateway].name))

@@ -11,6 +11,8 @@ use crate::state::{Command, NodeCommand, Progress, State};
 
 /// If every monitor stops, a disk that goes back by less than this is left to peering to find.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
+/// Three heartbeats.
+const FRESH: Duration = Duration::from_millis(750);
 /// A round of more nodes than this takes several entries, so that no other fact waits long behind it.
 const MAX_IN_ENTRY: usize = 512;
 
@@ -39,6 +41,11 @@ impl Marks {
     /// Whether this leader has had a heartbeat from the node's present incarnation.
     pub fn has_heard(&self, state: &State, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|(life, _)| state.incarnation_of(node) == Some(*life))
+    }
+
+    /// Whether it has just had one. The map may call a node alive that is off, or is booting on another disk.
+    pub fn is_fresh(&self, world: &World, node: NodeId) -> bool {
+        self.has_heard(world.state, node) && world.now - self.last_heard(node) <= FRESH
     }
 
     /// When a heartbeat last brought the node's mark.

@@ -587,7 +587,8 @@ impl Leader {
         self.writers.decide(world, &self.marks, self.boots.latest, &mut commands);
         self.doors.decide(world, &mut self.gateways, &mut commands);
         if self.vouching.admits_gateways(world.state) {
-            self.layers.decide(world, &mut self.gateways, &self.groups, has_ticked, &mut commands);
+            let heard = (&self.groups, &self.marks);
+            self.layers.decide(world, &mut self.gateways, heard, has_ticked, &mut commands);
         }
         self.serve_operator(world, &mut commands);
         self.errands.forget_answers();

@@ -7,7 +7,7 @@ use ballast_map::{MonitorId, NodeId, Time};
 use postcard::experimental::serialized_size;
 
 use super::holders_in_format_8::{check_in_format_8, obstacles_in_format_8, sequel_in_format_8};
-use super::layers::{MAX_SNAPSHOT_WAIT, UNSPREAD};
+use super::layers::{MAX_SNAPSHOT_WAIT, MAY_HAVE_HOLES, UNSPREAD};
 use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
 use super::vouching::VOUCHING_WAIT;
 use super::{Leader, World, outdated, remnants};
@@ -261,6 +261,13 @@ impl Leader {
             && super::groups::awaits_marks(state, order)
         {
             return None;
+        }
+        if matches!(order, Order::Import { step: crate::admin::ImportStep::Finish(_), .. })
+            && volume.is_some_and(|id| {
+                state.may_have_lost_writes(id, |it| self.marks.is_fresh(world, it))
+            })
+        {
+            return fail_if_overdue(MAY_HAVE_HOLES);
         }
         if state.must_wait(order) {
             self.layers.wants_spread = true;

@@ -2,9 +2,11 @@
 //!
 //! One ranking of a *stranded* group's holders serves both `status` and `node salvage`. It rests on how
 //! far each has said that its log goes, and on what the monitors know of its disk. A salvage leaves the
-//! groups in which a better holder is away, until that one has returned or been declared lost.
+//! groups in which a better holder is away, until that one has returned or been declared lost. It also
+//! leaves those in which a live one has later writes, unless the operator has overruled the ranking.
 //!
-//! A salvage may undo what a flattening or an import has written, so neither goes on from where it was.
+//! A salvage may undo what a flattening or an import has written, so neither goes on from where it was,
+//! and neither ends while one may be due.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,7 @@ use ballast_wire::control::DiskAge;
 use ballast_wire::old_disks::Remnant;
 use serde::{Deserialize, Serialize};
 
-use super::{GroupCommand, State};
+use super::{Doubts, GroupCommand, State};
 use crate::admin::{Error, Event, EventKind};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,20 +51,34 @@ struct Holder {
     prospect: Prospect,
     /// Nothing until it has said.
     remnant: Option<Remnant>,
+    /// If a restore has found the group stranded: whether the node has been given an earlier disk since.
+    /// Nothing in its past says if that is its current one, or just another old image.
+    has_other_disk: Option<bool>,
 }
 
 impl Holder {
     /// An old copy that has led for a moment has a later entry than a current one that has been away.
     fn outranks(self, other: Self) -> bool {
-        let rank = |it: Self| {
-            let is_whole = matches!(it.remnant?, Remnant::Whole(_));
+        let rank = |it: Self, rival: Self| {
+            let is_whole = matches!(it.remnant?, Remnant::Whole { .. });
             let is = |prospect| is_whole && it.prospect == prospect;
-            Some((is(Prospect::PutBack), is(Prospect::JustDropped), it.remnant))
+            let is_put_back =
+                it.has_other_disk.map_or(is(Prospect::PutBack), |has| has && it.may_add_to(rival));
+            Some((is_put_back, is(Prospect::JustDropped), it.remnant))
         };
-        match rank(self).zip(rank(other)) {
+        match rank(self, other).zip(rank(other, self)) {
             Some((own, others)) => own > others,
             None => self.prospect < other.prospect,
         }
+    }
+
+    fn may_add_to(self, other: Self) -> bool {
+        self.remnant.zip(other.remnant).is_some_and(|(own, others)| own.may_add_to(others))
+    }
+
+    /// Even images from one orderly stop differ in rank, so that alone is no reason for a second salvage.
+    fn has_more_than(self, other: Self) -> bool {
+        self.outranks(other) && self.may_add_to(other)
     }
 }
 
@@ -121,6 +137,7 @@ impl State {
             node,
             prospect: self.prospect(id, group, node),
             remnant: self.remnant(id, node),
+            has_other_disk: self.best_remnant(id).map(|_| self.nodes[&node].is_put_back),
         };
         kept.filter(|it| self.map.state_of(*it) != NodeState::Lost).map(holder).collect()
     }
@@ -187,15 +204,27 @@ impl State {
         with_data.min_by_key(|(_, node)| !node.is_put_back).map(|(id, _)| id)
     }
 
-    /// The groups that a salvage of this node would take. A live node's longer log is only advice,
-    /// since it may be on a damaged disk.
+    /// Whether the node is the first that `status` lists, or has more of some group than any other.
+    fn is_advised(&self, node: NodeId) -> bool {
+        let has_most = |(id, group)| {
+            let (own, others): (Vec<_>, Vec<_>) =
+                self.holders_of(id, group).into_iter().partition(|it| it.node == node);
+            own.iter().any(|own| others.iter().all(|other| own.has_more_than(*other)))
+        };
+        self.ranked_for_salvage().first() == Some(&node) || self.stranded().any(has_most)
+    }
+
+    /// The groups that a salvage of this node would take. An operator who names one that is not advised
+    /// knows better, since a longer log may be on a damaged disk.
     pub fn groups_to_salvage(&self, node: NodeId) -> Result<Vec<GroupId>, Error> {
         let (mut groups, mut betters) = (Vec::new(), BTreeSet::new());
+        let is_advised = self.is_advised(node);
         for (id, group) in self.stranded() {
             let holders = self.holders_of(id, group);
             let Some(&own) = holders.iter().find(|it| it.node == node) else { continue };
             let is_worse = own.remnant == Some(Remnant::Nothing) || self.is_outdone(id, node);
             let is_needed = |it: &&Holder| match (self.map.is_alive(it.node), it.remnant) {
+                (true, _) if is_advised && it.has_more_than(own) => true,
                 (true, remnant) => is_worse && it.outranks(own) && remnant >= own.remnant,
                 (false, None) if own.remnant.is_some() => it.prospect != Prospect::Blank,
                 (false, _) => it.outranks(own),
@@ -249,6 +278,15 @@ impl State {
 
     fn refuse_salvage(&self, node: NodeId, why: &str) -> Error {
         Error::Refused(format!("cannot salvage {}: {why}", self.name_of(node.into())))
+    }
+
+    /// Whether it may yet turn out that some of the volume's writes are on no disk.
+    pub fn may_have_lost_writes(&self, volume: VolumeId, is_up: impl Fn(NodeId) -> bool) -> bool {
+        let has_current_copy = |(group, doubts): (&Group, &Doubts)| {
+            group.acting.iter().any(|node| is_up(*node) && !doubts.is_behind(*node))
+        };
+        self.map.cautions.withhold(volume, None)
+            || !self.map.groups.iter().zip(&self.doubts).all(has_current_copy)
     }
 
     /// No volume or snapshot can have this name. It is new after each restart, so that an instruction

@@ -27,6 +27,7 @@ use self::follower::Follower;
 use self::primary::Primary;
 use self::read::Reads;
 pub(crate) use self::replica::Replica;
+pub(crate) use self::salvage::remnant_of;
 pub(crate) use self::table::Groups;
 use crate::context::Context;
 use crate::layers;

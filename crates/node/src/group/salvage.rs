@@ -3,14 +3,24 @@
 //! This gives up whatever writes the copy lacks. Its log leaps past every position that the group can
 //! have used, so that the other members and the gateways find it ahead of all that they remember.
 
-use ballast_map::Epoch;
-use ballast_wire::{CopyState, Position};
+use ballast_map::{Epoch, GroupId};
+use ballast_wire::old_disks::Remnant;
+use ballast_wire::{CopyState, Op, Position};
 
 use super::{Group, Role};
 use crate::context::Context;
 
 /// More entries than a group can have had.
 const LEAP: u64 = 1 << 48;
+
+/// What this node holds of a group.
+pub(crate) fn remnant_of(cx: &Context, id: GroupId) -> Remnant {
+    let Some(log) = cx.store.log(id) else { return Remnant::Nothing };
+    let unapplied = log.tail.iter().filter(|it| it.op != Op::Noop).map(|it| it.position);
+    let applied = cx.store.chunks(id, None).map(|(_, version)| version);
+    let written = applied.filter(|it| *it != Position::UNSYNCED).chain(unapplied).max();
+    Remnant::of(log.state, log.last(), written.unwrap_or(Position::ZERO))
+}
 
 impl Group {
     pub fn salvage(&mut self, cx: &mut Context, interval: Epoch) {

@@ -35,6 +35,7 @@ mod repair;
 mod reserve;
 mod returns;
 mod rot;
+mod salvage;
 mod script;
 mod scrubs;
 mod slow_disks;

@@ -11,18 +11,33 @@ pub enum Remnant {
     Nothing,
     /// It was being caught up or removed, so its chunks may be far behind its last entry.
     Part(Position),
-    /// The group as of this entry, unless the disk is damaged.
-    Whole(Position),
+    /// The group as it once was, unless the disk is damaged.
+    Whole {
+        /// Its last entry, which may only have begun an interval.
+        last: Position,
+        /// The last that has changed one of the chunks that it holds.
+        written: Position,
+    },
 }
 
 impl Remnant {
     /// Of a copy whose log ends at `last`.
-    pub fn of(state: CopyState, last: Position) -> Self {
+    pub fn of(state: CopyState, last: Position, written: Position) -> Self {
         match state {
             _ if last == Position::ZERO => Self::Nothing,
             CopyState::Blank => Self::Nothing,
             CopyState::Unfinished => Self::Part(last),
-            CopyState::Incomplete | CopyState::Complete => Self::Whole(last),
+            CopyState::Incomplete | CopyState::Complete => Self::Whole { last, written },
         }
+    }
+
+    /// Whether this is a whole copy, and may have a write that `other` lacks. Logs that end in different
+    /// intervals may have parted, so that can be true of both.
+    pub fn may_add_to(self, other: Self) -> bool {
+        let Self::Whole { last, written } = self else { return false };
+        let Self::Whole { last: others_last, written: others_written } = other else { return true };
+        // A trim may have freed the chunk that was written last.
+        let has_gone_on = last > others_last && written != others_written;
+        has_gone_on || last.interval != others_last.interval && written > others_written
     }
 }

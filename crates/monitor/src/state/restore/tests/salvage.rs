@@ -16,6 +16,10 @@ fn tell(state: &mut State, node: u32, command: NodeCommand) {
         .apply(Proposal { unix_ms: 0, commands: vec![Command::Node(NodeId(node), life, command)] });
 }
 
+fn written_to(last: Position) -> Remnant {
+    Remnant::Whole { last, written: last }
+}
+
 pub fn order_node(state: &mut State, node: u32, order: NodeOrder) {
     let name = state.name_of(NodeId(node).into());
     give(state, [Order::Node { name, order }]);
@@ -53,7 +57,7 @@ fn holders_are_ranked_by_what_they_have_though_the_best_is_no_member() {
     strand_a_group(&mut state);
     for (node, sequence) in [(0, 2), (1, 0), (2, 5), (3, 9)] {
         assert_eq!(state.ranked_for_salvage(), []);
-        let remnant = if sequence == 0 { Remnant::Nothing } else { Remnant::Whole(at(sequence)) };
+        let remnant = if sequence == 0 { Remnant::Nothing } else { written_to(at(sequence)) };
         tell(&mut state, node, NodeCommand::Remnants(vec![(GroupId(0), remnant)]));
     }
     assert_eq!(state.ranked_for_salvage(), [3, 2, 0, 1].map(NodeId));
@@ -86,8 +90,8 @@ fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
     }
 }
 
-#[test]
-fn a_salvage_goes_on_from_the_node_that_it_names_and_no_other() {
+/// Node 0 has the most of the first group, and node 1 of the second.
+fn with_two_best_nodes() -> State {
     let mut state = in_format_9(cluster());
     for at in 0..2 {
         let mut group = state.map.groups[at].clone();
@@ -96,18 +100,44 @@ fn a_salvage_goes_on_from_the_node_that_it_names_and_no_other() {
         state.change(Change::Group(GroupId(at.try_into().unwrap()), group));
     }
     for (node, sequences) in [(0, [9, 5]), (1, [5, 9]), (2, [1, 1])] {
-        let remnants = (0..).map(GroupId).zip(sequences.map(|it| Remnant::Whole(at(it))));
+        let remnants = (0..).map(GroupId).zip(sequences.map(|it| written_to(at(it))));
         tell(&mut state, node, NodeCommand::Remnants(remnants.collect()));
     }
-    for (named, sources) in [(0, [0, 0]), (2, [2, 2])] {
-        let mut state = state.clone();
-        order_node(&mut state, named, NodeOrder::Salvage);
-        assert_eq!([0, 1].map(|at| state.map.groups[at].primary().0), sources);
-    }
+    state
+}
+
+/// The node that each of the two groups goes on from, once this one has been salvaged.
+fn sources_after(state: &mut State, named: u32) -> [Option<u32>; 2] {
+    order_node(state, named, NodeOrder::Salvage);
+    let goes_on = |id| state.stranded().all(|(other, _)| other.0 != id);
+    [0, 1].map(|id| goes_on(id).then(|| state.map.groups[id as usize].primary().0))
+}
+
+#[test]
+fn a_salvage_goes_on_from_the_node_that_it_names_and_no_other() {
+    assert_eq!(sources_after(&mut with_two_best_nodes(), 2), [Some(2), Some(2)]);
+}
+
+#[test]
+fn that_of_one_of_the_best_nodes_leaves_the_groups_of_which_another_has_more() {
+    let mut state = with_two_best_nodes();
+    assert_eq!(sources_after(&mut state.clone(), 1), [None, Some(1)]);
+    assert_eq!(sources_after(&mut state, 0), [Some(0), None]);
+    assert_eq!(state.ranked_for_salvage()[0], NodeId(1));
+    assert_eq!(sources_after(&mut state, 1), [Some(0), Some(1)]);
+}
+
+#[test]
+fn but_not_those_in_which_another_has_only_begun_an_interval() {
+    let mut state = with_two_best_nodes();
+    let remnant =
+        Remnant::Whole { last: Position { interval: Epoch(9), sequence: 6 }, written: at(5) };
+    tell(&mut state, 1, NodeCommand::Remnants(vec![(GroupId(1), remnant)]));
+    assert_eq!(sources_after(&mut state, 0), [Some(0), Some(0)]);
 }
 
 fn tell_remnant(state: &mut State, node: u32, last: Position) {
-    let remnants = [0, 1].map(|id| (GroupId(id), Remnant::Whole(last)));
+    let remnants = [0, 1].map(|id| (GroupId(id), written_to(last)));
     tell(state, node, NodeCommand::Remnants(remnants.into()));
 }
 
@@ -137,4 +167,17 @@ fn a_member_that_is_down_and_was_never_asked_is_waited_for() {
     tell(&mut state, 2, NodeCommand::Down { reason: String::new() });
     (0..2).for_each(|node| tell_remnant(&mut state, node, at(5)));
     assert!(state.groups_to_salvage(NodeId(0)).is_err());
+}
+
+#[test]
+fn a_disk_that_is_put_back_after_a_restore_comes_first_only_if_it_has_a_later_write() {
+    for (sequence, best) in [(4, 2), (5, 2), (6, 0)] {
+        let mut state = in_format_9(restore_with_two_remnants(cluster()));
+        boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
+        (0..).zip([sequence, 1]).for_each(|(node, it)| tell_remnant(&mut state, node, at(it)));
+        let last = Position { interval: Epoch(9), sequence: 7 };
+        let has_led = [0, 1].map(|id| (GroupId(id), Remnant::Whole { last, written: at(5) }));
+        tell(&mut state, 2, NodeCommand::Remnants(has_led.into()));
+        assert_eq!(state.ranked_for_salvage()[0], NodeId(best), "{sequence}");
+    }
 }
