@@ -331,6 +331,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [leads-29, k-65](leads-29-a-write-on-one-machine.md): a write was acknowledged by two nodes on one machine
 - [core1-1](core1-1-a-damaged-member-was-outvoted.md): one rotten bit on the only honest disk let two old disks win
 - [core1-2](core1-2-a-marker-was-not-heeded.md): a marker that remembered better did not stop a group that had gone back
+- [core2-1](core2-1-a-zeroed-block-came-back.md): a zeroed block got its old bytes back
+- [core2-3](core2-3-a-clones-trims-took-space.md): a clone's trims of what nobody had written filled the cluster
 - [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes
 - [mends1-1](mends1-1-a-rolled-back-layer-was-merged.md): a catch-up took a layer that was rolled back for a merged one
 - [mends1-2](mends1-2-trims-beside-masks-freed-nothing.md): trims beside old masks freed nothing

@@ -6,8 +6,8 @@
 
 **Cause.** The store frees a segment that is all holes or all masks, and trims now left holes among the masks.
 
-**Fix.** The store reports such a segment. A primary that has lately trimmed that layer, with nothing beneath it, frees the segment by an entry.
+**Fix.** A trim of a layer with nothing beneath it covers its whole segment, if the rest has no bytes. The first fix freed such segments afterwards, and caused [core2-1](core2-1-a-zeroed-block-came-back.md).
 
 **Tests.** `thin::trims_beside_the_masks_of_a_flattened_clone_free_their_segment`, in the simulator.
 
-**Still open.** If the primary changes just after the trim, the segment stays until it is trimmed again.
+**What is left.** If the primary does not have the segment's checksums in memory, or another write to it is under way, the segment stays until it is trimmed again.

@@ -67,19 +67,8 @@ impl Store {
 
     /// Takes a chunk that had nothing left but holes when it was last changed. It keeps its place in
     /// the index until an entry frees it, since its version must be the same on every copy.
-    /// Or one with a segment that [is blank](Store::is_blank).
     pub fn poll_emptied(&mut self) -> Option<ChunkKey> {
         self.core.state.emptied.pop_first()
-    }
-
-    /// Whether the segment is known to take space only to tell its holes from its masks.
-    pub fn is_blank(&self, key: ChunkKey, segment: u8) -> bool {
-        let Some(extent) = self.core.state.index.get(key).segments.get(segment).extent() else {
-            return false;
-        };
-        let mut blocks = [const { None }; SEGMENT_BLOCKS as usize];
-        recall(&mut blocks, extent.place(0), Source::Cache, &self.core);
-        blocks.iter().all(|block| block.as_ref().is_some_and(|it| it.sum.is_blank()))
     }
 
     /// `page` is empty after an error.
@@ -115,19 +104,13 @@ impl Store {
         recall(&mut blocks, extent.place(0), Source::Cache, &self.core);
         let mut known = blocks.iter().flatten().map(|block| block.sum);
         let Some(sum) = known.next() else { return Some(extent) };
-        let is_uniform = Mapping::all(sum).is_some() && known.clone().all(|other| other == sum);
-        if !(is_uniform || sum.is_blank() && known.all(|other| other.is_blank())) {
+        if Mapping::all(sum).is_none() || known.any(|other| other != sum) {
             return None;
         }
         if blocks.iter().any(Option::is_none) {
             return Some(extent);
         }
-        if is_uniform {
-            self.patch(key, Blocks::filled(Span::segment(segment), sum))
-                .expect("it takes no space");
-        } else {
-            self.core.state.note_emptied(key);
-        }
+        self.patch(key, Blocks::filled(Span::segment(segment), sum)).expect("it takes no space");
         None
     }
 

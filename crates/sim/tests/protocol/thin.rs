@@ -3,7 +3,7 @@
 use ballast_map::CHUNK_SIZE;
 use ballast_monitor::admin::{Order, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::Intent;
-use ballast_sim::world::{Cluster, Spec, gateway, seconds};
+use ballast_sim::world::{Cluster, Route, Spec, gateway, seconds};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -91,4 +91,35 @@ fn trims_beside_the_masks_of_a_flattened_clone_free_their_segment() {
     s.write(block(0, 0));
     trim(&mut s, 0);
     assert_eq!(taken(&mut s), 0);
+}
+
+#[test]
+fn a_mask_stays_though_its_layer_had_nothing_beneath_it_at_an_earlier_trim() {
+    let mut s = Script::shared();
+    let (guest, other) = (s.guest, s.open(gateway(1), VOLUME));
+    snapshot(&mut s, "one", SnapshotOrder::Create);
+    // This gateway's floor stays above the other's.
+    for monitor in Vec::from_iter(s.monitors()) {
+        s.lose(Route::between(monitor, gateway(0)));
+    }
+    trim(&mut s, 100);
+    let (volume, name) = (VOLUME.into(), "one".into());
+    s.order(Order::Snapshot { volume, name, order: SnapshotOrder::Delete });
+    s.run_for(seconds(1));
+    assert!(s.perform(other, Intent::Write, block(0, 0)).done().is_some());
+    assert!(s.perform(guest, Intent::Zero, block(0, 0)).done().is_some());
+    s.run_for(seconds(1));
+    s.read(block(0, 0));
+    s.history.check();
+}
+
+#[test]
+fn a_clones_trim_of_what_nobody_has_written_takes_nothing() {
+    let mut s = Script::exclusive();
+    snapshot(&mut s, "one", SnapshotOrder::Create);
+    snapshot(&mut s, "one", SnapshotOrder::Clone(vec!["clone".into()]));
+    s.guest = s.open(gateway(0), "clone");
+    s.write(block(0, 0));
+    trim(&mut s, 100);
+    assert_eq!(taken(&mut s), 1);
 }

@@ -84,6 +84,13 @@ impl Store {
         absent
     }
 
+    /// A bit for each block of one layer's `segment` that memory shows to be a hole or a mask, if it has any.
+    pub fn blank_blocks(&self, key: ChunkKey, segment: u8) -> u64 {
+        let blocks = self.recall(&self.core.state.index.get(key), Span::segment(segment));
+        let is_blank = |block: &Option<Block>| block.as_ref().is_some_and(|it| it.sum.is_blank());
+        blocks.iter().enumerate().filter(|it| is_blank(it.1)).map(|(at, _)| 1 << at).sum()
+    }
+
     /// What memory knows of each block. Empty if all their segments are absent.
     fn recall(&self, chunk: &Chunk, span: Span) -> SmallVec<[Option<Block>; 1]> {
         let mapping = |segment: u8| chunk.segments.get(segment);

@@ -50,20 +50,35 @@ fn left_to_trim(
     replica: &Replica,
     key: ChunkKey,
     stack: &Stack,
+    write: &Write,
     span: Span,
 ) -> Option<Span> {
+    let may_show_parent = stack.has_parent && !matches!(write, Write::Erase(_));
     let is_blank = |segment: u8| {
         let all =
             layers::of(&cx.store, key, &stack.layers).map(|it| it.segments[usize::from(segment)]);
         let top = all.filter(|it| *it != Segment::Absent).last();
         let mut tail = replica.log(cx).tail.iter();
-        top.map_or(!stack.has_parent, |top| top == Segment::Zeroed)
+        top.map_or(!may_show_parent, |top| top == Segment::Zeroed)
             && !tail.any(|entry| entry.touches_stack(key, stack, Span::segment(segment)))
     };
     let mut left = span.segments().filter(|&(at, part)| part == Span::segment(at) || !is_blank(at));
     let (_, first) = left.next()?;
     let end = left.last().map_or(first, |(_, last)| last).blocks().end;
     Some(Span { first: first.first, count: end - first.first })
+}
+
+/// `span` with the rest of each segment at its ends, if that has no bytes either. Holes among older masks
+/// would keep the segment's extent. It is only for a layer that has nothing beneath it.
+fn widened(cx: &Context, replica: &Replica, key: ChunkKey, span: Span) -> Span {
+    let mut parts = span.segments().map(|(at, part)| {
+        let is_emptied = cx.store.segment(key, at) == Segment::Stored
+            && cx.store.blank_blocks(key, at) | part.mask_in(at) == u64::MAX
+            && !replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::segment(at)));
+        if is_emptied { Span::segment(at) } else { part }
+    });
+    let first = parts.next().expect("a span has a block");
+    Span { first: first.first, count: parts.last().unwrap_or(first).blocks().end - first.first }
 }
 
 impl Primary {
@@ -87,10 +102,11 @@ impl Primary {
         let is_bare = !stack.has_parent && numbers.iter().all(|layer| *layer == target.layer);
         let is_bottom = target.layer == 0 || is_bare;
         let zero = |cx: &Context, replica: &Replica, span| match left_to_trim(
-            cx, replica, key, stack, span,
+            cx, replica, key, stack, write, span,
         ) {
             _ if is_bottom && numbers.is_empty() => Op::Zero(span),
-            Some(span) if is_bottom => Op::Zero(span),
+            Some(span) if target.layer == 0 => Op::Zero(span),
+            Some(span) if is_bare => Op::Zero(widened(cx, replica, target, span)),
             Some(span) => Op::Mask(span),
             None => Op::Noop,
         };
@@ -129,9 +145,6 @@ impl Primary {
             }
         };
         self.find_room_for_tenant(cx, replica, target, &op)?;
-        if target.layer > 0 && is_bare && matches!(op, Op::Zero(_)) {
-            self.note_bare(target);
-        }
         Ok((target, op))
     }
 }

@@ -59,8 +59,6 @@ pub(super) struct Primary {
     learners: Learners,
     admission: Admission,
     pub reclaimer: Reclaimer,
-    /// The layers with nothing beneath them that were trimmed last.
-    bare: std::collections::VecDeque<ballast_map::ChunkKey>,
     pub counts: Counts,
     pub acceptances: Acceptances,
     /// One for each entry of this interval in the tail.
@@ -82,7 +80,6 @@ impl Primary {
             learners: Learners::default(),
             admission: Admission::default(),
             reclaimer: Reclaimer::default(),
-            bare: Default::default(),
             counts: Counts::default(),
             acceptances: Acceptances::default(),
             in_flight: VecDeque::new(),

@@ -24,8 +24,6 @@ use crate::context::Context;
 use crate::group::Replica;
 use crate::reads::Reader;
 
-/// How many trimmed layers are remembered until the store has looked at them.
-const MAX_BARE: usize = 256;
 /// How many chunks are looked at in one turn.
 const SCAN_STEP: usize = 64;
 const SCAN_EVERY: Duration = Duration::from_micros(200);
@@ -247,7 +245,7 @@ impl Primary {
         cx.wakeups.at(cx.now + SCAN_EVERY, replica.id);
     }
 
-    /// Frees a chunk, or its segments, that several trims have emptied between them.
+    /// Frees a chunk that several trims have emptied between them.
     pub fn free_if_empty(&mut self, cx: &mut Context, replica: &mut Replica, key: ChunkKey) {
         if self.is_active(cx, replica)
             && cx.store.version(key) != Position::ZERO
@@ -255,22 +253,6 @@ impl Primary {
             && !replica.log(cx).tail.iter().any(|entry| entry.touches(key, Span::WHOLE))
         {
             _ = self.propose_in_background(cx, replica, key, Op::Zero(Span::WHOLE));
-        } else if self.is_active(cx, replica) && self.bare.contains(&key) {
-            for (segment, span) in Span::WHOLE.segments() {
-                if cx.store.is_blank(key, segment)
-                    && !replica.log(cx).tail.iter().any(|entry| entry.touches(key, span))
-                {
-                    _ = self.propose_in_background(cx, replica, key, Op::Zero(span));
-                }
-            }
-        }
-    }
-
-    /// A trim has left holes in a layer that has nothing beneath it. Older masks there mean the same.
-    pub(super) fn note_bare(&mut self, key: ChunkKey) {
-        if !self.bare.contains(&key) {
-            self.bare.truncate(MAX_BARE - 1);
-            self.bare.push_front(key);
         }
     }
 
