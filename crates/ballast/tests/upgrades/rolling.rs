@@ -4,6 +4,8 @@
 //! and rules, and the disks once its format is in use. The simulator does the same among faults.
 //! A cluster of the last release, which is built from the history, takes the same steps to this one.
 
+mod faults;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -73,6 +75,18 @@ impl Host<'_> {
         });
         soon(format!("maintenance end {host} --wait"));
     }
+}
+
+fn start(program: &Path) -> Cluster {
+    let up_args = ["--nodes-per-host", "2"].map(String::from).into();
+    Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..Options::new(program) }.start().unwrap()
+}
+
+fn hosts_of(cluster: &Cluster) -> Vec<Host<'_>> {
+    let hosts: Vec<_> = (0..HOSTS).map(|index| Host { cluster, index }).collect();
+    hosts.iter().for_each(|host| host.install(cluster.program()));
+    cluster.names("gateway").iter().for_each(|name| cluster.restart(name).unwrap());
+    hosts
 }
 
 fn release_of(program: &Path) -> Value {
@@ -149,12 +163,8 @@ fn so_is_a_cluster_of_the_last_release() {
 
 fn roll_forward_back_and_forward(this: PathBuf, next: PathBuf, Format(old): Format) {
     let new = old + 1;
-    let up_args = ["--nodes-per-host", "2"].map(String::from).into();
-    let cluster =
-        Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..Options::new(&this) }.start().unwrap();
-    let hosts: Vec<_> = (0..HOSTS).map(|index| Host { cluster: &cluster, index }).collect();
-    hosts.iter().for_each(|host| host.install(&this));
-    cluster.names("gateway").iter().for_each(|name| cluster.restart(name).unwrap());
+    let cluster = start(&this);
+    let hosts = hosts_of(&cluster);
     let clients = Clients::start(&cluster, &cluster.gateways(), "", false, 1).unwrap();
     clients.serves("at first").unwrap();
 

@@ -6,7 +6,7 @@ use super::client::Tenant;
 use super::mistakes::back_up_all;
 use super::second;
 use super::trial::{HEALING_LIMIT, Trial, USUAL_LIMIT, sleep, wait_for, without};
-use crate::cluster::Backup;
+use crate::cluster::{Backup, Status};
 use crate::scenario::{Result, Scenario};
 
 pub const ALL: &[Scenario] = &[
@@ -43,19 +43,19 @@ pub fn copy_before_writes(
     signal: Signal,
 ) -> Result<Option<Vec<Backup>>> {
     let saved = copy_disks(trial, names, signal)?;
-    let mut epoch = trial.wait_healthy()?.epoch;
-    // After a restart of everything, each lane's proofs take an epoch, which is no lag.
-    if signal != Signal::STOP {
-        wait_for("a steady map", USUAL_LIMIT, || {
-            sleep(0.5);
-            let before = std::mem::replace(&mut epoch, trial.wait_healthy()?.epoch);
-            Ok((before == epoch).then_some(()))
-        })?;
-    }
+    let before = trial.wait_healthy()?;
     trial.go()?;
     sleep(trial.pick(&[0.02, 0.1, 0.3]));
     trial.hold()?;
-    Ok(trial.cluster.status().is_ok_and(|status| status.epoch == epoch).then_some(saved))
+    Ok(trial.cluster.status().is_ok_and(|now| has_stayed_whole(&before, &now)).then_some(saved))
+}
+
+/// The epoch alone does not tell, since after a restart of everything each lane's proofs take one.
+fn has_stayed_whole(before: &Status, now: &Status) -> bool {
+    let drops = |status: &Status| {
+        Vec::from_iter(status.nodes.iter().map(|it| (it.times_lagging, it.times_sidelined)))
+    };
+    now.epoch == before.epoch || now.is_healthy() && drops(now) == drops(before)
 }
 
 /// Does what `status` advises, naming only disks that are known to be current.
