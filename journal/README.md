@@ -74,6 +74,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [repeated-writes](repeated-writes.md) | an owed vhost write that takes effect once, across a crash | |
 | | [reload-in-phases](reload-in-phases.md) | the order of a reload's steps | |
 | | [bare-names](bare-names.md) | a gateway that has lost a client is barred from its name | |
+| | [register](register.md) | a gateway remembers its clients for restored monitors | |
+| | [commands](commands.md) | what each command says of its outcome, and what it may replace | |
 | | [replaced-clients](replaced-clients.md) | single clients are refused where a bar will not do | |
 | | [saved-images](saved-images.md) | a saved image is restored only on a record | |
 | | [older-connections](older-connections.md) | an older NBD connection yields to a newer one | |

@@ -25,4 +25,4 @@ Only refusing every bare name on TCP after each restart of a gateway would be sa
 
 guests-8b is the same within one life of a gateway. The peer's process does not help there, since one tunnel carries both clients. The only refusal is to close any older connection on loopback that overwrites a newer one's bytes, which P29 promises not to do. It was not built.
 
-A restore of the monitors forgets the clients that were replaced since its backup.
+After a restore of the monitors, [the gateways' registers](register.md) stand in for what those have forgotten.

@@ -93,6 +93,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes keep large requests out
 - [ci-6](ci-6-a-scenario-took-every-epoch-for-a-lag.md): a scenario took every epoch for a lag
 - [upgrade-lanes](upgrade-lanes-an-upgraded-gateway-was-called-old.md): An upgraded gateway was called old
+- [reports-1](reports-1-a-report-could-overwrite-a-key.md): A report could overwrite a key
+- [tools2-2](tools2-2-a-restore-let-a-replaced-vm-in.md): A restore let a replaced VM in
+- [tools2-3](tools2-3-a-restore-gave-a-reader-another-snapshot.md): A restore gave a reader another snapshot
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

@@ -6,8 +6,8 @@
 
 **Cause.** Its set-up begins again if the map changes while tenants write. After a restart of everything, each lane's proofs now [take an epoch](../cautions.md), which can come after the cluster is healthy. That was inferred from the code and from the fix's effect, and the epochs were not traced.
 
-**Fix.** After such a restart, the set-up waits until the map has been steady for half a second. Tenants are held meanwhile, and the faults, limits and checks are the same.
+**The first fix was wrong.** It waited until the map had been steady for half a second. An independent reading found that less strict, since disks then seldom went back while lanes were still unheard.
 
-**Test.** The scenario then passed four runs of four, in 71 to 81 s.
+**Fix.** That wait is gone. The set-up begins again only if a node has lagged or been sidelined, or the cluster is no longer healthy.
 
-**What is left.** An independent reading found the scenario less strict, and `laggard-and-two-rewound` with it: disks now seldom go back while lanes are still unheard. Trace the epochs, drop the wait, and begin again only after a real lag.
+**Test.** The scenario itself.

@@ -13,4 +13,5 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends4](mends4.md) | the fixes of the hand-over in a migration |
 | [mends5](mends5.md) | the fixes of salvage, and the monitors' shortages |
 | [mends6](mends6.md) | the fixes of saved images and bars |
+| [tools2](tools2.md) | the operator's tools, at 26b0c632 |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |

@@ -8,9 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use ballast_map::{Incarnation, Time};
+use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, FromGateway, Grant, split_token};
-use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins};
+use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins, Registered};
 
 use crate::Gateway;
 use crate::catalogue::Topic;
@@ -27,6 +27,8 @@ pub struct Presence {
     /// Lost since the last report began.
     lost: Origins,
     kept_from: Option<Incarnation>,
+    /// What the gateway's register had when the last client came.
+    earlier: Vec<Registered>,
     under_way: Option<UnderWay>,
 }
 
@@ -63,7 +65,7 @@ impl Presence {
 
     /// What is left when the hold on the volume is over, and the monitors have drawn their conclusions.
     pub fn of_next_hold(self) -> Self {
-        Self { origins: self.origins, ..Self::default() }
+        Self { origins: self.origins, earlier: self.earlier, ..Self::default() }
     }
 
     /// One that the monitors have never heard of has never been served.
@@ -147,6 +149,14 @@ impl Gateway {
         strangers.into_iter().for_each(|it| self.note_stranger(it));
     }
 
+    /// To be called as a client opens a bare name, with those that have used it before and not left.
+    /// The monitors hear of any that they may have forgotten in a restore, before that client is served.
+    pub fn recall_clients(&mut self, name: &str, earlier: Vec<Registered>) {
+        if let Some(&slot) = self.lane.volumes.names.get(name) {
+            self.lane.volumes[slot].presence.earlier = earlier;
+        }
+    }
+
     pub(crate) fn note_gone_for_good(&mut self, client: ClientId) {
         for (_, volume) in &mut self.lane.volumes.all {
             volume.presence.origins.remove(&client);
@@ -224,7 +234,21 @@ impl Gateway {
         }
         let (token, due, report) = (under_way.token, under_way.due, under_way.report.clone());
         if is_due {
-            self.lane.tell_monitor(FromGateway::Clients { incarnation, token, volume: id, report });
+            let (map, mut earlier) =
+                (self.lane.feed.map(), self.lane.volumes[slot].presence.earlier.clone());
+            earlier.retain(|it| {
+                map.settings.format >= Format::NINE && it.epoch < map.rewrites.last_restore()
+            });
+            self.lane.tell_monitor(match earlier.is_empty() {
+                true => FromGateway::Clients { incarnation, token, volume: id, report },
+                false => FromGateway::ClientsAndEarlier {
+                    incarnation,
+                    token,
+                    volume: id,
+                    report,
+                    earlier,
+                },
+            });
         }
         self.lane.volumes.due = self.lane.volumes.due.min(due);
     }

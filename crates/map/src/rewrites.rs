@@ -284,6 +284,12 @@ impl Rewrites {
         self.iter().any(|it| matches!(it, Rewrite::Restored(from) if from < epoch))
     }
 
+    /// The epoch of the last restore, or one that is no earlier if that may have been forgotten.
+    pub fn last_restore(&self) -> Epoch {
+        let found = self.recent.iter().rfind(|(_, it)| matches!(it, Rewrite::Restored(_)));
+        found.map_or(self.horizon, |(epoch, _)| *epoch)
+    }
+
     /// The epoch of the oldest.
     pub fn earliest(&self) -> Option<Epoch> {
         self.recent.first().map(|(epoch, _)| *epoch)

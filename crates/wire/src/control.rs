@@ -648,6 +648,19 @@ pub enum FromGateway {
         /// The volume.
         volume: VolumeId,
     },
+    /// As [`FromGateway::Clients`], with those that a restore may have forgotten. Only from format 9 on.
+    ClientsAndEarlier {
+        /// The life that holds the volume.
+        incarnation: Incarnation,
+        /// Echoed in the answer.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// Its present clients.
+        report: ClientReport,
+        /// The earlier ones of its name.
+        earlier: Vec<crate::origin::Registered>,
+    },
 }
 
 impl FromGateway {

@@ -52,6 +52,19 @@ pub struct ClientReport {
     pub kept_from: Option<ballast_map::Incarnation>,
 }
 
+/// A client that a gateway has served and has not seen leave, by that gateway's own register.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registered {
+    /// Where it came from.
+    pub origin: Origin,
+    /// What the name led to.
+    pub volume: ballast_map::VolumeId,
+    /// When it last opened that.
+    pub epoch: ballast_map::Epoch,
+    /// Another client has opened the name there since it was lost.
+    pub is_succeeded: bool,
+}
+
 impl ClientReport {
     /// Whether it is no longer than an honest lane's.
     pub fn is_bounded(&self) -> bool {

@@ -31,10 +31,10 @@ pub struct Bench {
     #[command(flatten, next_help_heading = "Timing and incidents")]
     timing: Timing,
     /// Also write the figures here, as JSON
-    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    #[arg(long, value_name = "FILE", help_heading = "Output", value_parser = super::report::path)]
     output: Option<PathBuf>,
     /// Draw latency over time here, as SVG
-    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    #[arg(long, value_name = "FILE", help_heading = "Output", value_parser = super::report::path)]
     plot: Option<PathBuf>,
 }
 

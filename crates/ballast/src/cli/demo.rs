@@ -33,7 +33,7 @@ pub struct Demo {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// Where to draw the plot, as SVG
-    #[arg(long, value_name = "FILE", default_value = "demo.svg")]
+    #[arg(long, value_name = "FILE", default_value = "demo.svg", value_parser = super::report::path)]
     plot: PathBuf,
 }
 

@@ -18,6 +18,7 @@ mod monitor;
 mod node;
 mod nvme;
 mod output;
+mod report;
 mod settings;
 mod several;
 mod snapshot;

@@ -39,7 +39,7 @@ pub struct Verify {
     #[arg(long, value_name = "URI", value_delimiter = ',', requires = "watch")]
     gateway: Vec<String>,
     /// Write the record here, one JSON value on each line
-    #[arg(long, value_name = "FILE", requires = "watch")]
+    #[arg(long, value_name = "FILE", requires = "watch", value_parser = super::report::path)]
     history: Option<PathBuf>,
 }
 

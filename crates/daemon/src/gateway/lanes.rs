@@ -27,6 +27,7 @@ use super::latencies::Historian;
 use super::ledger::Ledgers;
 use super::origin;
 use super::probe::Route;
+use super::register::Register;
 use super::reload::Standing;
 use super::writer::Writer;
 use crate::config::GatewayConfig;
@@ -117,7 +118,7 @@ impl Lanes {
                 pool.clone(),
                 route,
                 files.next(),
-                historian.clone(),
+                (historian.clone(), Register::new(&keyring.identity(), path)),
             )
         });
         Ok(Self {
@@ -375,7 +376,7 @@ fn spawn(
     pool: Pool,
     route: Route,
     proofs: Option<(ProofFile, KeptProofs)>,
-    historian: Historian,
+    (historian, register): (Historian, Register),
 ) -> anyhow::Result<LaneHandle> {
     let (proof_file, proofs) = proofs.unzip();
     let gateway = Gateway::new(ballast_gateway::Config {
@@ -399,7 +400,7 @@ fn spawn(
     let historian = Some((historian, lane_handle.clone()));
     thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
         let mut own = Lane::new(gateway, reactor, writer, pool, route);
-        (own.witnesses, own.historian) = (witnesses, historian);
+        (own.witnesses, own.historian, own.register) = (witnesses, historian, register);
         if let Err(error) = own.run(&orders, &keyring, proof_file, may_get_help) {
             tracing::error!(lane, "cannot go on: {error}");
             process::exit(1);

@@ -27,6 +27,7 @@ pub mod notes;
 mod nvme;
 mod origin;
 mod probe;
+mod register;
 mod reload;
 mod resumption;
 mod setup;

@@ -73,7 +73,7 @@ fn process_at(socket: &impl AsFd) -> Option<Identity> {
     Some(Identity::Process { namespace: (*PID_NAMESPACE)?, pid })
 }
 
-fn hash(text: &str) -> u64 {
+pub fn hash(text: &str) -> u64 {
     let whole = digest(&SHA256, text.as_bytes());
     u64::from_le_bytes(*whole.as_ref().first_chunk().expect("a whole hash is longer"))
 }

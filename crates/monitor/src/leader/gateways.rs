@@ -13,7 +13,7 @@ use ballast_map::{Epoch, GatewayId, Incarnation, Peer, Time, UnknownFormat, Vers
 use ballast_wire::control::{
     Arrival, AttachError, FromGateway, Grant, Listing, Tenure, ToGateway, split_token,
 };
-use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins};
+use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins, Registered};
 
 use super::World;
 use super::boots::Boots;
@@ -86,7 +86,7 @@ enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
     Detach { volume: VolumeId },
-    Clients { volume: VolumeId, report: ClientReport },
+    Clients { volume: VolumeId, report: ClientReport, earlier: Vec<Registered> },
 }
 
 struct Wanted {
@@ -233,7 +233,12 @@ impl Gateways {
                 (incarnation, token, Waiting::Detach { volume })
             }
             FromGateway::Clients { incarnation, token, volume, report } if report.is_bounded() => {
-                (incarnation, token, Waiting::Clients { volume, report })
+                (incarnation, token, Waiting::Clients { volume, report, earlier: Vec::new() })
+            }
+            FromGateway::ClientsAndEarlier { incarnation, token, volume, report, earlier }
+                if report.is_bounded() && earlier.len() <= MAX_IDENTIFIED =>
+            {
+                (incarnation, token, Waiting::Clients { volume, report, earlier })
             }
             FromGateway::Boot { nonce, name, replaces, version, machine_boot }
                 if name.len() <= MAX_NAME =>
@@ -333,13 +338,17 @@ impl Gateways {
                     let result = self.arrive(world, life, token, newcomer, *since, commands);
                     result.map(|result| ToGateway::Attached { incarnation, token, result })
                 }
-                Waiting::Clients { volume, report }
+                Waiting::Clients { volume, report, .. }
                     if state.has_heard(gateway, incarnation, *volume, token) =>
                 {
                     Some(self.stale.answer_report(world, life, token, *volume, &report.present))
                 }
-                Waiting::Clients { volume, report } => {
-                    let (volume, report) = (*volume, report.clone());
+                Waiting::Clients { volume, report, earlier } => {
+                    let (volume, report, earlier) = (*volume, report.clone(), earlier.clone());
+                    if !earlier.is_empty() && state.has_format_9() {
+                        let recall = GatewayCommand::EarlierClients { volume, earlier };
+                        commands.push(Command::Gateway(gateway, incarnation, recall));
+                    }
                     let clients = GatewayCommand::Clients { volume, token, report };
                     commands.push(Command::Gateway(gateway, incarnation, clients));
                     None

@@ -267,6 +267,11 @@ impl State {
                     self.take_report(id, volume, token, report);
                 }
             }
+            GatewayCommand::EarlierClients { volume, earlier } => {
+                if self.holder(id, life, volume).is_some() {
+                    self.recall_clients(volume, id.number, &earlier);
+                }
+            }
             GatewayCommand::Deserted { volume, token } => {
                 if let Some(holder) = self.holder_mut(id, life, volume) {
                     holder.deserted = holder.deserted.max(token);

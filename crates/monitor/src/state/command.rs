@@ -218,4 +218,9 @@ pub enum GatewayCommand {
     Unheard,
     /// Its leases have run out, with a wide margin.
     End,
+    /// The clients of the volume's name that its gateway's register has. Only from format 9 on.
+    EarlierClients {
+        volume: VolumeId,
+        earlier: Vec<ballast_wire::origin::Registered>,
+    },
 }

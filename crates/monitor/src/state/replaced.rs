@@ -32,7 +32,7 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    fn add(&mut self, name: &str, (gateway, origin): Loser) {
+    pub(super) fn add(&mut self, name: &str, (gateway, origin): Loser) {
         let all = self.clients.entry(name.to_owned()).or_default();
         // A machine has one boot at a time.
         all.retain(|it| it.0 != gateway || it.1.boot.zip(origin.boot).is_none_or(|(a, b)| a == b));

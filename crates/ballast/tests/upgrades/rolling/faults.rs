@@ -97,14 +97,13 @@ fn the_last_release_is_upgraded_downgraded_and_upgraded_for_good_among_faults() 
     cluster.run("volume create vm --size 1M").unwrap();
     let mut vm = Replaced::start(&cluster, 1);
 
-    // Five faults and four hosts, so that no pair comes twice.
     let faults = [Fault::Crash, Fault::BlankDisks, Fault::Cut, Fault::Pause, Fault::PowerCut];
     let steps =
         [new, &old, new].into_iter().flat_map(|it| hosts.iter().map(move |host| (host, it)));
     for (step, ((host, program), fault)) in steps.zip(faults.into_iter().cycle()).enumerate() {
         host.change_to(program);
-        // By turns, the host that has just changed, and one that has yet to.
-        let victim = &hosts[(host.index + step % 2) % HOSTS];
+        // By turns, the host that has just changed, and others.
+        let victim = &hosts[(host.index + step % 3) % HOSTS];
         let when = format!("in step {step}, at {fault:?} of host-{}", victim.index);
         println!("{when}");
         victim.suffer(fault, || {

@@ -26,6 +26,7 @@ use super::accounts::{Accounts, Holding, Pool};
 use super::budget::{self, Verdict};
 use super::guest::{Guest, Intake, Pulled, TOKENS};
 use super::probe::{self, Route};
+use super::register::Register;
 use super::reload::Standing;
 use super::writer::{Writer, Written};
 use arrivals::Newcomer;
@@ -70,6 +71,7 @@ pub struct Lane {
     pub witnesses: Option<Witnesses>,
     /// With the way by which it answers this lane.
     pub historian: Option<(super::latencies::Historian, ballast_runtime::Sender<Order>)>,
+    pub register: Register,
     writer: Writer,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
@@ -126,6 +128,7 @@ impl Lane {
             reactor,
             witnesses: None,
             historian: None,
+            register: Register::default(),
             writer,
             reservations: FxHashMap::default(),
             seats: FxHashMap::default(),
@@ -288,6 +291,9 @@ impl Lane {
             Some(origin) => self.gateway.open_from(now, &volume, opener, origin),
             None => self.gateway.open_for(now, &volume, opener),
         };
+        if let Some(origin) = origin.filter(|_| split_token(&volume).1.is_none()) {
+            self.gateway.recall_clients(&volume, self.register.begin(client, &volume, origin));
+        }
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
         let reservation =
             Reservation { volume, is_resumed, is_in_doubt: false, reply, grant, touching: None };
@@ -324,7 +330,7 @@ impl Lane {
             return;
         };
         let Some(grant) = self.gateway.grant_of(client) else {
-            return self.gateway.close(now, client);
+            return self.release(now, client, Parting::Lost);
         };
         guest.resize(grant.size);
         // Nobody tells a gateway that is reloading of a shared volume's newcomers.
@@ -374,8 +380,15 @@ impl Lane {
         }
     }
 
+    /// The gateway has let go of the client already.
+    fn lose(&mut self, client: ClientId) {
+        self.register.end(client, false);
+        self.forget(client);
+    }
+
     fn release(&mut self, now: Time, client: ClientId, parting: Parting) {
         self.stirred = true;
+        self.register.end(client, matches!(parting, Parting::Closed | Parting::Died));
         self.gateway.part(now, client, parting);
     }
 
@@ -509,8 +522,11 @@ impl Lane {
             }
             Event::Opened { client, result } => {
                 let reply = self.reservations.get_mut(&client).and_then(|it| it.reply.take());
-                if result.is_err() {
-                    self.forget(client);
+                match &result {
+                    Ok(it) => {
+                        self.register.admit(client, it.tenure.volume, self.gateway.map().epoch)
+                    }
+                    Err(_) => self.lose(client),
                 }
                 self.show_grant(client);
                 answer(reply, result);
@@ -518,7 +534,7 @@ impl Lane {
             Event::Resized { client, size } => self.resize(client, size),
             Event::HostsChanged { client } => self.show_grant(client),
             Event::TakingOver { client } => self.find_writer(now, client),
-            Event::Dropped { client } => _ = self.forget(client),
+            Event::Dropped { client } => self.lose(client),
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
             }

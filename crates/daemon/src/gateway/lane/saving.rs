@@ -71,6 +71,8 @@ impl Lane {
             // Rebuilt as each guest is seated, and given a turn.
             to_pull: _, to_flush: _, starved: _, polled: _, accounts: _, stirred: _,
             next_retry: _, next_review: _,
+            // In shared memory, or rebuilt as the guests are opened again.
+            register: _,
         } = self;
         *stage = Stage::Saved;
         // The next program will not know that these are new, so they put the others in doubt now.

@@ -3,10 +3,14 @@
 //! It cannot know them, so it *doubts* every name that they may ask for: those in the backup, and those
 //! that volumes have been given since. Of the latter the nodes keep hashes, and the doubt begins when
 //! such a name is given again.
+//!
+//! A doubt spares the gateway that writes, and covers no snapshot. For those cases each gateway keeps a
+//! register of its clients, and tells the monitors what that has of a name before it serves it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Rewrite, Rewrites, VolumeId};
+use ballast_map::{Epoch, Rewrite, Rewrites, VolumeId};
+use ballast_wire::origin::Registered;
 use serde::{Deserialize, Serialize};
 
 use super::{Doubt, hash};
@@ -26,6 +30,11 @@ pub struct LostNames {
     are_some_unknown: bool,
     /// The volumes that wait to be given their last names again.
     set_aside: BTreeSet<VolumeId>,
+    /// The epoch of the last restore.
+    restored_in: Epoch,
+    /// The names of which a gateway's register has been heard since then. With no gateway, an
+    /// operator has spoken for all of them, and for a volume's snapshots too.
+    recalled: BTreeSet<(String, Option<String>)>,
 }
 
 impl LostNames {
@@ -34,6 +43,9 @@ impl LostNames {
         if name == ALL_LOST_NAMES {
             let known = std::mem::take(&mut self.known);
             return std::mem::take(&mut self.are_some_unknown) || !known.is_empty();
+        }
+        if self.restored_in > Epoch(0) {
+            self.recalled.insert((name.into(), None));
         }
         self.known.remove(&hash(name)).is_some()
     }
@@ -86,6 +98,7 @@ impl State {
     ) {
         let lost = &mut self.tail.lost_names;
         lost.are_some_unknown |= are_some_unlisted;
+        (lost.restored_in, lost.recalled) = (self.step.epoch, BTreeSet::new());
         for rewrite in missed.iter() {
             match rewrite {
                 Rewrite::Named { volume, name } => {
@@ -100,6 +113,30 @@ impl State {
             }
         }
         self.catalogue.after(None).for_each(|volume| _ = lost.known.remove(&hash(&volume.name)));
+    }
+
+    /// Takes a gateway's word for the clients of this volume's name that it had before the last restore.
+    pub(in crate::state) fn recall_clients(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        all: &[Registered],
+    ) {
+        let name = self.catalogue.get(id).expect("it is held").name.clone();
+        let (gateway, lost) = (self.name_of_gateway(gateway), &mut self.tail.lost_names);
+        let volume = name.split_once('@').map_or(&*name, |(volume, _)| volume);
+        if [&name, volume].iter().any(|it| lost.recalled.contains(&(it.to_string(), None)))
+            || !lost.recalled.insert((name.clone(), Some(gateway.clone())))
+        {
+            return;
+        }
+        for client in all.iter().filter(|it| it.epoch < lost.restored_in) {
+            if client.volume != id || client.is_succeeded && name == volume {
+                self.tail.replaced.add(&name, (gateway.clone(), client.origin));
+            } else {
+                self.bars.edit(&name, &gateway, |lost| lost.add(client.origin, None));
+            }
+        }
     }
 
     /// Volumes have just been made under these names.

@@ -1,0 +1,117 @@
+//! The clients of each bare name that have not left, in the host's memory.
+//!
+//! The monitors know them too, but a restore makes them forget. Only clients that can be recognised are
+//! listed, and every reader of a snapshot. The restore's own doubts cover the rest.
+
+use std::io;
+use std::path::Path;
+
+use ballast_gateway::ClientId;
+use ballast_map::{Epoch, VolumeId};
+use ballast_runtime::Keepsake;
+use ballast_runtime::trust::Identity;
+use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Registered};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// One lane's part. All of a name's clients are on one lane at a time, and each name has its own file.
+#[derive(Default)]
+pub struct Register {
+    stem: Option<Keepsake>,
+    opening: FxHashMap<ClientId, (String, Origin)>,
+    served: FxHashMap<ClientId, (String, Origin)>,
+    /// How many of those are alike.
+    counts: FxHashMap<String, std::collections::BTreeMap<Origin, usize>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    client: Registered,
+    /// One of several clients that look alike was lost, so it stays though the others leave.
+    is_lasting: bool,
+}
+
+impl Register {
+    pub fn new(gateway: &Identity, config: &Path) -> Self {
+        Self {
+            stem: Keepsake::open(gateway, config, "clients-1").inspect_err(complain).ok(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the name's earlier clients.
+    pub fn begin(&mut self, client: ClientId, name: &str, origin: Origin) -> Vec<Registered> {
+        self.opening.insert(client, (name.into(), origin));
+        self.read(name).into_iter().map(|entry| entry.client).collect()
+    }
+
+    /// To be called before the client hears that it has the `volume`.
+    pub fn admit(&mut self, client: ClientId, volume: VolumeId, epoch: Epoch) {
+        let Some((name, origin)) = self.opening.remove(&client) else { return };
+        let mut entries = self.read(&name);
+        let counts = self.counts.entry(name.clone()).or_default();
+        for entry in entries.iter_mut().filter(|it| !counts.contains_key(&it.client.origin)) {
+            entry.client.is_succeeded = true;
+            entry.is_lasting = entry.client.origin.identity.is_none();
+        }
+        *counts.entry(origin).or_default() += 1;
+        let own = entries.extract_if(.., |it| it.client.origin == origin).last();
+        if origin.identity.is_some() || name.contains('@') {
+            let is_lasting = own.is_some_and(|it| it.is_lasting && it.client.volume == volume);
+            let client = Registered { origin, volume, epoch, is_succeeded: false };
+            entries.push(Entry { client, is_lasting });
+        }
+        self.write(&name, &entries[entries.len().saturating_sub(MAX_IDENTIFIED)..]);
+        self.served.insert(client, (name, origin));
+    }
+
+    /// The client has gone, and stays in the register unless it `has_left` for good.
+    pub fn end(&mut self, client: ClientId, has_left: bool) {
+        self.opening.remove(&client);
+        let Some((name, origin)) = self.served.remove(&client) else { return };
+        let counts = self.counts.get_mut(&name).expect("it has been counted");
+        counts.entry(origin).and_modify(|count| *count -= 1);
+        counts.retain(|_, count| *count > 0);
+        let was_last = !counts.contains_key(&origin);
+        if counts.is_empty() {
+            self.counts.remove(&name);
+        }
+        let mut entries = self.read(&name);
+        entries.retain_mut(|entry| {
+            let is_own = entry.client.origin == origin;
+            entry.is_lasting |= is_own && !has_left && origin.identity.is_none();
+            !(is_own && has_left && was_last) || entry.is_lasting
+        });
+        self.write(&name, &entries);
+    }
+
+    fn file(&self, name: &str) -> Option<Keepsake> {
+        Some(self.stem.as_ref()?.sibling(&format!("{:016x}", super::origin::hash(name))))
+    }
+
+    fn read(&self, name: &str) -> Vec<Entry> {
+        let bytes = self.file(name).and_then(|file| file.read());
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
+    }
+
+    fn write(&self, name: &str, entries: &[Entry]) {
+        let Some(file) = self.file(name) else { return };
+        if entries.is_empty() {
+            return file.remove();
+        }
+        let bytes = postcard::to_stdvec(entries).expect("entries serialize");
+        _ = file.write(&bytes).inspect_err(complain);
+    }
+}
+
+fn complain(error: &io::Error) {
+    tracing::warn!(%error, "cannot keep the register of clients for the next process");
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn its_entries_keep_their_shape() {
+        ballast_shape::Shape::assert_pinned::<super::Entry>(include_str!("register.shape"));
+    }
+}

@@ -1,0 +1,57 @@
+# The operator's tools, a second time
+
+This was an independent check of 26b0c632, on the unchanged programs. The scripts are in `rescue/`, and use that folder's `rig.py`. Each control passes. Paths of code are under `crates/`.
+
+## tools2-1: a restore serves a copy that its own backup knows to be stale
+
+- **Class:** wrong answer, and lost data with no warning. **It takes** a node that was dropped, blank or old disks in the other two members, a restore with no option, and a reboot of the gateway's machine.
+- **Promises:** P43, P103, the changelog ("A copy that is known to be stale never goes on without a salvage, even after a restore") and the runbook ("A group of which only old or unfinished copies are left waits for `node salvage`").
+- **What showed:** The backup was taken while `status` asked for a salvage. After its restore, 8 of 8 reads gave overwritten data, and the cluster was "healthy". That was so in 4 runs of 4, one of them with old images. While the gateway still had its proofs, the reads waited. Release 0.3 has it too.
+- **Cause:** `find_groups` (`monitor/src/state/restore.rs`) takes the furthest complete copy, and overwrites the backup's doubts. The dropped node's disk is honest, so `has_gone_back` does not catch it. The fixes of rescue-5 and rescue-20 both miss it.
+- **A fix to try:** Count a copy as a remnant if its node was no sound member of the group in the backup, and its last interval is older than the one in which it left.
+- **Script:** `a-restore-goes-on-from-a-dropped-copy.py`, and with the argument `old`.
+
+## tools2-2: a restore lets a replaced VM overwrite its successor
+
+- **Class:** lost data. **It takes** a restore, and a VM that is replaced on the same gateway's Unix socket, before or after it.
+- **Promises:** the changelog ("A replaced process or NVMe host is refused on its successor's own gateway"), the runbook's "Stale VM", and N18.
+- **What showed:** The old process was refused until the restore. Afterwards it was let in, and its write replaced its successor's, in 3 runs of 3. The same happened when it was lost in the restore's own stop and replaced afterwards (1 run). Release 0.3 lets it in even without a restore. One line of `journal/replaced-clients.md` admits the first case, and no page of the manual does.
+- **Cause:** `replace_losers` (`monitor/src/state/replaced.rs`) notes no rewrite. After a restore the writer's own gateway is cleared with an unknown loss, which has no identity and so is never refused. By reading, `Replaced::readers` is forgotten likewise.
+- **A fix to try:** List a replacement for the nodes, if only as `Rewrite::Barred`. For the second case, once a doubted name has been written, refuse any other client there whose process is older than the restore, until `forget-guests`.
+- **Script:** `a-restore-lets-a-replaced-process-in.py`, and with the argument `later`.
+
+## tools2-3: after a restore, a snapshot's reader reconnects to another snapshot
+
+- **Class:** wrong answer. **It takes** a restore, a client that was reading a snapshot, and that name's being taken again, which the runbook advises ("Repeat those that matter").
+- **Promises:** P67 and N18.
+- **What showed:** The reader got one snapshot's bytes before it reconnected and another's after, with no error, in 3 runs of 3. It also did when the backup had the snapshot, and it was rotated after the restore (1 run). Without a restore it is refused. Release 0.3 has it too.
+- **Cause:** `doubt_all_names` and `LostNames` (`monitor/src/state/bars/restored.rs`) cover only the names of volumes, and `publish` lists no name.
+- **A fix to try:** Doubt the names of the backup's snapshots too. List each new snapshot's name, or doubt every new snapshot of a volume that is still doubted.
+- **Script:** `a-restore-gives-a-reader-another-snapshot.py`, and with the argument `known`.
+
+## tools2-4: a restore revives a deleted snapshot under its successor's name
+
+- **Class:** wrong answer. **It takes** a snapshot that is rotated while no node is up, and a restore. It is leads-14 for the one deletion that its fix left out.
+- **Promise:** N75.
+- **What showed:** `snapshot delete db@last` and `snapshot create db@last` were both confirmed. After the restore the name meant the deleted snapshot, and a rollback to it lost 256 of 256 blocks, in 3 runs of 3. Release 0.3 has it too.
+- **Cause:** `needs_receipt` (`monitor/src/leader/receipts.rs`) is false for `SnapshotOrder::Delete`. It would also wait for the wrong epoch, since that deletion is no rewrite.
+- **A fix to try:** Have it wait until a node has the map in which the snapshot was deleted.
+- **Script:** `a-restore-revives-a-deleted-snapshot.py`
+
+## tools2-5: a backup made with `--outdated` is restored though it has been overtaken
+
+- **Class:** wrong answer. **The fix of rescue-1 caused it:** release 0.3 refuses. **It takes** monitors that have gone back, a restore of the nightly backup, and then one of the later state that `backup --outdated` saved. The runbook offers both files.
+- **Promises:** P67, P103 and N76.
+- **What showed:** The second restore was accepted with no option, and all 2,048 blocks of a snapshot read as later writes, in 3 runs of 3. An ordinary backup of the same state is refused.
+- **Cause:** For an outdated state, `Missed::by` (`monitor/src/state/replay.rs`) lowers `since` to the last rewrite that both sides have. `check_reach` then asks `go_back_before(since)`, which overlooks a restore from any backup between that rewrite and the state's own epoch.
+- **A fix to try:** Ask `go_back_before` about the backup's own epoch, and use the lower one only for `reaches`. Then `Rewrite::Restored` must not record the lower one, or a second restore of the same file is refused.
+- **Script:** `an-outdated-backup-is-never-overtaken.py`
+
+## tools2-6: after a restore, reads wait for a gateway that was retired in good order
+
+- **Class:** hang, and a false report. **It is new:** release 0.3 answers. **It takes** a restore, and a gateway that had the volume open during the backup and is gone since.
+- **Promises:** P79 and P42, and the runbook's "Lost quorum", which names no such step.
+- **What showed:** The volume had been closed there and written through another gateway, and every daemon stopped in good order. Its read had no answer in 30 s, in 3 runs of 3. `status` said that all the nodes of some group had lost power. It does name `gateway declare-lost`.
+- **Cause:** By reading, a restore leaves every member unproved, so `await_writers` (`monitor/src/state/unheard.rs`) awaits the backup's holders. Those are the wrong ones: a gateway that has opened a volume since the backup is not awaited.
+- **A fix to try:** Clear `unheard` and `unmarked` at the end of a restore, as it clears the deposits. Or else have the restore's message and the runbook name the step.
+- **Script:** `a-restore-waits-for-a-retired-gateway.py`

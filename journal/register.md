@@ -1,0 +1,26 @@
+# A gateway remembers its clients for restored monitors
+
+## The problem
+
+A restore forgets the clients that were lost since its backup. It makes up for that by [doubting every volume's name](bare-names.md), which bars all gateways but the first to write. That left two holes: a replaced process on that very gateway (tools2-2), and the readers of snapshots (tools2-3).
+
+## The choice
+
+| option | outcome |
+| --- | --- |
+| List each replacement for the nodes | Not built. It misses a client that is lost in the restore's own stop, which is the usual case. |
+| List each open, or each new snapshot's name | Not built. A night's backups would push all 2,048 changes of attachments off that list. |
+| Doubt every snapshot's name | Not built. Each name that is rotated, and each `volume export`, would need `forget-guests`. |
+| Admit only the first writer of a doubted name | Not built. Each VM's first restart would need `forget-guests`. |
+| Refuse processes that are older than the restore | Not built. It tells nothing of TCP or NVMe. |
+| **The gateway keeps a register** | Chosen. It already knows the fact. |
+
+Each name has a small file in shared memory, which is written before a client is served, and goes when the last one leaves in good order. If the map shows a later restore, the lane sends the entries with its reports of clients. The monitors take each gateway's word once for each name, and not after a `forget-guests`.
+
+A client is refused if it had another volume or snapshot under that name, or if somebody else has opened the volume there since it was lost. That is stricter than the monitors' own rule, which waits for a write, since the register does not see writes.
+
+## What it costs, and what is left
+
+An open and a close each read and write one small file in memory. That was not timed. The message needs format 9.
+
+The register ends with its machine's boot, as local clients do. A remote one outlives it, so an NVMe host or a remote reader of a snapshot is still forgotten if its gateway's machine reboots and the monitors are restored. So is a client that may only read since it has read beside an attachment, and all but the latest 32 clients of a name.
