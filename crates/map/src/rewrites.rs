@@ -5,7 +5,7 @@
 //! before it acts on them. A restore then makes them again. Deleted snapshots are too many for this
 //! list, and a node keeps [`Map::deleted`](crate::Map::deleted) for those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,7 @@ pub enum Rewrite {
     /// The volume has another name.
     Renamed(VolumeId),
     /// The monitors have started again from a backup of this epoch, and have forgotten what followed.
+    /// One that was made by monitors that had gone back also leaves the last epoch that the nodes share.
     Restored(Epoch),
     /// An import has begun to write to the volume, or is over.
     Import {
@@ -282,6 +283,17 @@ impl Rewrites {
     /// Whether one of them is a restore that knew nothing of the state of this epoch.
     pub fn go_back_before(&self, epoch: Epoch) -> bool {
         self.iter().any(|it| matches!(it, Rewrite::Restored(from) if from < epoch))
+    }
+
+    /// What each restore has said of its backup, by the restore's epoch.
+    pub fn restores(&self) -> BTreeMap<Epoch, BTreeSet<Epoch>> {
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for (epoch, rewrite) in &self.recent {
+            if let Rewrite::Restored(from) = rewrite {
+                all.entry(*epoch).or_default().insert(*from);
+            }
+        }
+        all
     }
 
     /// The epoch of the last restore, or one that is no earlier if that may have been forgotten.

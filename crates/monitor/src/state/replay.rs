@@ -19,6 +19,8 @@ use crate::admin::MAX_NAME;
 pub(super) struct Missed {
     /// The last epoch through which both are known to have passed.
     pub since: Epoch,
+    /// The backup's own, which is later if its monitors had gone back.
+    epoch: Epoch,
     /// With [`Rewrite::AttachmentsForgotten`], if some of those are missing.
     pub rewrites: Rewrites,
 }
@@ -35,14 +37,25 @@ impl Missed {
         if heard.horizon_of_attachments() > since {
             rewrites.insert(heard.horizon_of_attachments(), Rewrite::AttachmentsForgotten);
         }
-        Self { since, rewrites }
+        Self { since, epoch, rewrites }
+    }
+
+    /// What a restore of this backup leaves as [`Rewrite::Restored`]. The two are mostly the same.
+    pub fn marks(&self) -> BTreeSet<Epoch> {
+        [self.since, self.epoch].into()
+    }
+
+    /// Whether the cluster has since run from another backup that did not know all that this one does.
+    fn is_overtaken(&self) -> bool {
+        let mut restores = self.rewrites.restores().into_values();
+        restores.any(|marks| marks != self.marks() && marks.first() < Some(&self.epoch))
     }
 
     /// Whether it has all that has happened to the chunks.
     pub fn check_reach(&self) -> Result<(), RestoreError> {
         if !self.rewrites.reaches(self.since) {
             Err(RestoreError::TooOld)
-        } else if self.rewrites.go_back_before(self.since) {
+        } else if self.is_overtaken() {
             Err(RestoreError::Overtaken)
         } else {
             Ok(())
