@@ -9,7 +9,7 @@ and [k-3](bugs/k-3-a-copier-beat-an-idle-source.md). The question was wrong: a w
 | The witness admits a write only in post-copy | Not built. It is still the target's word. |
 | A witness on the source says when post-copy has begun | Not built. No hook runs on a source, so every domain would need a process for its whole life. It would spare post-copy its wait. |
 | A target takes over from a source whose gateway is silent | Not built. A failed migration and a gateway's restart would then lose data. |
-| Only a detach frees an operator's target | Not built. A closed source has always been promised to be enough. |
+| Only a detach frees an operator's target | Built later, [for a source that has written](#a-close-is-no-proof). |
 | **The source departs, closes the volume or is detached, or an operator confirms** | Built. The witness and the questions to the source remain, and can only refuse. |
 
 Most of this is the leader declining to propose, so it holds in format 8 too. Candidates, readers, the doubt about replaced VMs and the end of targets at a save need format 9.
@@ -36,10 +36,29 @@ Neither a real post-copy migration nor Nova was run.
   Our first version doubted only the direct target of a holder that it knew to have been replaced. Seed 62500000202 migrated such a VM a second time, and it inherited the volume. So the doubt now passes on, and a holder that is unknown raises it too.
 - **The refusal of a detach is narrow.** Refusing whenever any write waits would break Cinder, and each script that detaches before it ends the source.
 
+## A close is no proof
+
+The first version let any orderly close of the source free its target. Three losses came of that: a [tool's goodbye](bugs/mends4-6-a-look-at-a-lost-sources-disk.md), a [crash](bugs/mends4-7-a-vhost-sources-crash-frees-its-target.md) and a [shutdown after a failed migration](bugs/k-60-a-shut-down-source-freed-its-target.md).
+
+| option | outcome |
+| --- | --- |
+| A close counts only if the target's write was already waiting | Not built. The source may have written just before that write came. |
+| On vhost-user-blk it counts if the rings stopped while QEMU logged dirty pages | Not built. A save to a file looks the same, and NBD has no such sign. |
+| No close counts | Not built. A bare source that has only read would need an operator for nothing. |
+| **It counts only if the source has written nothing since the target was attached** | Built. The target's guest then cannot have missed a write, whatever has become of the migration. |
+
+The documented steps, Cinder and the hook all end with a detach or a departure, so none needs a further command. One thing nearly went wrong: if a source that had written were reported as lost, its detach would be refused while a trim waited.
+So the lane says which it is, and the leader remembers that for the detach alone. A new leader, or one in format 8, refuses that detach and names the command to run.
+
+Two cases are left, and each has a test that is expected to fail.
+
+- **The source of a failed migration is detached before its target.** The orders and requests are then those of a completed one: attach the target, the source writes, the source closes, detach it, the target writes. Cinder's migration is that very sequence and must need no operator, so no default can refuse it.
+- **A copy between two gateways of a shared volume.** One sharer asks for block status and reads a range, as its backup would, and another writes that range. On one gateway we refuse that, at the price of a rare needless `EPERM`.
+  Across gateways it would take a question to every holder before a sharer's first large write, which would then stall without a quorum, against P39. That was not built.
+
 ## What is left
 
-Without libvirt, a failed migration and a completed one look alike to the block store. If the target of a failed one is left running, and its source is later shut down or detached, that target can write. It is refused only if the source has written while the target's write waited.
-The same goes for a copier with small writes that still waits at that moment. A new leader knows of a waiting copy only once its gateway has repeated the request, so a detach just after an election is not refused.
+A copier with small writes is freed if it still waits when its source is detached. A new leader knows of a waiting copy only once its gateway has repeated the request, so a detach just after an election is not refused.
 
 The simulator's VMs still have one lane, and no reloads, restores of the monitors or shared volumes. Only the random histories and the quorum's tests cover lanes and sharing.
 

@@ -20,10 +20,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends3-3, mends3-4](mends3-3-the-wrong-record-was-taken-to-leave.md): the wrong record was taken to leave
 - [core1-7](core1-7-one-lost-block-keeps-a-lone-survivor.md), which is open: one lost block keeps a lone survivor from its second copy, so the group takes no write
 - [tools1-8](tools1-8-a-disks-sixteenth-enlargement-is-ignored-in.md), which is open: a disk's sixteenth enlargement is ignored in silence
-- [mends4-4](mends4-4-a-mirror-wipes-a-volume-through-attachments.md), which is open: a mirror wipes a volume through attachments
-- [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md), which is open: a mirror wipes a shared volume before `upgrade finish`
-- [mends4-6](mends4-6-a-look-at-a-lost-sources-disk.md), which is open: a look at a lost source's disk frees its target
-- [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md), which is open: a vhost source's crash frees its target
 - [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md), which is open: a migrated guest with no attachment never writes
 - [mends4-3](mends4-3-a-closed-source-does-not-free-its.md), which is open: a closed source does not free its target
 - [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md): a replaced sharer's image was restored
@@ -31,6 +27,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md): a confirmation outlasted a write or a start
 - [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md): a domain that started under 0.3 kept no stranger out
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md): a neighbour's leftover record defeated an evacuation
+- [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md), which is open: a replaced sharer's image is restored
+- [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md), which is open: one read during a domain's start lets strangers write
+- [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md), which is open: a confirmation outlasts a write or a start
+- [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
+- [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
@@ -225,6 +226,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-9](attach-9-a-bare-write-ended-an-attachment.md): a write by the bare name ended a domain's attachment
 - [attach-11](attach-11-a-reader-was-a-target.md): of two domains that read one volume, only the first could migrate
 - [attach-17](attach-17-a-dead-target-spoilt-an-image.md): a dead migration target made a later saved image useless
+- [mends4-6](mends4-6-a-look-at-a-lost-sources-disk.md): a look at a lost source's disk freed its target
+- [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md): a vhost source's crash freed its target
+- [mends4-3](mends4-3-a-closed-source-does-not-free-its.md): a closed source did not free its target
+- [mends4-4](mends4-4-a-mirror-wipes-a-volume-through-attachments.md): a mirror wiped a volume through attachments
+- [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md): a mirror wiped a shared volume before `upgrade finish`
+- [k-60](k-60-a-shut-down-source-freed-its-target.md): a failed migration's target wrote once its source was shut down
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
 - [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself

@@ -1,6 +1,11 @@
-# mends4-3: a closed source does not free its target
+# mends4-3: a closed source did not free its target
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check [mends4](../checks/mends4.md).
 
-(`a-closed-source-does-not-free-its-target.py`, also with `mixed`). attachments.md says that a close is enough.
-It is not if the source has the bare name and has not written on that connection (`note_parting`). Nor is it if the monitors are new and both ends use one gateway of 0.3 (`Write::source`), though a detach then frees the target.
+**How it showed.** A source with the bare name had only read, and closed the volume. Its target's write waited.
+
+**Cause.** Only a write told a bare source from a reader.
+
+**Fix.** A client counts as the source if it was there when the target was attached, and none has been lost since. A gateway of release 0.3 that serves both ends has no way to report a close, so there the source's detach frees the target, as the documented steps have it.
+
+**Test.** `a_source_with_the_bare_name_that_has_only_read_frees_its_target_by_closing`.

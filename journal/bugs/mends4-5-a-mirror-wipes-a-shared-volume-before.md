@@ -1,6 +1,13 @@
-# mends4-5: a mirror wipes a shared volume before `upgrade finish`
+# mends4-5: a mirror wiped a shared volume before `upgrade finish`
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check [mends4](../checks/mends4.md).
 
-(`a-mirror-wipes-a-shared-volume-before-upgrade-finish.py`). Every daemon was new, the ends used two gateways, and all 64 MiB were zeroed.
-`Writer::Wipe` needs format 9, but the manual's promise has no such condition. In format 8 the gateway could refuse every such first write to a shared volume.
+**How it showed.** Every daemon was new, the ends used two gateways, and all 64 MiB were zeroed.
+
+**Cause.** Format 8 has no message that asks whether the volume is open elsewhere, and the lane took that for a no.
+
+**Fix.** In format 8 it refuses.
+
+**Test.** The script `a-mirror-wipes-a-shared-volume-of-0.3-before-finish.py`.
+
+**Cost.** Until `upgrade finish`, QEMU cannot begin by zeroing the first 32 MiB of a shared volume, even if it is alone.

@@ -1,6 +1,13 @@
-# mends4-7: a vhost source's crash frees its target
+# mends4-7: a vhost source's crash freed its target
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check [mends4](../checks/mends4.md).
 
-(`a-vhost-sources-crash-frees-its-target.py`; N24). attachments.md says that the write waits if the source has died. After SIGKILL of a QEMU on vhost-user-blk, it landed.
-Release 0.3 lets it land even sooner. `parting` in `vhost.rs` takes every hang-up for `Closed`. It should be `Died` unless rings that had run were stopped first. The script's QEMU has no guest, so its rings never run.
+**How it showed.** After SIGKILL of a source on vhost-user-blk, its target's stale write landed.
+
+**Cause.** Every hang-up counted as a goodbye, which that protocol does not have.
+
+**Fix.** None does.
+
+**Test.** `nor_does_a_vhost_sources_crash`.
+
+**Cost.** Without libvirt, the target of a vhost guest always waits for its source's detach.

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use ballast_map::{Incarnation, Time, VolumeId};
+use ballast_map::{Format, Incarnation, Time, VolumeId};
 use ballast_wire::control::{
-    AttachError, DoorRequest, FromGateway, Grant, Limits, Tenure, split_token,
+    AttachError, FromGateway, Grant, Limits, Tenure, split_token,
 };
 
 use crate::desertion::Request;
@@ -80,10 +80,12 @@ impl Gateway {
             self.lane.volumes.clients.remove(&client)
         {
             self.lane.volumes[volume].abandoned += outstanding;
-            self.lane.volumes[volume].note_parting(entry, parting);
+            let moment = self.lane.next_number();
+            self.lane.volumes[volume].note_parting(client, entry, parting, moment);
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.lane.volumes[volume].precedence.remove(client);
             self.lane.volumes[volume].doors.suspects.remove(&client);
+            self.lane.volumes[volume].doors.copies.retain(|it| it.0 != client && it.1 != client);
             self.commands.abandon_jobs(client);
             // Those that wait for the limits need not any more.
             self.commands.wake_volume(&mut self.lane, volume);
@@ -264,7 +266,7 @@ impl Gateway {
     }
 
     fn accept_offer(&mut self, now: Time, slot: VolumeSlot) {
-        let volume = &mut self.lane.volumes.all[slot.0];
+        let (moment, volume) = (self.lane.next_number(), &mut self.lane.volumes.all[slot.0]);
         let Some(offered) = &volume.offered else { return };
         self.lane.feed.want(now, offered.epoch, self.lane.feed.monitor());
         let map = self.lane.feed.map();
@@ -285,6 +287,7 @@ impl Gateway {
                 .extend(volume.clients.iter().map(|&client| Event::HostsChanged { client }));
         }
         let old_doors = volume.grant().map(|old| old.doors.clone()).unwrap_or_default();
+        volume.watch_source(&grant, moment);
         volume.state = State::Attached(grant);
         if let Some(limiter) = self.lane.volumes.debts.take(&volume.name, id) {
             volume.backlog.limiter = limiter;
@@ -332,16 +335,16 @@ impl Gateway {
 
     fn ask_monitor(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         let token = self.lane.next_number();
+        let has_format_9 = self.lane.feed.map().settings.format >= Format::NINE;
         let volume = &mut self.lane.volumes.all[slot.0];
+        if let Some(request) = volume.news_of_source(has_format_9).filter(|_| volume.is_unused()) {
+            self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);
+            return self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        }
         match &volume.state {
             State::Detached if !volume.is_unused() => {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
-            }
-            State::Attached(grant) if volume.is_unused() && volume.hides_a_source() => {
-                let request = DoorRequest::SourceLost(grant.volume);
-                self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);
-                return self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
             }
             State::Attached(grant) if volume.is_unused() && volume.presence.is_clear() => {
                 self.lane.volumes.debts.keep(

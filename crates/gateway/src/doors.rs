@@ -32,6 +32,8 @@ pub struct Doors {
     asking: Option<Asking>,
     pub source: Source,
     pub suspects: BTreeMap<ClientId, Suspicion>,
+    /// The source and the target of each copy that is harmless so far, since its source has not written.
+    pub copies: Vec<(ClientId, ClientId)>,
     /// The serials of the writes whose clients had gone when a door closed.
     pub draining: BTreeSet<u64>,
 }
@@ -61,7 +63,8 @@ pub struct Entry {
     pub may_write: bool,
     /// The revision under which it opened the volume, if its door had another client then.
     pub joined_at: Option<u64>,
-    pub has_written: bool,
+    /// The serial of its last write, or zero.
+    pub last_write: u64,
     /// The revision under which it last asked which blocks are holes.
     pub mapped_at: u64,
     /// That command's serial.
@@ -71,20 +74,18 @@ pub struct Entry {
 impl Entry {
     pub fn new(door: &Door, joined_at: Option<u64>) -> Self {
         let Door { id, may_write, .. } = *door;
-        Self { door: id, may_write, joined_at, has_written: false, mapped_at: 0, last_mapping: 0 }
+        Self { door: id, may_write, joined_at, last_write: 0, mapped_at: 0, last_mapping: 0 }
     }
 
-    /// Whether it is a VM that has begun to copy its disk since `other` came. Clients and commands are
-    /// numbered in one sequence.
-    pub fn is_copying_to(&self, other: ClientId) -> bool {
-        self.has_written && self.last_mapping > other.0
+    pub fn has_written(&self) -> bool {
+        self.last_write > 0
     }
 
     /// Whether it is a VM that has begun to copy its disk since that revision. No guest can ask for
     /// block status, and QEMU's mirror does before it copies. A tool that has joined it later is not
     /// the VM, but a client that has come alone may be the VM reconnecting.
     fn is_copying_since(&self, revision: u64) -> bool {
-        self.mapped_at >= revision && (self.has_written || self.joined_at < Some(revision))
+        self.mapped_at >= revision && (self.has_written() || self.joined_at < Some(revision))
     }
 }
 
@@ -232,14 +233,8 @@ impl Gateway {
             return;
         };
         // A source's door may be waiting for a first write, like any other.
-        let doors = volume.grant().into_iter().flat_map(|it| &it.doors);
-        let has_owner = doors.filter(|it| !it.is_target).any(|it| it.token.is_some());
         let source = |client: &ClientId| {
-            let entry = volumes.clients.get(client)?.entry;
-            volume
-                .door(entry.door)
-                .filter(|door| !door.is_target && door.token.is_some() == has_owner)
-                .map(|_| entry)
+            Some(volumes.clients.get(client)?.entry).filter(|it| volume.is_sources_door(it.door))
         };
         let still_runs = volume
             .clients
@@ -248,7 +243,7 @@ impl Gateway {
             .any(|it| it.is_copying_since(since))
             || self.commands.writes_of(VolumeSlot(slot)).any(|job| source(&job.client).is_some());
         let (last_write, has_closed) =
-            (volume.doors.last_write, self.has_source_closed(VolumeSlot(slot)));
+            (volume.doors.last_write, self.has_source_let_go(VolumeSlot(slot)));
         let request = DoorRequest::Source { target, still_runs, last_write, has_closed };
         self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
     }

@@ -213,6 +213,7 @@ impl Gateway {
         command: Command,
         trail: Option<Arc<dyn Trail>>,
     ) -> bool {
+        self.look_for_copy(client, &command);
         if let Some(why) = self.objection_to(client, &command) {
             tracing::warn!("refused a write: {why}");
             let result = Err(CommandError::Denied);

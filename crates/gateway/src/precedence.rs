@@ -5,9 +5,6 @@
 //! connection *yields*: it is closed where its write could undo a successor's. Its writes that are under
 //! way are guarded (`drain`), so a newer connection's cannot overtake them either.
 //!
-//! A newer connection is no successor if an older one has since begun to copy the disk of its running
-//! guest. It is then that copy's other end, and may not begin to write.
-//!
 //! A connection that has had the bare name beside an attachment's writer never writes, since what it has
 //! read may be out of date. That lasts beyond the attachment.
 
@@ -70,6 +67,11 @@ impl Precedence {
             && self.ranks.get(&client).is_some_and(|(rank, yields)| {
                 *yields == Yields::OnOverlap && rank.number < self.last_number
             })
+    }
+
+    /// Whether it has been told to write through one connection only.
+    pub fn is_single(&self, client: ClientId) -> bool {
+        self.ranks.get(&client).is_some_and(|(_, yields)| *yields != Yields::Never)
     }
 
     pub fn remove(&mut self, client: ClientId) {
@@ -241,27 +243,7 @@ impl Gateway {
             return Some("the volume is attached, or has been while this client had its bare name");
         }
         let is_copy = volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
-        (is_copy || self.is_self_copy(client, command))
-            .then_some("a migration would copy a volume onto itself")
-    }
-
-    /// Whether this command would begin to copy a volume onto itself, through its bare name.
-    fn is_self_copy(&self, client: ClientId, command: &Command) -> bool {
-        let clients = &self.lane.volumes.clients;
-        let Some(own) =
-            clients.get(&client).filter(|it| !it.entry.has_written && command.is_write())
-        else {
-            return false;
-        };
-        let volume = &self.lane.volumes[own.volume];
-        let is_remote =
-            |it| matches!(volume.precedence.ranks.get(it), Some((_, Yields::OnOverlap)));
-        let is_source = |it: &ClientId| {
-            clients[it].entry.is_copying_to(client)
-                && (is_remote(&client) || volume.presence.are_apart(*it, client))
-        };
-        volume.grant().is_some_and(|it| it.exclusive)
-            && volume.clients.iter().any(|it| *it < client && is_source(it))
+        is_copy.then_some("a migration would copy a volume onto itself")
     }
 
     /// Closes the clients that must yield to this command, or its own client.

@@ -1,21 +1,29 @@
 //! What a lane knows of the end of a client that may be a migration's source.
 //!
-//! A target may write once its source has closed the volume. So the lane says that only on the source's
-//! own word, and counts it as lost if it has died, has lost its connection or was never here.
+//! A migration that has failed with both sides running can look just like one that has completed. So a
+//! source's close frees its target only if the source has written nothing since the target was attached,
+//! which leaves nothing that the target's guest could have missed. The lane says so only if it has
+//! watched the source for all that time. It counts one as lost that has died or lost its connection.
+
+use ballast_wire::control::{DoorRequest, Grant};
 
 use crate::Gateway;
 use crate::doors::Entry;
+use crate::guest::ClientId;
 use crate::slot::VolumeSlot;
 use crate::volume::Volume;
 
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Source {
-    #[default]
-    Unknown,
-    /// It had come in by this door.
-    Closed(u64),
-    /// With the serial of the last write before that. A later one shows that it has come back.
-    Lost(u64),
+/// Its moments are numbers of the sequence that the lane's clients and commands have too.
+#[derive(Default)]
+pub struct Source {
+    /// When the lane heard of the target, if it had the volume before that.
+    watched_from: Option<u64>,
+    /// When it last lost a client that may have been the source.
+    lost_at: u64,
+    /// The last write of those that have gone.
+    last_write: u64,
+    /// The source's door, once it has closed the volume.
+    closed: Option<u64>,
 }
 
 /// How a client's connection has ended.
@@ -32,33 +40,66 @@ pub enum Parting {
 }
 
 impl Volume {
-    /// A mere reader says nothing of the source, and a tool that has used its token cannot undo its loss.
-    pub(crate) fn note_parting(&mut self, entry: Entry, parting: Parting) {
-        let Some(door) = self.door(entry.door).filter(|it| !it.is_target) else { return };
-        let has_token = door.token.is_some();
-        let is_source = entry.has_written && (has_token || entry.may_write);
-        let (source, lost) = (&mut self.doors.source, Source::Lost(self.doors.last_write));
-        match parting {
-            Parting::Closed if is_source || has_token && *source != lost => {
-                *source = Source::Closed(entry.door);
-            }
-            Parting::Died | Parting::Lost if has_token || entry.may_write => *source = lost,
-            _ => {}
+    /// To be called just before it takes the `new` grant.
+    pub(crate) fn watch_source(&mut self, new: &Grant, moment: u64) {
+        if new.watches_source && self.grant().is_some_and(|old| !old.watches_source) {
+            self.doors.source = Source { watched_from: Some(moment), ..Source::default() };
         }
     }
 
-    /// Whether the monitors would wrongly take a detach for the source's own act.
-    pub(crate) fn hides_a_source(&self) -> bool {
-        self.grant().is_some_and(|it| it.watches_source)
-            && !matches!(self.doors.source, Source::Closed(_))
+    /// Beside an attachment's holder, the bare name has only readers.
+    pub(crate) fn is_sources_door(&self, id: u64) -> bool {
+        let mut doors = self.grant().into_iter().flat_map(|it| &it.doors);
+        let has_owner = doors.any(|it| !it.is_target && it.token.is_some());
+        self.door(id).is_some_and(|it| !it.is_target && it.token.is_some() == has_owner)
+    }
+
+    /// The source was here when the target was attached. After a loss, only a write tells it from a tool.
+    pub(crate) fn note_parting(
+        &mut self,
+        client: ClientId,
+        entry: Entry,
+        parting: Parting,
+        moment: u64,
+    ) {
+        if !self.is_sources_door(entry.door) {
+            return;
+        }
+        let source = &mut self.doors.source;
+        source.last_write = source.last_write.max(entry.last_write);
+        let is_source = entry.last_write > source.lost_at
+            || source.watched_from > Some(client.0.max(source.lost_at));
+        match parting {
+            Parting::Closed if is_source => source.closed = Some(entry.door),
+            Parting::Died | Parting::Lost => (source.closed, source.lost_at) = (None, moment),
+            Parting::Closed | Parting::Partial => {}
+        }
+    }
+
+    /// What the monitors must hear before the lane lets the volume go, or that would free the target.
+    pub(crate) fn news_of_source(&self, has_format_9: bool) -> Option<DoorRequest> {
+        let (grant, source) = (self.grant().filter(|it| it.watches_source)?, &self.doors.source);
+        match source.closed {
+            Some(_) if source.is_unchanged() => None,
+            Some(_) if has_format_9 => Some(DoorRequest::SourceWrote(grant.volume)),
+            _ => Some(DoorRequest::SourceLost(grant.volume)),
+        }
+    }
+}
+
+impl Source {
+    fn is_unchanged(&self) -> bool {
+        self.watched_from > Some(self.last_write)
     }
 }
 
 impl Gateway {
-    pub(crate) fn has_source_closed(&self, slot: VolumeSlot) -> bool {
+    /// Whether it has closed the volume, and has written nothing that its target may have missed.
+    pub(crate) fn has_source_let_go(&self, slot: VolumeSlot) -> bool {
         let (volume, clients) = (&self.lane.volumes[slot], &self.lane.volumes.clients);
-        let Source::Closed(door) = volume.doors.source else { return false };
-        volume.door(door).is_some()
+        let Some(door) = volume.doors.source.closed else { return false };
+        volume.doors.source.is_unchanged()
+            && volume.door(door).is_some()
             && volume.opening.is_empty()
             && volume.clients.iter().all(|it| clients[it].entry.door != door)
     }

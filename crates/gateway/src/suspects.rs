@@ -3,18 +3,24 @@
 //! Both ends of a migration can write a shared volume, or one gateway's bare name. A connection is
 //! suspected if libvirt's hook has announced it as a target, or if it begins as QEMU's mirror does, by
 //! zeroing the disk. Its writes wait until that is settled, and a copy's are refused for good.
+//!
+//! A mirror that zeroes nothing shows itself at its source, which asks for block status, as no guest can.
+//! Such a copy puts back what is there already until the guest writes, and is refused from then on.
 
 use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{DoorRequest, FromGateway, Writer};
 
 use crate::Gateway;
-use crate::guest::{ClientId, Event};
+use crate::doors::Entry;
+use crate::guest::{ClientId, Command, Event};
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
 use crate::volume::Client;
 
 /// The least that a mirror zeroes with one request.
 const WIPE: u64 = 32 << 20;
+/// The least that it copies with one.
+const GRAIN: u64 = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Suspicion {
@@ -41,25 +47,62 @@ impl Gateway {
         let (Some(door), Some(grant)) = (self.door_of(client), self.grant_of(client)) else {
             return;
         };
-        let clients = &self.lane.volumes.clients;
-        let Client { volume, entry, .. } = clients[&client];
+        let Client { volume, entry, .. } = self.lane.volumes.clients[&client];
         let volume = &self.lane.volumes[volume];
         if door.is_target
-            || entry.has_written
+            || entry.has_written()
             || len < WIPE.min(grant.size)
             || volume.doors.suspects.contains_key(&client)
+            || volume.layers.is_read_only()
         {
             return;
         }
-        let is_source = |it: &ClientId| *it < client && clients[it].entry.door == door.id;
-        if door.token.is_none() && volume.clients.iter().any(is_source) {
+        // Format 8 has no way to ask whether a shared volume is open elsewhere.
+        let can_ask = self.lane.feed.map().settings.format >= Format::NINE;
+        if self.older_writers(client).next().is_some() || !grant.exclusive && !can_ask {
             self.suspect(client, Some(Suspicion::Copy));
-        } else if !grant.exclusive
-            && !volume.layers.is_read_only()
-            && self.lane.feed.map().settings.format >= Format::NINE
-        {
+        } else if !grant.exclusive {
             let token = self.lane.next_number();
             self.suspect(client, Some(Suspicion::Wiping { token, due: now }));
+        }
+    }
+
+    /// The clients that a copy to this one could come from.
+    fn older_writers(&self, client: ClientId) -> impl Iterator<Item = (ClientId, Entry)> {
+        let clients = &self.lane.volumes.clients;
+        let volume = &self.lane.volumes[clients[&client].volume];
+        let older = volume.clients.iter().filter(move |it| **it < client);
+        older.map(|it| (*it, clients[it].entry)).filter(|(other, entry)| {
+            (entry.may_write || volume.is_sources_door(entry.door))
+                && !volume.precedence.readers.contains(other)
+        })
+    }
+
+    /// A client's first write may begin a copy, or may be the guest's that makes one harmful.
+    pub(crate) fn look_for_copy(&mut self, client: ClientId, command: &Command) {
+        let own = command.is_write().then(|| self.lane.volumes.clients.get(&client)).flatten();
+        let Some(&Client { volume: slot, .. }) = own.filter(|it| !it.entry.has_written()) else {
+            return;
+        };
+        let (volume, range) = (&self.lane.volumes[slot], command.range());
+        // Sharers write beside each other, and one of them may be making a backup.
+        let may_be_copy = self.door_of(client).is_some_and(|door| !door.is_target)
+            && volume.grant().is_some_and(|it| it.exclusive || range.end - range.start >= GRAIN);
+        let sources = self.older_writers(client).filter(|(other, entry)| {
+            let are_apart =
+                volume.precedence.is_single(client) || volume.presence.are_apart(*other, client);
+            may_be_copy && are_apart && entry.last_mapping > client.0
+        });
+        let sources = Vec::from_iter(sources);
+        if sources.iter().any(|(_, entry)| entry.has_written()) {
+            return self.suspect(client, Some(Suspicion::Copy));
+        }
+        let copies = &mut self.lane.volumes[slot].doors.copies;
+        copies.retain(|(_, target)| *target != client);
+        copies.extend(sources.into_iter().map(|(source, _)| (source, client)));
+        for (_, target) in Vec::from_iter(copies.extract_if(.., |it| it.0 == client)) {
+            self.suspect(target, Some(Suspicion::Copy));
+            self.commands.guard_writes(&mut self.lane, slot);
         }
     }
 

@@ -215,10 +215,14 @@ pub enum DoorRequest {
         still_runs: bool,
         /// Rises with each write that it is sent, and is zero if none has come since it was attached.
         last_write: u64,
-        /// Whether the source has closed the volume itself. Release 0.3 means something else by it.
+        /// Whether the source has closed the volume itself, and has not written since the target was
+        /// attached. Release 0.3 means something else by it.
         #[serde(rename = "is_new_data")]
         has_closed: bool,
     },
+    /// As [`DoorRequest::SourceLost`], for a source that has closed the volume itself, but has written
+    /// since its target was attached. Format 9 only.
+    SourceWrote(VolumeId),
 }
 
 /// The target of a migration would write, so the source is asked whether its guest still runs.

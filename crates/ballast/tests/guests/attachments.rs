@@ -13,18 +13,18 @@ use crate::qemu::vhost_device;
 use crate::raw::{AFAR, DISCONNECT, EPERM, Raw, WRITE, WRITE_ZEROES, header};
 use crate::{MIB, eventually, noise, options, path_of, refused, sh};
 
-fn start() -> Cluster {
+pub fn start() -> Cluster {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     cluster.create_volume("disk", 256 * MIB).unwrap();
     cluster
 }
 
-fn attach(cluster: &Cluster, words: &str) -> String {
+pub fn attach(cluster: &Cluster, words: &str) -> String {
     let attached: Value = cluster.json(&format!("volume attach disk --holder {words}")).unwrap();
     attached["export"].as_str().unwrap().into()
 }
 
-fn open(cluster: &Cluster, gateway: usize, export: &str) -> Raw {
+pub fn open(cluster: &Cluster, gateway: usize, export: &str) -> Raw {
     Raw::open(&cluster.uri(gateway, export)).unwrap()
 }
 
@@ -34,7 +34,7 @@ fn assert_shut(cluster: &Cluster, gateway: usize, export: &str, words: &str) {
     assert!(said.contains(words), "{said}");
 }
 
-fn attachments(cluster: &Cluster) -> Vec<String> {
+pub fn attachments(cluster: &Cluster) -> Vec<String> {
     let list: Value = cluster.json("volume list").unwrap();
     let all = list[0]["attachments"].as_array().unwrap().iter();
     all.map(|it| format!("{} {}", it["holder"], it["state"]).replace('"', "")).collect()
@@ -143,8 +143,8 @@ fn a_migrations_first_write_waits_until_its_source_has_closed_on_any_gateway() {
         let cluster = &start();
         let old = attach(cluster, "source");
         let mut source = open(cluster, 0, &old);
-        let mut target = open(cluster, gateway, &attach(cluster, "target --migrating"));
         assert_eq!(source.write(0, b"source"), 0);
+        let mut target = open(cluster, gateway, &attach(cluster, "target --migrating"));
         target.assert_holds(0, b"source");
         assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
         write_in_vain(cluster, &mut target, &noise(1, 4096));
@@ -172,7 +172,7 @@ fn zeroes_from_a_migrations_target_fail_if_its_source_goes_on_writing() {
 }
 
 /// Sends a write, and sees that it has taken the volume from nobody a second later.
-fn write_in_vain(cluster: &Cluster, target: &mut Raw, data: &[u8]) {
+pub fn write_in_vain(cluster: &Cluster, target: &mut Raw, data: &[u8]) {
     target.send(&[&header(WRITE, 0, 0, 4096), data].concat());
     thread::sleep(Duration::from_secs(1));
     assert_eq!(attachments(cluster), ["source writer", "target migrating"]);
@@ -200,7 +200,7 @@ fn a_copy_of_what_an_idle_source_has_read_does_not_take_its_volume() {
 }
 
 #[test]
-fn a_source_that_has_lost_its_connection_keeps_its_volume_and_one_that_has_left_does_not() {
+fn a_source_that_has_written_keeps_its_volume_however_its_connection_ends() {
     for fate in ["reset", "gateway killed", "left"] {
         let (cluster, old) = (&start(), noise(1, 4096));
         let uri = cluster.uri(0, &attach(cluster, "source"));
@@ -215,11 +215,7 @@ fn a_source_that_has_lost_its_connection_keeps_its_volume_and_one_that_has_left_
                 cluster.kill("gateway-0").unwrap();
                 cluster.restart("gateway-0").unwrap();
             }
-            _ => {
-                source.send(&header(DISCONNECT, 0, 0, 0));
-                assert_eq!(target.write(0, &old), 0);
-                continue;
-            }
+            _ => source.send(&header(DISCONNECT, 0, 0, 0)),
         }
         let reconnect = || eventually("the gateway", || Raw::open_from_afar(&uri).ok());
         let early = (fate == "gateway killed").then(reconnect);

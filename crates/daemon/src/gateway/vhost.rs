@@ -263,10 +263,10 @@ impl Guest for Connection {
         self.device.has_withheld_answers()
     }
 
-    /// If only its keeper has gone, it reconnects.
+    /// If only its keeper has gone, it reconnects. The protocol has no goodbye, so any other end may be a crash.
     fn parting(&mut self) -> Parting {
         let end = far_end(self.device.kept_socket().unwrap_or(self.device.as_fd()));
-        if end == FarEnd::Open { Parting::Lost } else { Parting::Closed }
+        if end == FarEnd::Open { Parting::Lost } else { Parting::Died }
     }
 
     fn has_hung_up(&self) -> bool {

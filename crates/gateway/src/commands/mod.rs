@@ -125,7 +125,9 @@ impl Commands {
                 return is_taken;
             }
         };
-        state.entry.has_written |= kind.is_write();
+        if kind.is_write() {
+            state.entry.last_write = serial;
+        }
         if is_mapping {
             (state.entry.mapped_at, state.entry.last_mapping) = (revision, serial);
         }

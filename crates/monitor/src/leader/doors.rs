@@ -30,6 +30,8 @@ pub struct Doors {
     /// By the door at which each waits.
     pub writes: BTreeMap<(Life, VolumeId, u64), Write>,
     lost_sources: BTreeSet<(VolumeId, GatewayId)>,
+    /// The volumes whose sources have written and then closed, each with its [uses](Volume::uses) then.
+    pub closed: BTreeMap<VolumeId, u64>,
 }
 
 struct Step {
@@ -68,7 +70,14 @@ impl Doors {
                     }
                 }
             }
-            DoorRequest::SourceLost(volume) => {
+            DoorRequest::SourceLost(volume) | DoorRequest::SourceWrote(volume) => {
+                let held = state.holder(life.0, life.1, volume).and(state.catalogue.get(volume));
+                if let Some(held) = held.filter(|it| !it.is_mere_target(life.0)) {
+                    match request {
+                        DoorRequest::SourceWrote(_) => self.closed.insert(volume, held.uses),
+                        _ => self.closed.remove(&volume),
+                    };
+                }
                 self.lost_sources
                     .extend(state.holder(life.0, life.1, volume).map(|_| (volume, life.0)));
             }
@@ -102,6 +111,10 @@ impl Doors {
                 false => gateways.announce(world, id),
             }
             is_news
+        });
+        self.closed.retain(|id, uses| {
+            let volume = state.catalogue.get(*id).filter(|it| it.uses == *uses);
+            volume.is_some_and(|it| it.attachments.standing.values().any(|it| it.is_target()))
         });
         let mut turn = Turn { world, gateways, commands };
         self.steps.retain(|&(lane, life), step| {

@@ -1,7 +1,8 @@
 //! A write that waits at a migration's target, and what the leader knows of that target's source.
 //!
-//! The write is let through here only if the source has closed the volume itself. Whatever else either
-//! side says can only refuse it, or keep an operator from freeing it by mistake.
+//! The write is let through here only if the source has closed the volume itself, and has not written
+//! since the target was attached. Whatever else either side says
+//! can only refuse it, or keep an operator from freeing it by mistake.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -126,8 +127,11 @@ impl Write {
             Some(_) => Source::Open,
             None => Source::Lost,
         };
+        // While its holder is away, a reader may have had the volume on another gateway.
+        let is_reader = volume.attachments.owner().is_some_and(|it| it.gateway != target.source);
         match volume.sources()[..] {
-            [] if target.source.is_some() && !target.is_source_lost => Source::Closed,
+            _ if is_reader || target.is_source_lost => Source::Lost,
+            [] if target.source.is_some() => Source::Closed,
             [only] => of(only),
             _ => Source::Lost,
         }
@@ -149,7 +153,7 @@ impl Leader {
             _ if write.writer == Writer::Mirror => true,
             Source::Closed => false,
             Source::Open => write.only_zeroes && write.writer == Writer::Bulk,
-            Source::Lost => write.may_be_copy(),
+            Source::Lost => write.may_be_copy() && !self.doors.closed.contains_key(&id),
         };
         let mut writes = self.doors.writes.iter();
         if !writes.any(|(&(_, of, at), write)| (of, at) == (id, door) && is_suspect(write)) {
