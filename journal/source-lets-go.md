@@ -47,7 +47,8 @@ The first version let any orderly close of the source free its target. Three los
 | No close counts | Not built. A bare source that has only read would need an operator for nothing. |
 | **It counts only if the source has written nothing since the target was attached** | Built. The target's guest then cannot have missed a write, whatever has become of the migration. |
 
-The documented steps, Cinder and the hook all end with a detach or a departure, so none needs a further command. One thing nearly went wrong: if a source that had written were reported as lost, its detach would be refused while a trim waited.
+The documented steps, Cinder and the hook all end with a detach or a departure, so none needs a further command. The price is that a close is no longer always enough, as release 0.3 promised: the scenario `one-side-writes` and two tests had relied on that.
+One thing nearly went wrong: if a source that had written were reported as lost, its detach would be refused while a trim waited.
 So the lane says which it is, and the leader remembers that for the detach alone. A new leader, or one in format 8, refuses that detach and names the command to run.
 
 Two cases are left, and each has a test that is expected to fail.

@@ -7,9 +7,7 @@
 use std::time::Duration;
 
 use ballast_map::{Format, Incarnation, Time, VolumeId};
-use ballast_wire::control::{
-    AttachError, FromGateway, Grant, Limits, Tenure, split_token,
-};
+use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure, split_token};
 
 use crate::desertion::Request;
 use crate::doors::Entry;

@@ -44,6 +44,9 @@ pub struct Rank {
     /// It may only read. This is set only on the way through a reload.
     #[serde(default)]
     is_reader: bool,
+    /// Its next write is its first. The same.
+    #[serde(default)]
+    is_unwritten: bool,
 }
 
 #[derive(Default)]
@@ -195,7 +198,11 @@ impl Gateway {
     /// Makes an open client of this `export` its volume's newest, or gives it the rank that it had before a reload. One
     /// that must yield gets [`Event::Dropped`].
     pub fn rank(&mut self, client: ClientId, export: &str, yields: Yields, kept: Option<Rank>) {
-        let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let Some(own) = self.lane.volumes.clients.get_mut(&client) else { return };
+        if kept.is_some_and(|it| !it.is_unwritten) {
+            own.entry.last_write = own.entry.last_write.max(1);
+        }
+        let slot = own.volume;
         let precedence = &mut self.lane.volumes[slot].precedence;
         precedence.tokens.extend(split_token(export).1.map(|token| (client, token.to_owned())));
         precedence.add(client, yields, kept);
@@ -204,11 +211,14 @@ impl Gateway {
 
     /// What [`Gateway::rank`] is to be given after a reload.
     pub fn rank_of(&self, client: ClientId) -> Option<Rank> {
-        let slot = self.lane.volumes.clients.get(&client)?.volume;
-        let Precedence { ranks, written, readers, .. } = &self.lane.volumes[slot].precedence;
+        let own = self.lane.volumes.clients.get(&client)?;
+        let volume = &self.lane.volumes[own.volume];
+        let Precedence { ranks, written, readers, .. } = &volume.precedence;
         let &(Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
         let is_overtaken = is_overtaken || written.newest(&(0..u64::MAX)) > number;
-        Some(Rank { number, is_overtaken, is_reader: readers.contains(&client) })
+        let is_reader = readers.contains(&client)
+            || volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
+        Some(Rank { number, is_overtaken, is_reader, is_unwritten: !own.entry.has_written() })
     }
 
     /// This client of a bare name is no domain. If that has led it to one's private volume, it only reads.

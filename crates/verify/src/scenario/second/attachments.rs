@@ -194,9 +194,11 @@ fn one_side(trial: &Trial) -> Result {
     require(block == [0; BLOCK], "WRONG ANSWER: the mirror's write has landed")?;
     guest.freeze()?;
     require(guest.troubles() == 0, "the source's guest was disturbed")?;
-    let leaving = trial.in_background(|_, _| {
+    let leaving = trial.in_background(|trial, _| {
         sleep(0.5);
-        guest.shut_down()
+        guest.shut_down()?;
+        trial.run("volume detach disk --holder old")?;
+        Ok(())
     });
     exchange(&mut link, Command::Write, 0, &mut block)?;
     leaving.finish()?;
