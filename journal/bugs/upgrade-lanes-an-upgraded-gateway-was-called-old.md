@@ -6,6 +6,6 @@
 
 **Cause.** The gateway had restarted with fewer lanes. A lane of its earlier run still held a volume, and was judged by the version that it had last shown.
 
-**Fix.** A gateway that is up is judged by the lanes that are up.
+**Fix.** The lane that booted last speaks for its gateway. The first try went by the lanes that are up, and failed in the same way, since a new leader takes every lane for up during its first lease.
 
 **Test.** That test under `taskset -c 0-3`. CI runs it on all cores, and so does not show this.

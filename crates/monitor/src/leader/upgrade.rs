@@ -3,7 +3,7 @@
 //! A member that cannot read it would be stranded, so each must have said that it can. The check is
 //! made against a state with no boot on its way in, and every later boot is judged by the new format.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Format, Version};
 
@@ -51,19 +51,19 @@ impl Leader {
         )))
     }
 
-    /// Of each gateway that is up or has volumes open, with whether it is up. One that is up is judged
-    /// by the lanes that are, since an earlier run of it may have had more.
+    /// Of each gateway that is up or has volumes open, with whether it is up. The lane that booted last
+    /// speaks for it, since an earlier run may have had more.
     fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
-        let state = world.state;
-        let lanes = state.map.gateways.iter().filter_map(|(&id, &life)| {
+        let (state, mut gateways) = (world.state, BTreeMap::new());
+        let lanes = BTreeSet::from_iter(state.map.gateways.iter().map(|(&id, &life)| (life, id)));
+        for (life, id) in lanes {
             let (lane, is_up) = (&state.gateways[&id], self.gateways.is_up(world.now, (id, life)));
             let is_held = |volume: &_| state.holder(id, life, *volume).is_some();
-            let is_at_work = is_up || lane.volumes.iter().any(is_held);
-            is_at_work.then(|| (lane.name.clone(), lane.version, is_up))
-        });
-        let (mut up, down): (BTreeSet<_>, BTreeSet<_>) = lanes.partition(|(.., is_up)| *is_up);
-        let running: BTreeSet<_> = up.iter().map(|(name, ..)| name.clone()).collect();
-        up.extend(down.into_iter().filter(|(name, ..)| !running.contains(name)));
-        up
+            if is_up || lane.volumes.iter().any(is_held) {
+                let is_up = is_up || matches!(gateways.get(&id.number), Some((_, _, true)));
+                gateways.insert(id.number, (lane.name.clone(), lane.version, is_up));
+            }
+        }
+        gateways.into_values().collect()
     }
 }
