@@ -198,6 +198,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-15](attach-15-a-replaced-vms-image.md): a replaced VM's image was restored in place of its successor's
 - [leads-4](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock (k-5)
 - [k-63](k-63-snapshots-and-block-devices.md): the hook checked neither snapshots nor the host's block devices
+- [fronts2-2](fronts2-2-a-migrated-reader-held-nothing.md): a migrated domain no longer held a volume that it read
+- [fronts2-3](fronts2-3-a-stranger-outlived-its-domain.md): a refused write landed once the volume's domain had ended
+- [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md): two domains wrote one private volume that was plugged into both
+- [fronts2-5](fronts2-5-a-container-hid-its-clients.md): a gateway in a container let a replaced VM write
+- [fronts2-6](fronts2-6-a-bitmap-froze-a-migration.md), which is open: a domain cannot migrate if QEMU itself writes on the target
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

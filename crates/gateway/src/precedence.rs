@@ -43,7 +43,7 @@ pub struct Rank {
     is_overtaken: bool,
     /// It may only read. This is set only on the way through a reload.
     #[serde(default)]
-    is_reader: bool,
+    pub is_reader: bool,
     /// Its next write is its first. The same.
     #[serde(default)]
     is_unwritten: bool,

@@ -157,6 +157,23 @@ impl Gateway {
         }
     }
 
+    /// Those who had the bare name before this client, if that is a private volume's and leads to no attachment.
+    pub fn earlier_origins(&self, client: ClientId) -> Option<Origins> {
+        self.door_of(client).filter(|it| it.token.is_none())?;
+        let volume = &self.lane.volumes[self.lane.volumes.clients[&client].volume];
+        volume
+            .grant()?
+            .exclusive
+            .then(|| volume.presence.origins.range(..client).map(|it| *it.1).collect())
+    }
+
+    /// This client only reads from now on.
+    pub fn note_reader(&mut self, client: ClientId) {
+        if let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) {
+            self.lane.volumes[slot].precedence.readers.insert(client);
+        }
+    }
+
     pub(crate) fn note_gone_for_good(&mut self, client: ClientId) {
         for (_, volume) in &mut self.lane.volumes.all {
             volume.presence.origins.remove(&client);

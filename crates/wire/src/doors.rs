@@ -94,6 +94,8 @@ pub enum DomainStep {
     },
     /// As [`DomainStep::Start`], for a disk that it only reads. Format 9 only.
     StartToRead,
+    /// As [`DomainStep::Depart`], for a disk that it only reads. Format 9 only.
+    DepartAsReader,
 }
 
 /// What the hook knows of a domain's save, and of one of its disks.
@@ -120,6 +122,7 @@ impl DomainStep {
         match self {
             Self::RestoreToRead { .. }
             | Self::StartToRead
+            | Self::DepartAsReader
             | Self::SaveImage(Save { is_read_only: true, .. })
             | Self::SaveImage(Save { is_late: true, was_attached: false, .. })
             | Self::FailRestore { written_ms: 0 } => Self::Release,
@@ -152,6 +155,7 @@ impl DomainStep {
             Self::Release
                 | Self::Save { .. }
                 | Self::Depart { .. }
+                | Self::DepartAsReader
                 | Self::SaveImage(_)
                 | Self::FailRestore { .. }
         )

@@ -23,7 +23,7 @@ pub enum Identity {
     Process {
         /// The inode of the gateway's PID namespace.
         namespace: u64,
-        /// Its number there.
+        /// Its number there. If it has none this is zero, and `namespace` alone names the process.
         pid: u32,
     },
     /// An NVMe host, by a hash of its name. It has one controller for a volume.

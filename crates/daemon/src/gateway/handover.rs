@@ -10,7 +10,7 @@
 use std::io::{self, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ballast_wire::control::{Writer, split_token, with_token};
@@ -20,6 +20,9 @@ use super::notes;
 const ARRIVED: &str = "arrived";
 const OPENING: &str = ".opening";
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// libvirt decides within moments of letting the guest run. If a write waits so long for that, it is
+/// QEMU's own, and libvirt is waiting for it. Refusing it fails the migration, and the source goes on.
+const DECIDING_LIMIT: Duration = Duration::from_secs(20);
 
 /// How far a domain has come on its target.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,13 +79,16 @@ pub fn witness(listener: &UnixListener, look: impl Fn() -> Option<Stage>) -> io:
     let address = listener.local_addr()?;
     let path = address.as_pathname().ok_or(io::ErrorKind::InvalidInput)?;
     listener.set_nonblocking(true)?;
-    let mut askers = Vec::new();
+    let (mut askers, mut asked_at) = (Vec::new(), Instant::now());
     loop {
+        if askers.is_empty() {
+            asked_at = Instant::now();
+        }
         // The write came before its asker did, and so before this look.
         askers.extend(listener.incoming().map_while(Result::ok));
         match look() {
             Some(Stage::Arrived) => return notes::write(path, ARRIVED),
-            Some(Stage::Deciding) => {}
+            Some(Stage::Deciding) if asked_at.elapsed() < DECIDING_LIMIT => {}
             stage => {
                 askers.drain(..).for_each(|mut asker| _ = asker.write_all(&[0]));
                 if stage.is_none() {

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::domains::clients::{self, Relation};
+use super::domains::plugged;
 use super::gate::Gate;
 use super::guest::Guest;
 use super::lane::{Lane, Order, Witnesses};
@@ -281,6 +282,19 @@ impl Lanes {
                 Some(Relation::IsIt) => lane.gateway.note_domain(client),
                 Some(Relation::MayBeIt) | None => {}
             });
+            if let (Some(notes), Some(origin)) = (notes, origin) {
+                let earlier = place
+                    .lane_handle
+                    .ask(move |lane, _| lane.gateway.earlier_origins(client))
+                    .await;
+                if earlier
+                    .ok()
+                    .flatten()
+                    .is_some_and(|it| plugged::is_second(notes, &name, origin, &it))
+                {
+                    place.lane_handle.tell(move |lane, _| lane.gateway.note_reader(client));
+                }
+            }
         }
         let standing =
             Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };

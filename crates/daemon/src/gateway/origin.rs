@@ -3,17 +3,21 @@
 //! Whatever cannot be found out makes a client harder to rule out, and never easier.
 
 use std::fs;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use ballast_wire::origin::{Identity, Origin};
-use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use rustix::fs::{FsWord, PROC_SUPER_MAGIC, fstat, fstatfs, statfs};
 use socket2::SockRef;
 
 use super::probe::Route;
+
+const PID_FS_MAGIC: FsWord = 0x5049_4446;
+/// No namespace has this bit in its inode.
+const OUTSIDE: u64 = 1 << 63;
 
 /// Differs after each start of this machine.
 pub static BOOT: LazyLock<Option<u64>> =
@@ -61,16 +65,30 @@ fn boot_in(path: &Path) -> Option<u64> {
     fs::read_to_string(path).ok().filter(|_| is_kernels).map(|id| hash(&id))
 }
 
-/// Nothing if the process is outside the gateway's PID namespace, where the kernel names it zero.
 fn process_at(socket: &impl AsFd) -> Option<Identity> {
-    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
-    let mut len = libc::socklen_t::try_from(size_of_val(&peer)).ok()?;
-    let (socket, value) =
-        (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), (&raw mut peer).cast());
-    // SAFETY: `value` points to as many bytes as `len` says. Rustix has no type for a pid of zero.
-    unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, value, &raw mut len) };
-    let pid = u32::try_from(peer.pid).ok().filter(|pid| *pid != 0)?;
-    Some(Identity::Process { namespace: (*PID_NAMESPACE)?, pid })
+    let peer = option(socket, libc::SO_PEERCRED, libc::ucred { pid: 0, uid: 0, gid: 0 })?;
+    let pid = u32::try_from(peer.pid).ok()?;
+    // The kernel says zero for a process outside the gateway's PID namespace.
+    let namespace = if pid == 0 { lifelong_number(socket)? | OUTSIDE } else { (*PID_NAMESPACE)? };
+    Some(Identity::Process { namespace, pid })
+}
+
+/// From Linux 6.9 on, a process's descriptor has an inode that no other process of this boot has.
+fn lifelong_number(socket: &impl AsFd) -> Option<u64> {
+    let process = option(socket, libc::SO_PEERPIDFD, -1)?;
+    // SAFETY: the kernel has just made this descriptor for us.
+    let process = unsafe { OwnedFd::from_raw_fd(process) };
+    let is_unique = fstatfs(&process).ok()?.f_type == PID_FS_MAGIC;
+    Some(fstat(&process).ok()?.st_ino).filter(|_| is_unique)
+}
+
+/// Rustix has no type for a pid of zero, and does not know `SO_PEERPIDFD`. `T` is the option's C type.
+fn option<T: Copy>(socket: &impl AsFd, name: libc::c_int, mut value: T) -> Option<T> {
+    let mut len = libc::socklen_t::try_from(size_of::<T>()).ok()?;
+    let (socket, place) = (socket.as_fd().as_raw_fd(), (&raw mut value).cast());
+    // SAFETY: `place` points to as many bytes as `len` says.
+    let status = unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, name, place, &raw mut len) };
+    (status == 0).then_some(value)
 }
 
 pub fn hash(text: &str) -> u64 {

@@ -78,7 +78,8 @@ impl State {
             all.check_image_in_format_8(holder, gateway, written_ms)?;
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
-            lane.number != gateway && !it.is_beside && all.standing.is_empty()
+            let is_user = !it.is_beside || self.reader_on(volume, lane.number).is_some();
+            lane.number != gateway && is_user && all.standing.is_empty()
         });
         Ok(Hindrances {
             attachments: all.numbers(|it| !is_own(it, gateway, holder)),
@@ -165,6 +166,7 @@ impl State {
         };
         let was_a_sharer = volume.is_shared() && is_latest;
         match step {
+            DomainStep::DepartAsReader => self.note_readers_departure(id, &holder),
             DomainStep::SaveImage(save) if save.is_late && !was_owner => {}
             DomainStep::SaveImage(save) if save.is_read_only || was_a_sharer => {
                 self.vouch_for_image(id, gateway, &holder, step);

@@ -59,7 +59,7 @@ impl State {
     /// This attachment has ended. Whatever the bare name's clients have read beside it may be out of date.
     pub(super) fn note_readers(&mut self, id: VolumeId, ended: &Attachment) {
         let volume = self.catalogue.get(id).expect("it is in the catalogue");
-        let was_alone = ended.is_owner() && !ended.is_domain && !volume.is_shared();
+        let was_alone = ended.is_owner() && !volume.is_shared();
         let Some(gateway) = ended.gateway.filter(|_| was_alone && self.has_format_9()) else {
             return;
         };

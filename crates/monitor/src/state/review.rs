@@ -57,10 +57,11 @@ impl State {
         }
     }
 
-    /// Gives the volume to an owner that stands beside, once the others have let go.
+    /// Gives the volume to an owner or a reader that stands beside, once the others have let go.
     fn review_sides(&mut self, id: VolumeId) {
         let volume = self.catalogue.get(id).expect("it is in the catalogue");
-        if let Some(lane) = volume.successor().filter(|it| self.rivals(volume, *it).is_empty()) {
+        let next = volume.successor().or_else(|| self.arrived_reader(volume));
+        if let Some(lane) = next.filter(|it| self.rivals(volume, *it).is_empty()) {
             self.step_forward(id, lane);
         }
     }

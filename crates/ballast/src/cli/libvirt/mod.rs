@@ -236,11 +236,18 @@ impl Domain<'_> {
         // An unplugged disk is no longer in the XML.
         held.iter().for_each(|(directory, it)| handover::forget(directory, &it.volume));
         let mut ends = BTreeMap::from_iter(held.iter().map(|it| (it.clone(), DomainStep::Release)));
-        if let Some(Ending::Saved { began_ms, ended_ms }) = ending {
-            let save = Save { began_ms, ended_ms, is_read_only: true, ..Save::default() };
-            ends.extend(
-                read.iter().map(|(at, it)| ((&**at, it.clone()), DomainStep::SaveImage(save))),
-            );
+        for (directory, used) in &read {
+            let step = match ending {
+                Some(Ending::Saved { began_ms, ended_ms }) => DomainStep::SaveImage(Save {
+                    began_ms,
+                    ended_ms,
+                    is_read_only: true,
+                    ..Save::default()
+                }),
+                Some(Ending::Migrated) => DomainStep::DepartAsReader,
+                None | Some(Ending::Final) => continue,
+            };
+            ends.insert((directory, used.clone()), step);
         }
         for disk in self.bare_disks().filter(|it| it.is_writable()) {
             let used = (&*disk.directory, self.use_of(disk));

@@ -35,9 +35,7 @@ impl Use {
             let is_known = origin.is_some_and(|it| known.contains(&it));
             return Ok(if is_known { Relation::MayBeIt } else { Relation::Stranger });
         }
-        let is_its_qemu = origin
-            .and_then(origin::arguments)
-            .map(|all| all.windows(2).any(|pair| pair[0] == "-uuid" && pair[1] == self.uuid));
+        let is_its_qemu = origin.and_then(domain_of).map(|it| it.as_ref() == Some(&self.uuid));
         Ok(match (is_its_qemu, read(&starting)) {
             (Some(true), _) => {
                 write(&started, &Origins::from_iter(origin));
@@ -53,6 +51,11 @@ impl Use {
             _ => Relation::MayBeIt,
         })
     }
+}
+
+/// If the client's process can be seen, the UUID of the domain whose QEMU it is, if it is one.
+pub fn domain_of(origin: Origin) -> Option<Option<String>> {
+    Some(origin::arguments(origin)?.into_iter().skip_while(|it| it != "-uuid").nth(1))
 }
 
 fn read(note: &Path) -> Option<Origins> {

@@ -374,6 +374,12 @@ impl Lane {
     pub fn part(&mut self, now: Time, client: ClientId, parting: Parting) {
         if let Some(seat) = self.seats.get_mut(&client) {
             seat.guest.handle_closing(self.gateway.throttle(now, client));
+            if let (Some(notes), Some(origin)) = (&self.witnesses, seat.standing.origin)
+                && parting != Parting::Lost
+                && self.gateway.rank_of(client).is_some_and(|it| it.is_reader)
+            {
+                super::domains::plugged::forget(&notes.directory, &seat.volume, origin);
+            }
         }
         if self.forget(client) {
             self.release(now, client, parting);

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""A gateway has a PID namespace of its own, as in a container, and its clients use the Unix socket. It restarts, and a new QEMU
+writes the volume of one that it has lost. The old QEMU should then be refused.
+
+With `control`, the gateway shares its clients' PID namespace.
+"""
+
+import signal
+
+from qemu import Qemu
+from rig import BALLAST, CONTROL, DIR, Cluster, connect, patiently, peek, sleep, spawn, verdict
+
+cluster = Cluster(1)
+cluster.run("volume", "create", "vm1", "--size", "64M")
+cluster.stop("gateway-0", number=signal.SIGTERM)
+
+
+def start():
+    apart = [] if CONTROL else ["--pid", "--mount-proc"]
+    gateway = spawn("gateway", "unshare", *apart, "--kill-child", BALLAST, "daemon", "gateway", DIR / "c/config/gateway-0.toml")
+    patiently(lambda: peek(cluster.unix("vm1")))
+    return gateway
+
+
+def write(guest, byte):
+    guest.ask("human-monitor-command", command_line=f'qemu-io disk "write -P {byte} 0 4k"')
+
+
+gateway, drive = start(), ("-drive", f"if=none,id=disk,format=raw,file={cluster.unix('vm1')}")
+old = Qemu("old", *drive)
+write(old, 1)
+gateway.kill(), sleep(1), start()
+write(Qemu("new", *drive), 2)
+assert connect(cluster.unix("vm1")).pread(1, 0)[0] == 2
+for _ in range(3):
+    write(old, 3), sleep(1)
+found = connect(cluster.unix("vm1")).pread(1, 0)[0]
+verdict(found != 2, f"the block holds the {'new' if found == 2 else 'old'} QEMU's bytes")
