@@ -9,6 +9,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ballast_map::Rewrite;
+use ballast_wire::holders::hash_of_name;
 use serde::{Deserialize, Serialize};
 
 use super::saves::Saved;
@@ -63,6 +65,11 @@ impl State {
             let users = latest.chain(self.users_of(volume).map(|it| it.number));
             let users = users.map(|it| self.name_of_gateway(it)).collect();
             self.tail.doubted.insert(volume.name.clone(), users);
+        }
+        // The nodes must know, for a restore from an earlier backup.
+        for (name, users) in self.tail.doubted.clone() {
+            let writer = users.first().filter(|_| users.len() == 1).map(|it| hash_of_name(it));
+            self.note_rewrite(Rewrite::AllBarred { name: hash_of_name(&name), writer });
         }
     }
 
