@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
-use ballast_daemon::api::Client;
+use ballast_daemon::api::{Client, Method};
 use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
@@ -30,8 +30,7 @@ pub enum Credential {
     List,
     /// Make a credential for a person, or a new one for a member
     Issue {
-        #[arg(value_parser = PossibleValuesParser::new(Role::ALL.map(Role::as_str))
-            .map(|word| Role::parse(&word).expect("a role")))]
+        #[arg(value_parser = any_role())]
         role: Role,
         name: String,
         #[arg(long, short, value_name = "FILE")]
@@ -50,20 +49,36 @@ pub enum Credential {
     Revoke {
         #[arg(required_unless_present = "serial")]
         name: Option<String>,
-        /// Only the credential with this serial number
+        /// Which holder is meant, if several have that name
+        #[arg(long, conflicts_with = "serial", value_parser = any_role())]
+        role: Option<Role>,
+        /// Only the credential with this serial number, and what its holder has renewed from it
         #[arg(long, conflicts_with = "name")]
         serial: Option<u64>,
+        /// Spare the renewal that has this serial number
+        #[arg(long, value_name = "SERIAL", conflicts_with = "name")]
+        keep: Option<u64>,
     },
     /// Take back a node or gateway that was revoked; it reconnects by itself
     ///
-    /// Its latest credential becomes good again. If that may have been stolen, issue a new one instead.
-    Reinstate { name: String },
+    /// The credential that it was using becomes good again. If that may have been stolen, issue a new one instead.
+    Reinstate {
+        name: String,
+        /// Which is meant, if a node and a gateway have that name
+        #[arg(long, value_parser = ["node", "gateway"])]
+        role: Option<String>,
+    },
     /// End every join token; members that have joined keep their credentials
     WithdrawTokens,
     /// Replace the cluster's signing key, in three steps; see docs/operating/deploy.md
     ReplaceAuthority { step: Step },
     /// Replace a lost or expired admin credential, using the signing key in the cluster's directory
     RecoverAdmin,
+}
+
+fn any_role() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(Role::ALL.map(Role::as_str))
+        .map(|word| Role::parse(&word).expect("a role"))
 }
 
 impl Credential {
@@ -79,14 +94,19 @@ impl Credential {
                 issue(options, old.role, &old.name, &file)?;
                 if revoke_old {
                     thread::sleep(2 * RENEWAL_POLL);
-                    options.client()?.delete(&["credentials", &old.serial.to_string()])?;
+                    let new = trust::Credential::load(&file)?.identity().serial;
+                    revoke_serial(&options.client()?, old.serial, Some(new))?;
                 }
                 Ok(())
             }
             Self::RenewDaemons => renew_daemons(options),
-            Self::Revoke { name, serial } => revoke(options, &options.client()?, name, serial),
-            Self::Reinstate { name } => {
-                options.client()?.order(&["holders", &name, "reinstate"], &())?;
+            Self::Revoke { name: Some(name), role, .. } => revoke_holder(options, &name, role),
+            Self::Revoke { serial, keep, .. } => {
+                revoke_one(options, serial.expect("it is required without a name"), keep)
+            }
+            Self::Reinstate { name, role } => {
+                let path = ["holders", &name, "reinstate"];
+                options.client()?.order_with(Method::POST, &path, &[("role", role)])?;
                 options.done(format!("{name} is a member again, and reconnects by itself."))
             }
             Self::WithdrawTokens => {
@@ -217,30 +237,50 @@ fn save(options: &Options, credential: &trust::Credential, file: &Path) -> anyho
     options.show(&serde_json::json!({ "serial": serial, "file": file }), |_| text)
 }
 
-fn revoke(
-    options: &Options,
-    client: &Client,
-    name: Option<String>,
-    serial: Option<u64>,
-) -> anyhow::Result<()> {
-    let signed: Vec<Certificate> = client.get(&["credentials"])?;
-    let is_meant = |holder: &str, number| name.as_deref() == Some(holder) || serial == Some(number);
-    let own = options.credential()?.identity().clone();
-    ensure!(
-        !is_meant(&own.name, own.serial),
-        "that would revoke the credential in use; use another admin's"
-    );
-    let on_record = signed.iter().filter(|it| is_meant(&it.name, it.serial)).count();
-    if let Some(name) = &name {
-        client.delete(&["holders", name])?;
+const OWN_CREDENTIAL: &str = "that would revoke the credential in use; use another admin's";
+
+fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::Result<()> {
+    let (client, own) = (options.client()?, options.credential()?.identity().clone());
+    ensure!(own.name != name || role.is_some_and(|role| role != own.role), OWN_CREDENTIAL);
+    let role = role.map(Role::as_str);
+    let mut held: Vec<Certificate> = client.get(&["credentials"])?;
+    held.retain(|it| it.name == name && role.is_none_or(|role| it.role == role));
+    client.order_with(Method::DELETE, &["holders", name], &[("role", role)])?;
+    report_revocation(options, &held)
+}
+
+fn revoke_one(options: &Options, serial: u64, keep: Option<u64>) -> anyhow::Result<()> {
+    ensure!(options.credential()?.identity().serial != serial, OWN_CREDENTIAL);
+    let client = options.client()?;
+    let before: Vec<Certificate> = client.get(&["credentials"])?;
+    if before.iter().all(|it| it.serial != serial) {
+        note(format!("warning: {serial} is not on record. Check it."));
     }
-    if let Some(serial) = serial {
-        if on_record == 0 {
-            note(format!("warning: {serial} is not on record. Check it."));
-        }
-        client.delete(&["credentials", &serial.to_string()])?;
+    revoke_serial(&client, serial, keep)?;
+    let earlier: BTreeSet<_> = before.iter().filter(|it| it.revoked).map(|it| it.serial).collect();
+    let mut ended: Vec<Certificate> = client.get(&["credentials"]).unwrap_or(before);
+    ended.retain(|it| it.serial == serial || it.revoked && !earlier.contains(&it.serial));
+    report_revocation(options, &ended)
+}
+
+fn revoke_serial(client: &Client, serial: u64, keep: Option<u64>) -> anyhow::Result<()> {
+    Ok(client.order_with(
+        Method::DELETE,
+        &["credentials", &serial.to_string()],
+        &[("keep", keep)],
+    )?)
+}
+
+fn report_revocation(options: &Options, ended: &[Certificate]) -> anyhow::Result<()> {
+    let mut text = format!("Revoked {}.", count(ended.len().max(1), "credential"));
+    if let Some(Certificate { name, .. }) = ended.iter().find(|it| it.role == Role::Admin.as_str())
+    {
+        text += &format!(
+            " Every join token is withdrawn. What this admin has issued under other names is still \
+             good: see `ballast events --by {name}`."
+        );
     }
-    options.done(format!("Revoked {}.", count(on_record.max(1), "credential")))
+    options.done(text)
 }
 
 fn list(certificates: &[Certificate]) -> String {

@@ -131,11 +131,7 @@ impl Client {
     /// Reads the events that pass `filter`.
     pub fn events(&self, filter: &EventFilter) -> Result<Vec<Event>, ClientError> {
         self.found()?;
-        let mut request = request_for(Method::GET, &["events"], Vec::new())?;
-        let query = serde_urlencoded::to_string(filter).expect("a filter has only plain fields");
-        *request.uri_mut() = format!("{}?{query}", request.uri())
-            .parse()
-            .map_err(|error| ClientError::Refused(format!("{error}")))?;
+        let request = with_parameters(request_for(Method::GET, &["events"], Vec::new())?, filter)?;
         let answer = self.ask(&request)?;
         Ok(serde_json::from_slice(&outcome_of(answer)?)?)
     }
@@ -188,6 +184,17 @@ impl Client {
         self.request(method, path, body)
     }
 
+    /// Gives an order that has these `parameters` after its path, and no body.
+    pub fn order_with(
+        &self,
+        method: Method,
+        path: &[&str],
+        parameters: &impl Serialize,
+    ) -> Result<(), ClientError> {
+        self.found()?;
+        self.settle(with_parameters(request_for(method, path, Vec::new())?, parameters)?).map(drop)
+    }
+
     /// Reads a resource that may take long to make or to send. It waits while the monitors have a quorum.
     pub fn download(&self, path: &[&str]) -> Result<Bytes, ClientError> {
         self.found()?;
@@ -208,7 +215,10 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &[&str], body: Vec<u8>) -> Result<Bytes, ClientError> {
-        let mut request = request_for(method, path, body)?;
+        self.settle(request_for(method, path, body)?)
+    }
+
+    fn settle(&self, mut request: Request<Full<Bytes>>) -> Result<Bytes, ClientError> {
         let answer = self.ask(&request)?;
         // An order is refused with the last restore, and is first tried in earnest once it names that.
         let Some(last) = answer.headers().get(RESTORE_HEADER) else { return outcome_of(answer) };
@@ -303,6 +313,17 @@ fn request_for(
         .header(RESTORE_HEADER, "?")
         .body(Full::from(body))
         .map_err(|error| ClientError::Refused(error.to_string()))
+}
+
+fn with_parameters(
+    mut request: Request<Full<Bytes>>,
+    parameters: &impl Serialize,
+) -> Result<Request<Full<Bytes>>, ClientError> {
+    let query = serde_urlencoded::to_string(parameters).expect("parameters have only plain fields");
+    *request.uri_mut() = format!("{}?{query}", request.uri())
+        .parse()
+        .map_err(|error| ClientError::Refused(format!("{error}")))?;
+    Ok(request)
 }
 
 fn is_refused(error: &anyhow::Error) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Json;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, Query as Parameters, State};
 use axum::response::IntoResponse;
 use ballast_map::{FailureDomain, MonitorId};
 use ballast_monitor::admin::{
@@ -14,7 +14,7 @@ use ballast_monitor::admin::{
 };
 use ballast_runtime::trust::{Anchor, Authority, Identity, Role, random_serial};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -126,8 +126,8 @@ async fn join(
         if Role::parse(&application.role).is_some_and(|role| member_role(role).is_none()) {
             return Err(admin::Error::BadToken.into());
         }
-        let (authority, token) = (api.signer().await?, Some(hash(&secret)));
-        certify(&api, &authority, token, application, random_serial(), Request::Order).await
+        let (authority, sponsor) = (api.signer().await?, Sponsor::Token(hash(&secret)));
+        certify(&api, &authority, sponsor, application, random_serial()).await
     })
     .await
 }
@@ -175,18 +175,29 @@ async fn is_shut_out(
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
     let (authority, (api, caller)) = (session.signer().await?, session.holder()?);
     let serial = serial_for(&authority, &(caller.serial, session.key, &application));
-    certify(api, &authority, None, application, serial, |order| session.sign(order)).await
+    certify(api, &authority, Sponsor::Admin(caller), application, serial).await
+}
+
+/// On whose word a key is signed.
+#[derive(Clone, Copy)]
+enum Sponsor<'a> {
+    /// The hash of its secret.
+    Token([u8; 32]),
+    Admin(&'a Identity),
 }
 
 /// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
 async fn certify(
     api: &Api,
     authority: &Authority,
-    token: Option<[u8; 32]>,
+    sponsor: Sponsor<'_>,
     application: Application,
     serial: u64,
-    request: impl FnOnce(Order) -> Request,
 ) -> Answer {
+    let (token, admin) = match sponsor {
+        Sponsor::Token(hash) => (Some(hash), None),
+        Sponsor::Admin(admin) => (None, Some(admin)),
+    };
     let Application { role, name, public_key, .. } = application;
     let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
     admin::check_name(&name)?;
@@ -207,19 +218,29 @@ async fn certify(
             Order::Enrol(Enrolment { join, role, name: name.clone(), serial })
         }
         None => {
+            let renewer =
+                admin.filter(|it| (it.role, &it.name) == (role, &name) && api.has_format_9());
             let (role, name) = (role.to_string(), name.clone());
-            Order::Certify(Certificate {
+            let certificate = Certificate {
                 serial,
                 role,
                 name,
                 revoked: false,
                 signed_ms: None,
                 used_with: None,
-            })
+            };
+            match renewer {
+                Some(old) => Order::Reissue { certificate, old_serial: old.serial },
+                None => Order::Certify(certificate),
+            }
         }
     };
+    let request = match admin {
+        Some(admin) => Request::OrderBy(admin.name.clone(), order),
+        None => Request::Order(order),
+    };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
-    let (number, serial) = match (api.ask)(super::new_key(), request(order)).await? {
+    let (number, serial) = match (api.ask)(super::new_key(), request).await? {
         Reply::Enrolled(Enrolled { number, serial }) => (number.into(), serial),
         _ => (0, serial),
     };
@@ -280,8 +301,14 @@ pub struct CredentialInUse {
 #[utoipa::path(put, path = "/v1/renewal", responses((status = OK)))]
 async fn note_use(session: Session, Json(report): Json<CredentialInUse>) -> Answer {
     let (api, holder) = session.holder()?;
-    member_role(holder.role).ok_or(ApiError::Forbidden(holder.role.as_str()))?;
-    let order = Order::NoteUse { serial: holder.serial, authorities: report.authorities };
+    let role = member_role(holder.role).ok_or(ApiError::Forbidden(holder.role.as_str()))?;
+    let Identity { name, number, serial, .. } = holder.clone();
+    if serial != admin::first_serial(&name) {
+        // A restore forgets the certificates that followed its backup, and to revoke the name would miss them.
+        let renewal = Renewal { role, name, number, old_serial: serial, serial, moves_to: None };
+        ask_in_turn(api.clone(), Request::Order(Order::Renew(renewal))).await?;
+    }
+    let order = Order::NoteUse { serial, authorities: report.authorities };
     ask_in_turn(api.clone(), Request::Order(order)).await.map(respond)
 }
 
@@ -321,26 +348,65 @@ async fn list_credentials(session: Session) -> Answer {
     session.query(Query::Certificates).await
 }
 
-/// Have every daemon refuse a certificate, and close the links that were made with it
-#[utoipa::path(delete, path = "/v1/credentials/{serial}", responses((status = OK)))]
-async fn revoke(session: Session, Path(serial): Path<u64>) -> Answer {
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Spared {
+    /// The serial number of a renewal that is to stay good. The caller's own always does.
+    keep: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct InRole {
+    /// Needed if holders of several roles have the name.
+    role: Option<String>,
+}
+
+/// Have every daemon refuse a certificate and its holder's renewals from it, and close the links that were made with it
+#[utoipa::path(delete, path = "/v1/credentials/{serial}", params(Spared), responses((status = OK)))]
+async fn revoke(
+    session: Session,
+    Path(serial): Path<u64>,
+    Parameters(spared): Parameters<Spared>,
+) -> Answer {
     if serial >= Anchor::FIRST_SERIAL {
         return Err(admin::Error::NotFound(format!("certificate: {serial}")).into());
     }
-    session.order(Order::Revoke { serial }).await
+    let (api, caller) = session.holder()?;
+    // Format 8 has no record of renewals, and so none to spare.
+    if !api.has_format_9() {
+        return session.order(Order::Revoke { serial }).await;
+    }
+    let kept = [caller.serial, spared.keep.unwrap_or(caller.serial)];
+    session.order(Order::RevokeExcept { serial, kept }).await
 }
 
 /// Revoke every certificate that has been signed for a name
-#[utoipa::path(delete, path = "/v1/holders/{name}", responses((status = OK)))]
-async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
-    session.order(Order::RevokeHolder { name }).await
+#[utoipa::path(delete, path = "/v1/holders/{name}", params(InRole), responses((status = OK)))]
+async fn revoke_holder(
+    session: Session,
+    Path(name): Path<String>,
+    Parameters(InRole { role }): Parameters<InRole>,
+) -> Answer {
+    let order = match role {
+        Some(role) => Order::RevokeAs { name, role },
+        None => Order::RevokeHolder { name },
+    };
+    session.order(order).await
 }
 
-/// Take back a node or gateway that has been revoked, by making its latest certificate good again
-#[utoipa::path(post, path = "/v1/holders/{name}/reinstate", responses((status = OK)))]
-async fn reinstate(session: Session, Path(name): Path<String>) -> Answer {
+/// Take back a node or gateway that has been revoked, by making the certificate that it uses good again
+#[utoipa::path(post, path = "/v1/holders/{name}/reinstate", params(InRole), responses((status = OK)))]
+async fn reinstate(
+    session: Session,
+    Path(name): Path<String>,
+    Parameters(InRole { role }): Parameters<InRole>,
+) -> Answer {
     session.as_sponsor().await?;
-    session.order(Order::Reinstate { name }).await
+    let Some(word) = role else { return session.order(Order::Reinstate { name }).await };
+    let role = Role::parse(&word).and_then(member_role);
+    let role = role.ok_or(admin::Error::NotFound(format!("role of a member: {word}")))?;
+    session.order(Order::ReinstateAs { name, role }).await
 }
 
 /// Have reads stop waiting for a gateway that has not been heard since a power cut

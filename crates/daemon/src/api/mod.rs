@@ -11,6 +11,7 @@ mod session;
 mod signer;
 
 pub use crate::diagnosis::Health;
+pub use axum::http::Method;
 pub use client::{Client, ClientError};
 pub use line::Line;
 pub use members::{Application, Certified, CredentialInUse, NewMonitor, NewToken, RenewalRequest};

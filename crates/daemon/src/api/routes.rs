@@ -267,6 +267,8 @@ async fn raise_format(session: Session, Json(new): Json<NewFormat>) -> Answer {
 }
 
 /// Whether these nodes, hosts or racks, named with commas between them, can stop together
+///
+/// `monitor=NAME`, by itself, asks about one monitor.
 #[utoipa::path(get, path = "/v1/ok-to-stop/{names}", responses((status = OK, body = StopAdvice)))]
 async fn ok_to_stop(session: Session, Path(names): Path<String>) -> Answer {
     session.query(Query::OkToStop { nodes: names.split(',').map(String::from).collect() }).await

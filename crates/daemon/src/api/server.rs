@@ -43,6 +43,13 @@ pub struct Api {
     pub(super) authority: Option<PathBuf>,
 }
 
+impl Api {
+    /// As far as this monitor has applied the log.
+    pub(super) fn has_format_9(&self) -> bool {
+        self.keyring.format() >= Format::NINE
+    }
+}
+
 async fn name_format(mut response: Response) -> Response {
     response.headers_mut().insert(FORMAT_HEADER, u16::from(Format::NEWEST.0).into());
     response

@@ -236,7 +236,10 @@ impl Session {
                 return Err(ApiError::OtherRestore(last));
             }
         }
-        if order.needs_format_9() && self.status().await?.format < ballast_map::Format::NINE.0 {
+        if order.needs_format_9()
+            && !self.api.has_format_9()
+            && self.status().await?.format < ballast_map::Format::NINE.0
+        {
             let why = "this order is new in release 0.4, so first run `ballast upgrade finish`";
             return Err(admin::Error::Refused(why.into()).into());
         }
@@ -244,7 +247,7 @@ impl Session {
     }
 
     /// Puts the caller's name to an order.
-    pub(super) fn sign(&self, order: Order) -> Request {
+    fn sign(&self, order: Order) -> Request {
         match &self.identity {
             Some(caller) => Request::OrderBy(caller.name.clone(), order),
             None => Request::Order(order),

@@ -166,6 +166,7 @@ impl Order {
             | Self::Node { name, .. }
             | Self::RemoveMonitor { name, .. }
             | Self::Reinstate { name }
+            | Self::ReinstateAs { name, .. }
             | Self::DeclareGatewayLost { name }
             | Self::RevokeHolder { name } => check_length(name),
             Self::Snapshot { volume, name, order } => {
@@ -182,7 +183,11 @@ impl Order {
             Self::Import { volume, .. } => check_length(volume),
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),
-            Self::Certify(it) => check_name(&it.name).and(check_length(&it.role)),
+            Self::RevokeAs { name, role } => check_length(name).and(check_length(role)),
+            Self::RevokeExcept { .. } => Ok(()),
+            Self::Certify(it) | Self::Reissue { certificate: it, .. } => {
+                check_name(&it.name).and(check_length(&it.role))
+            }
             Self::Set(_)
             | Self::Scrub
             | Self::AddToken { .. }

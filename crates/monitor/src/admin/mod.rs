@@ -244,7 +244,8 @@ pub enum Order {
     Enrol(Enrolment),
     /// Notes a person's certificate, so that it can be revoked by name.
     Certify(Certificate),
-    /// Adds a certificate's serial number to those that every daemon refuses.
+    /// Adds a certificate's serial number to those that every daemon refuses, with those of its
+    /// holder's renewals from it. If it is an admin's, every token is withdrawn too.
     Revoke {
         /// The certificate's serial number.
         serial: u64,
@@ -306,14 +307,56 @@ pub enum Order {
         /// The gateway's name.
         name: String,
     },
+    /// As [`Order::Certify`], for a person who renews its own. This and the next three need format 9.
+    Reissue {
+        /// The new one.
+        certificate: Certificate,
+        /// Of the one that it has shown.
+        old_serial: u64,
+    },
+    /// As [`Order::Revoke`], but it spares some renewals.
+    RevokeExcept {
+        /// The certificate's serial number.
+        serial: u64,
+        /// These stay good, and so do their own renewals. One is the giver's.
+        kept: [u64; 2],
+    },
+    /// As [`Order::RevokeHolder`], for a name that several roles have.
+    RevokeAs {
+        /// The name in the certificates.
+        name: String,
+        /// The role in them.
+        role: String,
+    },
+    /// As [`Order::Reinstate`], for a name that both a node and a gateway have.
+    ReinstateAs {
+        /// The name in the certificate.
+        name: String,
+        /// The role in it.
+        role: Role,
+    },
 }
 
 impl Order {
+    pub(crate) fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke { .. }
+                | Self::RevokeExcept { .. }
+                | Self::RevokeHolder { .. }
+                | Self::RevokeAs { .. }
+        )
+    }
+
     /// Whether a monitor of release 0.3 could not read it, so that it must wait for `upgrade finish`.
     pub fn needs_format_9(&self) -> bool {
         matches!(
             self,
             Self::DeclareGatewayLost { .. }
+                | Self::Reissue { .. }
+                | Self::RevokeExcept { .. }
+                | Self::RevokeAs { .. }
+                | Self::ReinstateAs { .. }
                 | Self::Volume { order: VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_), .. }
         )
     }
@@ -323,6 +366,7 @@ impl Order {
         match self {
             Self::Enrol(Enrolment { serial, .. })
             | Self::Certify(Certificate { serial, .. })
+            | Self::Reissue { certificate: Certificate { serial, .. }, .. }
             | Self::Renew(Renewal { serial, .. }) => Some(*serial),
             _ => None,
         }

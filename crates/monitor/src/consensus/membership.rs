@@ -58,8 +58,13 @@ impl Consensus {
         self.contacts.get(&id).is_some_and(|contact| now - contact.heard < SILENCE)
     }
 
-    pub fn count_voters(&self) -> usize {
-        self.raft.raft.prs().conf().voters().ids().iter().count()
+    pub fn voters(&self) -> Vec<MonitorId> {
+        self.raft.raft.prs().conf().voters().ids().iter().map(MonitorId).collect()
+    }
+
+    /// Whether a monitor says that its disk hangs. It answers heartbeats, but can vote on nothing.
+    pub fn is_hung(&self, now: Time, id: MonitorId) -> bool {
+        self.fitness_of(now, id).is_some_and(|it| it.delays.is_hung())
     }
 
     /// Whether a monitor that has been removed is still one of Raft's members.
@@ -109,8 +114,7 @@ impl Consensus {
         let peers = self.raft.raft.prs().iter();
         let waiting = peers.filter(|(_, progress)| progress.state == ProgressState::Snapshot);
         for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
-            let is_hung = self.fitness_of(now, MonitorId(id)).is_some_and(|it| it.delays.is_hung());
-            if !is_hung && !self.pieces.is_sending(MonitorId(id)) {
+            if !self.is_hung(now, MonitorId(id)) && !self.pieces.is_sending(MonitorId(id)) {
                 self.raft.report_snapshot(id, SnapshotStatus::Failure);
             }
         }

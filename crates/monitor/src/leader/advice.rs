@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ballast_cast::Cast;
 use ballast_map::NodeId;
 
-use super::{Leader, World};
-use crate::admin::{Answer, Error, Key, MonitorState, Query, Reply, StopAdvice};
+use super::{Leader, World, quorum};
+use crate::admin::{Answer, Error, Key, Query, Reply, StopAdvice};
 
 impl Leader {
     /// Any other goes to the planner, and has no answer until it is asked again.
@@ -22,6 +22,14 @@ impl Leader {
     ) -> Result<Option<Reply>, Error> {
         let state = world.state;
         Ok(Some(match query {
+            Query::OkToStop { nodes }
+                if let [only] = &nodes[..]
+                    && let Some(name) = only.strip_prefix("monitor=") =>
+            {
+                let monitors_needed = quorum::needed(world, &[state.find_monitor(name)?]);
+                let (ok, nodes) = (monitors_needed.is_empty(), Vec::new());
+                Reply::OkToStop(StopAdvice { ok, groups_at_risk: 0, nodes, monitors_needed })
+            }
             Query::OkToStop { nodes } => Reply::OkToStop(self.advise_on_stopping(world, nodes)?),
             Query::Explain { name } => {
                 let id = state.find_node(name)?;
@@ -41,7 +49,7 @@ impl Leader {
             Query::LastRestore => Reply::LastRestore(state.answers.last_restore()),
             Query::IsShutOut { name, token } => {
                 state.check_token(world.unix_ms, token)?;
-                Reply::IsRevoked(state.is_shut_out(name))
+                Reply::IsRevoked(state.is_shut_out(name, token))
             }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup { .. } => Reply::BackupDue { index: world.consensus.applied() },
@@ -83,7 +91,8 @@ impl Leader {
             name.starts_with("node=") || state.find_node(name).is_ok() && !is_place(name)
         };
         let machines: Vec<_> = names.iter().filter(|name| !is_node(name)).cloned().collect();
-        let monitors_needed = monitors_needed(world, &state.find_nodes(&machines)?);
+        let going = quorum::voters_beside(world, &state.find_nodes(&machines)?);
+        let monitors_needed = quorum::needed(world, &going);
         Ok(StopAdvice {
             ok: groups_at_risk == 0 && monitors_needed.is_empty(),
             groups_at_risk,
@@ -91,18 +100,4 @@ impl Leader {
             monitors_needed,
         })
     }
-}
-
-/// The monitors on these nodes' machines, if the quorum would go with them.
-fn monitors_needed(world: &World, nodes: &BTreeSet<NodeId>) -> Vec<String> {
-    let state = world.state;
-    let machines: BTreeSet<_> = nodes.iter().flat_map(|id| state.addresses_of(*id)).collect();
-    let voters = state.monitors.iter().filter(|(id, _)| {
-        let condition = world.consensus.state_of(world.real_now, **id);
-        matches!(condition, MonitorState::Leader | MonitorState::Follower)
-    });
-    let (going, staying): (Vec<_>, Vec<_>) =
-        voters.map(|(_, it)| it).partition(|it| machines.contains(&it.address.ip()));
-    let has_quorum = 2 * staying.len() > state.monitors.len();
-    going.into_iter().filter(|_| !has_quorum).map(|it| it.name.clone()).collect()
 }

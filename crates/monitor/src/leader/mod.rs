@@ -30,6 +30,7 @@ mod operator;
 mod outdated;
 mod overrule;
 mod publish;
+mod quorum;
 mod receipts;
 mod refusals;
 mod reminders;

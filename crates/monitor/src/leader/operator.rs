@@ -10,10 +10,9 @@ use super::holders_in_format_8::{check_in_format_8, obstacles_in_format_8, seque
 use super::layers::{MAX_SNAPSHOT_WAIT, MAY_HAVE_HOLES, UNSPREAD};
 use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
 use super::vouching::VOUCHING_WAIT;
-use super::{Leader, World, outdated, remnants};
+use super::{Leader, World, outdated, quorum, remnants};
 use crate::admin::{
-    Answer, Error, HostOrder, Key, MonitorState, NodeOrder, Order, Query, Reply, Request,
-    VolumeOrder,
+    Answer, Error, HostOrder, Key, NodeOrder, Order, Query, Reply, Request, VolumeOrder,
 };
 use crate::forward::AdminMessage;
 use crate::state::{Command, Fate};
@@ -132,11 +131,9 @@ impl Leader {
                     | Query::LastRestore
                     | Query::IsRevoked { .. }),
                 ) => leader.answer(world, key, query),
-                Request::Order(order @ (Order::Revoke { .. } | Order::RevokeHolder { .. })) => {
-                    leader
-                        .pursue(world, key, order, since, commands)
-                        .inspect(|answer| has_revoked |= answer.is_ok())
-                }
+                Request::Order(order) if order.is_revocation() => leader
+                    .pursue(world, key, order, since, commands)
+                    .inspect(|answer| has_revoked |= answer.is_ok()),
                 _ => Some(Err(outdated::complaint(&world.state.name_of(dissenter.into())))),
             },
         );
@@ -300,7 +297,10 @@ impl Leader {
             return None;
         }
         if let Err(error) = self.check_order(world, order).and(check_in_format_8(state, order)) {
-            return Some(Err(error));
+            let may_pass_soon = quorum::is_affected_by(order)
+                && world.now - since < quorum::CHANGE_OVER_WAIT
+                && quorum::awaits_change_over(state);
+            return (!may_pass_soon).then_some(Err(error));
         }
         // Nodes on a full file system may be unable to start until a volume has been deleted.
         let is_deletion = matches!(order, Order::Volume { order: VolumeOrder::Delete, .. });
@@ -311,6 +311,11 @@ impl Leader {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
             commands.push(Command::Order(key, given.clone(), self.operator.giver.clone()));
             commands.extend(sequel_in_format_8(state, order));
+            if state.revokes_an_admin(order) {
+                // In the same entry, under a key of the same date.
+                let (key, giver) = (Key(key.0 ^ u128::from(u64::MAX)), self.operator.giver.clone());
+                commands.push(Command::Order(key, Order::WithdrawTokens, giver));
+            }
         }
         None
     }
@@ -318,7 +323,9 @@ impl Leader {
     /// The reasons to refuse an order that only the leader can know.
     fn check_order(&self, world: &World, order: &Order) -> Result<(), Error> {
         match order {
-            Order::RemoveMonitor { name, leave_one } => check_removal(world, name, *leave_one),
+            Order::RemoveMonitor { name, leave_one } => {
+                quorum::check_removal(world, name, *leave_one)
+            }
             Order::DeclareGatewayLost { name } => world.state.find_unheard(name).map(drop),
             Order::Volume { name, order: VolumeOrder::Detach(Some(holder)) } => {
                 self.check_detach(world, name, holder)
@@ -330,11 +337,10 @@ impl Leader {
             Order::Node { name, order: NodeOrder::Salvage } => {
                 world.state.groups_to_salvage(world.state.find_node(name)?).map(drop)
             }
-            Order::RevokeHolder { name } => check_revocation(world, name),
-            Order::Revoke { serial } => world
-                .state
-                .monitor_cut_off_by(*serial)
-                .map_or(Ok(()), |name| check_revocation(world, name)),
+            Order::Reinstate { name } => world.state.to_reinstate(name, None).map(drop),
+            _ if order.is_revocation() => {
+                quorum::check_revocation(world, &world.state.revoked_by(order)?)
+            }
             Order::RaiseFormat { format, without } => self.check_raise(world, *format, without),
             Order::NoteUse { serial, .. } => world.state.find_unused(*serial).map(drop),
             Order::Renew(renewal) => world.state.check_renewal(world.unix_ms, renewal),
@@ -352,52 +358,15 @@ impl Leader {
 
 /// Whether `order` is to be judged by the state that `command` leaves, and so waits for that.
 fn must_follow(order: &Order, command: &Command) -> bool {
-    if let (Some(serial), Command::Order(_, earlier, _)) = (order.new_serial(), command) {
-        return earlier.new_serial() == Some(serial);
+    match command {
+        Command::Order(_, earlier, _) => {
+            let is_copy =
+                order.new_serial().is_some() && order.new_serial() == earlier.new_serial();
+            is_copy || quorum::is_affected_by(order) && quorum::is_affected_by(earlier)
+        }
+        Command::Boot(..) | Command::BootGateway { .. } => {
+            matches!(order, Order::RaiseFormat { .. })
+        }
+        _ => false,
     }
-    matches!(
-        (order, command),
-        (Order::RemoveMonitor { .. }, Command::Order(_, Order::RemoveMonitor { .. }, _))
-            | (
-                Order::Revoke { .. } | Order::RevokeHolder { .. },
-                Command::Order(_, Order::Revoke { .. } | Order::RevokeHolder { .. }, _)
-            )
-            | (Order::Hosts { .. }, Command::Order(_, Order::Hosts { .. }, _))
-            | (Order::RaiseFormat { .. }, Command::Boot(..) | Command::BootGateway { .. })
-    )
-}
-
-fn check_removal(world: &World, name: &str, leave_one: bool) -> Result<(), Error> {
-    let leaving = world.state.find_monitor(name)?;
-    let rest = || world.state.monitors.keys().filter(|id| **id != leaving);
-    if rest().count() == 1 && !leave_one {
-        return Err(Error::Refused(format!(
-            "without {name}, one monitor would hold the only copy of the cluster's state. \
-             Add another first, or say --leave-one"
-        )));
-    }
-    if voting_without(world, leaving) * 2 > rest().count() {
-        return Ok(());
-    }
-    Err(Error::Refused(format!("without {name}, too few monitors would be up for a quorum")))
-}
-
-/// Without a quorum nobody could issue the monitor another credential, or remove it.
-fn check_revocation(world: &World, name: &str) -> Result<(), Error> {
-    let Ok(id) = world.state.find_monitor(name) else { return Ok(()) };
-    if voting_without(world, id) * 2 > world.consensus.count_voters() {
-        return Ok(());
-    }
-    Err(Error::Refused(format!(
-        "without {name}, too few monitors would be up for a quorum. First start or remove those \
-         that are down, or remove {name}"
-    )))
-}
-
-/// How many other monitors are up and voting. One that has just been revoked only seems to be.
-fn voting_without(world: &World, leaving: MonitorId) -> usize {
-    let rest = world.state.monitors.iter().filter(|(id, _)| **id != leaving);
-    let rest = rest.filter(|(_, monitor)| !world.state.is_shut_out(&monitor.name));
-    let states = rest.map(|(id, _)| world.consensus.state_of(world.real_now, *id));
-    states.filter(|state| matches!(state, MonitorState::Leader | MonitorState::Follower)).count()
 }

@@ -24,6 +24,8 @@ const BYTES_IN_MILLISECOND: u64 = 250_000;
 const MAX_GAP: Duration = Duration::from_millis(100);
 /// So many may be ahead of a heartbeat. A round takes two turns, however quick the link is.
 const UNCONFIRMED_BATCHES: u64 = 2;
+/// One turn in so many goes to a gateway if one waits, or nodes that keep asking would have them all.
+const TURNS_IN_A_ROUND: u8 = 4;
 /// For how long the same bytes are sent to all who need them.
 const PACKED_FOR: Duration = Duration::from_secs(1);
 
@@ -32,6 +34,8 @@ pub struct Transfers {
     nodes: VecDeque<Peer>,
     gateways: VecDeque<Peer>,
     queued: BTreeSet<Peer>,
+    /// How many nodes in a row have been served while a gateway waited.
+    overtaken: u8,
     /// These three count bytes from the start of the term.
     sent: u64,
     limit: u64,
@@ -61,6 +65,7 @@ impl Default for Transfers {
             nodes,
             gateways,
             queued,
+            overtaken: 0,
             sent: 0,
             limit: batch,
             confirmed: 0,
@@ -102,12 +107,21 @@ impl Transfers {
 
     /// A gateway that waits holds up its own tenants, and a node those of every gateway.
     pub fn first(&self) -> Option<Peer> {
-        self.nodes.front().or(self.gateways.front()).copied()
+        let node = self.nodes.front().filter(|_| self.overtaken + 1 < TURNS_IN_A_ROUND);
+        node.or(self.gateways.front()).copied()
     }
 
     pub fn end_turn(&mut self) {
-        if let Some(peer) = self.nodes.pop_front().or_else(|| self.gateways.pop_front()) {
-            self.queued.remove(&peer);
+        let Some(peer) = self.first() else { return };
+        self.queued.remove(&peer);
+        if let Peer::Node(_) = peer {
+            self.nodes.pop_front();
+            if !self.gateways.is_empty() {
+                self.overtaken += 1;
+            }
+        } else {
+            self.gateways.pop_front();
+            self.overtaken = 0;
         }
     }
 
@@ -145,6 +159,23 @@ mod tests {
     #[test]
     fn a_leader_with_long_turns_sends_as_many_maps_in_a_second_as_an_idle_one() {
         assert_eq!([maps_in_a_second(25, true), maps_in_a_second(100, true)], [250, 250]);
+    }
+
+    #[test]
+    fn nodes_that_keep_asking_leave_gateways_a_quarter_of_the_turns() {
+        let mut transfers = Transfers::default();
+        (0..3).for_each(|it| transfers.enqueue(ballast_map::NodeId(it).into()));
+        (0..100).for_each(|number| {
+            transfers.enqueue(ballast_map::GatewayId { number, lane: 0 }.into())
+        });
+        for _ in 0..400 {
+            let peer = transfers.first().unwrap();
+            transfers.end_turn();
+            if let Peer::Node(_) = peer {
+                transfers.enqueue(peer);
+            }
+        }
+        assert_eq!(transfers.gateways.len(), 0);
     }
 
     #[test]

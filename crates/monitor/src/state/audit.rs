@@ -154,7 +154,9 @@ fn describe(order: &Order) -> Option<(String, String)> {
         Order::WithdrawTokens => (String::new(), "all tokens withdrawn".into()),
         Order::Enrol(it) if it.join.is_some() => (it.name.clone(), "joined with a token".into()),
         Order::Enrol(it) => (it.name.clone(), format!("{} credential issued", it.role.as_str())),
-        Order::Certify(it) => (it.name.clone(), format!("{} credential issued", it.role)),
+        Order::Certify(it) | Order::Reissue { certificate: it, .. } => {
+            (it.name.clone(), format!("{} credential issued", it.role))
+        }
         Order::NameMonitor { name, .. } => (name.clone(), "took its name back".into()),
         Order::RaiseFormat { format, .. } => {
             (String::new(), format!("format {format} was in use already"))
@@ -167,7 +169,10 @@ fn describe(order: &Order) -> Option<(String, String)> {
         | Order::RemoveMonitor { .. }
         | Order::Revoke { .. }
         | Order::RevokeHolder { .. }
+        | Order::RevokeExcept { .. }
+        | Order::RevokeAs { .. }
         | Order::Reinstate { .. }
+        | Order::ReinstateAs { .. }
         | Order::DeclareGatewayLost { .. }
         | Order::RenewAll => return None,
     };

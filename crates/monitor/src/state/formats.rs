@@ -14,6 +14,7 @@ use super::State;
 /// What only format 9 stores. It keeps its default in format 8, where a snapshot would lose it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
+    pub(super) pedigree: super::revocation::Pedigree,
     pub(super) doubted: super::takers::Doubted,
     pub(super) unmarked: super::unheard::Unmarked,
     pub lost_names: super::bars::LostNames,
@@ -40,6 +41,7 @@ impl State {
 
     /// Brings what format 8 has left into line with the new rules.
     fn enter_format_9(&mut self) {
+        self.presume_fences();
         self.doubt_taken_volumes();
         self.review_held_volumes();
         self.step.nodes.extend(self.nodes.keys());

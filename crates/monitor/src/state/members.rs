@@ -130,7 +130,7 @@ impl State {
     pub(super) fn renew(&mut self, renewal: Renewal) -> Result<(), Error> {
         self.check_renewal(self.step.unix_ms, &renewal)?;
         let earlier = self.earlier_move(&renewal).and_then(|earlier| earlier.after);
-        let Renewal { role, name, serial, moves_to, .. } = renewal;
+        let Renewal { role, name, serial, old_serial, moves_to, .. } = renewal;
         if let Some(authority) = moves_to {
             let after = earlier.is_none().then_some(self.members.certificates.len());
             self.members.moves.insert((role, name.clone()), Move { authority, after });
@@ -144,6 +144,7 @@ impl State {
             );
             return Err(moved_twice(&name));
         }
+        self.note_parent(serial, old_serial);
         self.certify(Certificate { serial, ..first_certificate(role.as_str(), &name) });
         Ok(())
     }
@@ -232,8 +233,7 @@ impl State {
     fn revoke_since(&mut self, first: usize, role: Role, name: &str) {
         let held = self.members.certificates[first..].iter();
         let held = held.filter(|it| it.role == role.as_str() && it.name == name);
-        let serials: Vec<u64> = held.map(|it| it.serial).collect();
-        self.change_settings(|settings| settings.revoked.extend(serials));
+        self.revoke_for_good(&held.map(|it| it.serial).collect());
     }
 
     /// The certificates that were signed without the monitors, for the admin and present members.
@@ -254,47 +254,27 @@ impl State {
         all.map(|it| Certificate { revoked: self.is_revoked(it.serial), ..it }).collect()
     }
 
+    /// Those of them that bear this name, in any role.
+    pub(super) fn certificates_of(&self, name: &str) -> Vec<Certificate> {
+        let first = self.first_certificates().filter(|it| it.name == name);
+        let all = first.chain(self.recorded_certificates().filter(|it| it.name == name).cloned());
+        all.map(|it| Certificate { revoked: self.is_revoked(it.serial), ..it }).collect()
+    }
+
+    /// Oldest first. They do not say whether they are revoked.
+    pub(super) fn recorded_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.members.certificates.iter()
+    }
+
     /// Whether every daemon is to refuse the certificate with this serial number.
     pub fn is_revoked(&self, serial: u64) -> bool {
         self.map.settings.revoked.contains(&serial)
     }
 
-    /// Whether `name` has certificates on record, and all of them are revoked.
-    pub fn is_shut_out(&self, name: &str) -> bool {
-        let held = self.certificates().into_iter().filter(|it| it.name == name);
-        held.map(|it| it.revoked).min().unwrap_or(false)
-    }
-
-    /// The monitor that shows this certificate, and has been given none since to change over to.
-    pub fn monitor_cut_off_by(&self, serial: u64) -> Option<&str> {
-        let all = self.certificates();
-        self.monitors.values().map(|monitor| monitor.name.as_str()).find(|name| {
-            let good: Vec<_> = all.iter().filter(|it| it.name == *name && !it.revoked).collect();
-            let is_shown = |it: &Certificate| it.used_with.is_some() || good.len() == 1;
-            good.last().is_some_and(|last| last.serial == serial && is_shown(last))
-        })
-    }
-
-    pub(super) fn revoke(&mut self, serial: u64) {
-        self.change_settings(|settings| _ = settings.revoked.insert(serial));
-        self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));
-    }
-
-    pub(super) fn revoke_holder(&mut self, name: String) -> Result<(), Error> {
-        let held: Vec<_> = self.certificates().into_iter().filter(|it| it.name == name).collect();
-        let mut serials: Vec<u64> = held.iter().map(|it| it.serial).collect();
-        if serials.is_empty() {
-            return Err(Error::NotFound(format!("holder of a credential: {name}")));
-        }
-        // A member that was renewed before it ever started has a first certificate too.
-        serials.push(first_serial(&name));
-        self.change_settings(|settings| settings.revoked.extend(serials));
-        self.record(EventKind::Ordered, name, "credentials revoked");
-        // A token does not say who made it, and would let that admin back in as a member.
-        if held.iter().any(|it| it.role == "admin" && !it.revoked) {
-            self.withdraw_tokens();
-        }
-        Ok(())
+    /// Whether the member that `token` would admit as `name` has certificates, and all are revoked.
+    pub fn is_shut_out(&self, name: &str, token: &[u8; 32]) -> bool {
+        let role = self.members.tokens.get(token).map(|it| it.role.as_str());
+        self.certificates_held_by(name, role).is_ok_and(|held| held.iter().all(|it| it.revoked))
     }
 
     pub(super) fn withdraw_tokens(&mut self) {

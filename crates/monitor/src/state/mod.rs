@@ -44,6 +44,8 @@ mod replay;
 mod reserve;
 mod restore;
 mod review;
+mod revocation;
+mod revocation_in_format_8;
 mod rights;
 mod salvage;
 mod saves;

@@ -115,10 +115,24 @@ impl State {
             Order::WithdrawTokens => self.withdraw_tokens(),
             Order::Enrol(enrolment) => return self.enrol(enrolment).map(Reply::Enrolled),
             Order::Certify(certificate) => self.certify(certificate),
-            Order::Revoke { serial } => self.revoke(serial),
-            Order::RevokeHolder { name } => self.revoke_holder(name)?,
+            Order::Reissue { certificate, old_serial } => {
+                self.note_parent(certificate.serial, old_serial);
+                self.certify(certificate);
+            }
+            Order::Revoke { serial } if !self.has_format_9() => self.revoke_in_format_8(serial),
+            Order::RevokeHolder { name } if !self.has_format_9() => {
+                self.revoke_holder_in_format_8(name)?
+            }
+            Order::Reinstate { name } if !self.has_format_9() => {
+                self.reinstate_in_format_8(name)?
+            }
+            Order::Revoke { .. }
+            | Order::RevokeExcept { .. }
+            | Order::RevokeHolder { .. }
+            | Order::RevokeAs { .. } => self.revoke(&order)?,
             Order::DeclareGatewayLost { name } => self.declare_gateway_lost(name)?,
-            Order::Reinstate { name } => self.reinstate(name)?,
+            Order::Reinstate { name } => self.reinstate(name, None)?,
+            Order::ReinstateAs { name, role } => self.reinstate(name, Some(role))?,
         }
         Ok(Reply::Done)
     }

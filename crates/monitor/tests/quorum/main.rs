@@ -3,6 +3,7 @@
 mod attachments;
 mod bars;
 mod consensus;
+mod guards;
 mod handover;
 mod harness;
 mod holders;

@@ -139,7 +139,7 @@ impl Keyring {
     }
 
     /// The format that the cluster uses, or zero until the process has had a map.
-    pub(crate) fn format(&self) -> Format {
+    pub fn format(&self) -> Format {
         Format(self.0.format.load(Ordering::Relaxed))
     }
 
