@@ -102,6 +102,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [format-9](format-9.md) | freezing what release 0.3 does with a command | |
 | | [rolling](rolling.md) | pinned messages, encoders that are told the format, and two releases in one simulator | |
 | **security** | [ways-in](ways-in.md) | what a stranger or one member can cost | |
+| | [revocations](revocations.md) | what a revocation covers, and the guard of the quorum | |
 | | [signing-keys](signing-keys.md) | which signing key counts, and one certificate for a request | |
 | | [second-attack](second-attack.md) | the same surfaces, attacked again | |
 | | [fuzzing](fuzzing.md) | getting past the front door | |

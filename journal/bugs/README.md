@@ -38,8 +38,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core1-5](core1-5-status-names-16-lost-blocks-for-each.md), which is open: `status` names 16 lost blocks for each node, and says that every other block is served
 - [core1-6](core1-6-accept-old-says-that-a-clone-has.md), which is open: `accept-old` says that a clone has lost nothing, while the block gives EIO
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
-- [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md), which is open: a monitor whose disk is known to hang counts as a voter
-- [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md), which is open: `maintenance begin` calls two monitors' hosts safe to stop together
+- [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md): a monitor whose disk is known to hang counts as a voter
+- [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md): `maintenance begin` calls two monitors' hosts safe to stop together
 - [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md): `drain --wait` says "Drained, and safe to remove" after an `undrain`
 - [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md): a refused `node remove A B` has removed and revoked A, and does not say so
 - [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md), which is open: a lost block of a deleted parent leaves the cluster "Healthy"
@@ -59,20 +59,21 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [daily-7](daily-7-events-forgets-a-retired-host.md): `events` forgets a retired host
 - [disks-6](disks-6-a-full-file-system-stops-reads-too.md), which is open: a full file system stops reads too, and `status` then blames the disks
 - [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md), which is open: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
-- [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md), which is open: replacing a monitor revokes the gateway of the same name
+- [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md): replacing a monitor revokes the gateway of the same name
 - [guards-4](guards-4-the-old-key-outlives-its-replacement.md): the old key outlives its replacement
 - [guards-2](guards-2-an-old-admin-gets-the-new-key.md): an old admin gets the new key to sign
 - [guards-3](guards-3-an-old-admins-token-outlives-the-replacement.md): an old admin's token outlives the replacement
-- [guards-5](guards-5-a-revoked-admins-token-admits-a-gateway.md), which is open: a revoked admin's token admits a gateway
-- [guards-6](guards-6-reinstate-revives-the-wrong-certificate.md), which is open: `reinstate` revives the wrong certificate
+- [guards-5](guards-5-a-revoked-admins-token-admits-a-gateway.md): a revoked admin's token admits a gateway
+- [guards-6](guards-6-reinstate-revives-the-wrong-certificate.md): `reinstate` revives the wrong certificate
 - [guards-7](guards-7-slow-connections-keep-daemons-out-of-the.md): slow connections keep daemons out of the monitors
 - [guards-10](guards-10-a-backup-ends-up-as-another-users.md): a backup ends up as another user's
 - [guards-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md): replacing the signing key revokes the cluster's own daemons
 - [guards-9](guards-9-another-clusters-key-crashes-the-monitors.md): another cluster's key crashes the monitors
-- [mons-2](mons-2-a-removal-and-a-revocation-that-come.md), which is open: a removal and a revocation that come together end the quorum for good
+- [mons-2](mons-2-a-removal-and-a-revocation-that-come.md): a removal and a revocation that come together end the quorum for good
 - [guards-13](guards-13-a-slow-clock-stops-recover-admin.md): a slow clock stops `recover-admin`
 - [guards-14](guards-14-a-revoked-new-node-is-told-that.md): a revoked new node is told that it was removed
 - [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
+- [k-105](k-105-nodes-could-keep-gateways-from-the-map.md): three nodes could keep every gateway from its map
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [guards-13](guards-13-a-slow-clock-stops-recover-admin.md), which is open: a slow clock stops `recover-admin`

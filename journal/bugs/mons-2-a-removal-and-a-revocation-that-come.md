@@ -1,6 +1,6 @@
 # mons-2: a removal and a revocation that come together end the quorum for good
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of the monitors at 62589170 found it. Paths are under `crates/`, and line numbers are those of that time.
 
 **Class:** hang. **It breaks** N44 ("a monitor that the quorum needs is not revoked") and P78.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Both guards judge the applied state. `must_follow` keeps two removals out of one entry, and two revocations, but not one of each (`monitor/src/leader/operator.rs:253`). So both pass, and one of the two voters that remain is revoked. `reinstate` needs a quorum, and takes no monitor.
 
-**Fix to try.** Make `RemoveMonitor`, `Revoke` and `RevokeHolder` one class in `must_follow`. Repeat in the state the part of the check that needs no leader: a majority of the monitors must keep a good certificate.
-
     ./remove-and-revoke-end-the-quorum.py
+
+**Fix.** Removals, additions, revocations and maintenance go one to an entry, and one guard judges them all. See [the design](../revocations.md).
+
+**Test.** `of_a_removal_and_a_revocation…` in the monitor's `quorum/guards.rs`, which failed before the fix, and its script.

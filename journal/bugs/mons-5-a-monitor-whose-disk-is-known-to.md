@@ -1,6 +1,6 @@
 # mons-5: a monitor whose disk is known to hang counts as a voter
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of the monitors at 62589170 found it. Paths are under `crates/`, and line numbers are those of that time.
 
 **Class:** hang. **It breaks** P75, P78 and P38.
 
@@ -10,6 +10,8 @@
 
 **Cause.** A hung monitor still answers heartbeats, and `progress_of` calls it a follower until it is 16 entries behind (`monitor/src/consensus/membership.rs:40`). Both `voting_without` (`monitor/src/leader/operator.rs:294`) and `ok_to_stop` (`ballast/src/cli/monitor.rs:172`) go by that.
 
-**Fix to try.** Count no monitor whose own account says that its disk hangs. For a removal or a revocation, count only those that have saved an entry which was proposed after the order came.
-
     ./hung-monitor-counts-as-a-voter.py [remove]
+
+**Fix.** The one guard of the quorum counts no monitor that says that its disk hangs, and `monitor ok-to-stop` asks that guard. See [the design](../revocations.md).
+
+**Test.** `a_monitor_whose_disk_hangs_does_not_count…` in the monitor's `quorum/guards.rs`, which failed before the fix, and its script.

@@ -23,6 +23,9 @@ the monitors in it. The wall clock was read once.
 
 **Attacked.** Revoking a monitor that had not been removed could still end the quorum for good (monitor2-5). That is now refused, by name or by the serial number of
 its latest certificate, unless a majority of the voters are up and unrevoked without it. `a_monitor_that_the_quorum_needs_is_not_revoked` failed before.
-The cost is that a stolen monitor which the quorum needs must be removed first. Revoking an earlier certificate is not checked, even if the monitor has yet to change over.
+The cost is that a stolen monitor which the quorum needs must be removed first.
+
+Revoking an earlier certificate was still not checked, even if the monitor had yet to change over. [The one guard](../revocations.md#the-quorum) now goes by the certificate that the monitor last showed.
+`a_needed_monitors_earlier_certificate…` failed before.
 
 The wall clock was stepped a year forwards and back, with over a thousand keys remembered. No order was refused, and none was repeated (`a_wall_clock_that_leaps_a_year…`).

@@ -1,7 +1,7 @@
 //! Every daemon's one thread for what is not its job: HTTP, and looking after its credential.
 //! Nothing here runs on a data path's thread, or can hold one up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +30,10 @@ const MAX_FROM_ONE_ADDRESS: usize = 16;
 /// How long a connection keeps its place while others wait for one. It is longer than a monitor takes
 /// to say that it has no quorum, and shorter than a command waits for an answer.
 const TENURE: Duration = Duration::from_secs(5);
+/// How many may wait for a place. They wait here and not in the kernel, so that an admin can pass them.
+const MAX_WAITING: usize = 1024;
+/// How many addresses are remembered to have shown an admin's credential.
+const ADMIN_ADDRESSES: usize = 64;
 const ROOM_POLL: Duration = Duration::from_millis(5);
 /// How long a client may take over its handshake, or sit idle before a request.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -104,36 +108,61 @@ struct Place {
 }
 
 async fn accept(listener: TcpListener, router: Router, tls: Option<Keyring>) {
-    let mut open = Vec::new();
+    let (mut places, mut waiting) = (Places::default(), VecDeque::new());
     loop {
-        let Ok((stream, source)) = listener.accept().await else {
-            sleep(Duration::from_millis(100)).await;
-            continue;
+        let accepted = tokio::select! {
+            accepted = listener.accept() => Some(accepted),
+            () = sleep(ROOM_POLL), if !waiting.is_empty() => None,
         };
-        make_room(&mut open).await;
-        let is_admin = Arc::new(AtomicBool::new(false));
-        let connection = greet(stream, router.clone(), tls.clone(), is_admin.clone());
-        let task = tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!("an HTTP connection failed: {error}");
-            }
-        });
-        open.push(Place { since: Instant::now(), source: source.ip(), is_admin, task });
+        places.review();
+        match accepted.map(|it| it.map(|(stream, source)| (stream, source.ip()))) {
+            Some(Ok(caller)) if places.admins.contains(&caller.1) => waiting.push_front(caller),
+            Some(Ok(caller)) => waiting.push_back(caller),
+            Some(Err(_)) => sleep(Duration::from_millis(100)).await,
+            None => {}
+        }
+        waiting.truncate(MAX_WAITING);
+        while let Some((stream, source)) = waiting.pop_front_if(|it| places.make_room_for(it.1)) {
+            let is_admin = Arc::new(AtomicBool::new(false));
+            let connection = greet(stream, router.clone(), tls.clone(), is_admin.clone());
+            let task = tokio::spawn(async move {
+                if let Err(error) = connection.await {
+                    tracing::debug!("an HTTP connection failed: {error}");
+                }
+            });
+            places.open.push(Place { since: Instant::now(), source, is_admin, task });
+        }
     }
 }
 
-/// No timeout covers a client that stops in the middle of a body, or never reads its answers, and it
-/// needs no credential to do either.
-async fn make_room(open: &mut Vec<Place>) {
-    loop {
-        open.retain(|place| !place.task.is_finished());
-        if open.len() < MAX_CONNECTIONS {
-            return;
+#[derive(Default)]
+struct Places {
+    /// Oldest first.
+    open: Vec<Place>,
+    /// The addresses from which admins have lately called.
+    admins: VecDeque<IpAddr>,
+}
+
+impl Places {
+    fn review(&mut self) {
+        for place in self.open.iter().filter(|it| it.is_admin.load(Ordering::Relaxed)) {
+            self.admins.retain(|it| *it != place.source);
+            self.admins.push_front(place.source);
         }
-        match next_to_leave(open) {
-            Some(at) => open.remove(at).task.abort(),
-            None => sleep(ROOM_POLL).await,
+        self.admins.truncate(ADMIN_ADDRESSES);
+        self.open.retain(|place| !place.task.is_finished());
+    }
+
+    /// No timeout covers a client that stops in the middle of a body, or never reads its answers, and
+    /// it needs no credential to do either. A caller from an admin's address waits for no stranger.
+    fn make_room_for(&mut self, source: IpAddr) -> bool {
+        if self.open.len() < MAX_CONNECTIONS {
+            return true;
         }
+        let stranger = || self.open.iter().position(|it| !self.admins.contains(&it.source));
+        let leaver =
+            next_to_leave(&self.open).or_else(|| self.admins.contains(&source).then(stranger)?);
+        leaver.map(|at| self.open.remove(at).task.abort()).is_some()
     }
 }
 

@@ -23,7 +23,11 @@ pub(super) fn since_last_shown(held: &[Certificate]) -> &[Certificate] {
 
 impl State {
     /// The certificates of the one holder that is meant, oldest first. A name is unique only within its role.
-    pub fn certificates_held_by(&self, name: &str, role: Option<&str>) -> Result<Vec<Certificate>, Error> {
+    pub fn certificates_held_by(
+        &self,
+        name: &str,
+        role: Option<&str>,
+    ) -> Result<Vec<Certificate>, Error> {
         let mut held = self.certificates_of(name);
         held.retain(|it| role.is_none_or(|role| it.role == role));
         let missing =
@@ -40,7 +44,8 @@ impl State {
 
     /// A monitor's certificates, from the one that it is taken to use on.
     pub fn present_certificates(&self, monitor: &str) -> Vec<Certificate> {
-        since_last_shown(&self.certificates_held_by(monitor, Some("monitor")).unwrap_or_default()).to_vec()
+        since_last_shown(&self.certificates_held_by(monitor, Some("monitor")).unwrap_or_default())
+            .to_vec()
     }
 
     /// The serial numbers that `order` would revoke.
@@ -79,7 +84,8 @@ impl State {
         }
         let Some(Certificate { name, role, .. }) = heir else { return Ok(line) };
         // It is an honest renewal, whose end would cut the daemon off, or else a thief's.
-        match self.certificates_held_by(name, Some(role))?.iter().rfind(|it| it.used_with.is_some()) {
+        match self.certificates_held_by(name, Some(role))?.iter().rfind(|it| it.used_with.is_some())
+        {
             Some(&Certificate { serial: shown, revoked: false, .. })
                 if shown != serial && line.contains(&shown) =>
             {
