@@ -55,3 +55,30 @@ This was an independent check of 26b0c632, on the unchanged programs. The script
 - **Cause:** By reading, a restore leaves every member unproved, so `await_writers` (`monitor/src/state/unheard.rs`) awaits the backup's holders. Those are the wrong ones: a gateway that has opened a volume since the backup is not awaited.
 - **A fix to try:** Clear `unheard` and `unmarked` at the end of a restore, as it clears the deposits. Or else have the restore's message and the runbook name the step.
 - **Script:** `a-restore-waits-for-a-retired-gateway.py`
+
+## tools2-7: a restore ends the attachments of running domains whose hypervisor has rebooted since the backup
+
+- **Class:** lost data. **It takes** a restore, a hypervisor that rebooted at any time after the backup, and a second client.
+- **Promises:** P112 and N17, and the changelog ("no other client writes through a domain's attachment").
+- **What showed:** A real libvirt domain went on through the restore, but had no attachment afterwards. `qemu-io` then overwrote its block, in 3 runs of 3, where the control gets `EPERM`. The earlier boot was played by covering the gateway's boot id, as `tests/guests/bars.rs` does. Release 0.3 loses the attachment too.
+- **Cause:** The restore keeps the backup's `Gateway::machine_boot`. So `note_machine_boot` (`monitor/src/state/attach.rs`) sees a reboot as the gateway returns, and `end_domains_of` ends the attachments that the restore has just made again.
+- **A fix to try:** Clear every `machine_boot` in a restore. A domain that really has gone then needs a `volume detach`.
+- **Script:** `attach/a-restore-ends-a-running-domains-attachment.py`
+
+## tools2-8: a restore lifts the bars that the step from 0.2 raised
+
+- **Class:** lost data. **It takes** a VM that was replaced under 0.2, and after `upgrade finish` a restore from a backup that is older than the replacement. The manual does say to take a new backup after the step.
+- **Promises:** N18, N39 and N40.
+- **What showed:** The old VM was refused after `upgrade finish`. After the restore it overwrote its successor's block, in 3 runs of 3. It was not tried on release 0.3.
+- **Cause:** `bar_unknown` (`monitor/src/state/convert/bars.rs`) lists nothing for the nodes, and the backup's `takers` know of only one gateway. The restore's doubt lets the first writer in.
+- **A fix to try:** In `enter_format_9`, list a `Rewrite::Barred` for each standing bar, and one for each doubted volume's other gateway.
+- **Script:** `a-restore-from-0.2-lifts-the-bars-of-the-step.py`, which needs release 0.2 in `OLD_BALLAST`.
+
+## tools2-9: a disk takes records of format 9 while it says 8, and release 0.3 then ruins it
+
+- **Class:** lost data, of the whole cluster. **It is new, and it takes** much: a crash within about a heartbeat and a checkpoint of `upgrade finish`, a new volume in that time, a restore, and going back to 0.3.
+- **Promises:** P102, P77 and N75 ("keeps a finished upgrade").
+- **What showed:** All three inventories said format 8, and held a `Rewrite::Named`. The restore undid the confirmed finish, and `upgrade status` said "you can go back". The monitors of 0.3 would not start, so the restore was repeated with 0.3. Once its `node inventory` had opened the disks, both releases said "no inventory has any copy of group 0". That was so in 3 runs of 3 with disks of 150 ms, and in one by hand with 60 ms.
+- **Cause:** `follow_map` (`node/src/membership.rs`) journals rewrites at once, while a serving node calls `use_format` only at its next heartbeat (`node/src/session.rs`), and does not wait for it. Only a booting node keeps the rule that "an older program must refuse the disk before it holds anything of the new format".
+- **A fix to try:** Have a restore enter format 9 if any inventory has a rewrite of that format, which ends this path. To mend the cause, list no such rewrite until the live nodes' disks have the format, and have `upgrade finish` wait for that too.
+- **Script:** `release-0.3-ruins-disks-after-an-undone-finish.py`, which needs release 0.3 in `OLD_BALLAST`.
