@@ -21,6 +21,7 @@ impl Node {
         if !self.session.is_serving() {
             return;
         }
+        self.cx.store.use_format(self.cx.feed.map().settings.format);
         self.cx.store.keep_signature(self.cx.feed.signature());
         self.cx.store.keep_rewrites(&self.cx.feed.map().rewrites);
         self.cx.absences.follow(self.cx.feed.map(), news);

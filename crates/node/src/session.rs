@@ -273,10 +273,6 @@ impl Session {
         if cx.now >= self.next_heartbeat {
             cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
-            if self.is_serving() {
-                let format = cx.map().settings.format;
-                cx.store.use_format(format);
-            }
             match self.stage {
                 Stage::Booting => cx.tell_monitor(FromNode::Boot(self.boot(cx))),
                 Stage::Stopping(_) | Stage::Ended => {}

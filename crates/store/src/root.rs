@@ -64,7 +64,7 @@ impl Root {
     pub fn newest(blocks: &[Bytes]) -> Result<Option<Self>, OpenError> {
         let sectors = || blocks.iter().flat_map(|block| block.chunks_exact(SECTOR_SIZE));
         let roots = sectors().filter_map(Self::decode).collect::<Result<Vec<_>, _>>()?;
-        match roots.into_iter().max_by_key(|root| root.number) {
+        match roots.into_iter().max_by_key(Self::age) {
             None if sectors().any(|sector| sector.starts_with(MAGIC)) => {
                 Err(OpenError::RootDamaged)
             }
@@ -72,10 +72,14 @@ impl Root {
         }
     }
 
+    fn age(&self) -> (u64, Format) {
+        (self.number, self.format)
+    }
+
     /// Whether every sector of `block` holds this root or a later one.
     pub fn fills(&self, block: &[u8]) -> bool {
         let holds =
-            |sector| matches!(Self::decode(sector), Some(Ok(root)) if root.number >= self.number);
+            |sector| matches!(Self::decode(sector), Some(Ok(root)) if root.age() >= self.age());
         !block.is_empty() && block.chunks_exact(SECTOR_SIZE).all(holds)
     }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ballast_map::{BLOCK_SIZE, Epoch, Format, Map, NodeId, Span};
+use ballast_map::{BLOCK_SIZE, Epoch, Format, Map, NodeId, Rewrite, Span};
 use ballast_monitor::admin::{Query, Reply, Request};
 use ballast_monitor::{Inventory, Stored};
 use ballast_store::device::Device;
@@ -275,4 +275,34 @@ fn a_disk_loses_nothing_at_whichever_step_of_its_conversion_the_power_is_cut() {
         }
     }
     assert_eq!(found.len(), 2);
+}
+
+#[test]
+fn a_disk_says_that_it_has_a_new_format_before_it_holds_any_record_of_that() {
+    let mut recorded = Record::unpack("crashed").disk(0);
+    let mut store = open(&mut recorded);
+    store.use_format(Format::OLDEST);
+    while complete_one(&mut store, &mut recorded) {}
+    let note = |store: &mut Store, epoch, rewrite| {
+        let mut rewrites = store.rewrites().clone();
+        rewrites.insert(Epoch(u64::MAX - epoch), rewrite);
+        store.keep_rewrites(&rewrites);
+    };
+    let has_it = |store: &Store| store.rewrites().iter().any(|it| it == Rewrite::ManyNamed);
+    // The order comes at each step of a checkpoint, and the power is cut at each step after that.
+    for (before, after) in (0..12).flat_map(|before| (0..=20).map(move |after| (before, after))) {
+        let mut disk = recorded.clone();
+        let mut store = open(&mut disk);
+        note(&mut store, 1, Rewrite::GivenUp(Epoch(1)));
+        store.checkpoint();
+        (0..before).for_each(|_| _ = complete_one(&mut store, &mut disk));
+        store.use_format(Format::NINE);
+        note(&mut store, 0, Rewrite::ManyNamed);
+        (0..after).for_each(|_| _ = complete_one(&mut store, &mut disk));
+        std::iter::from_fn(|| store.poll_io()).for_each(|io| disk.submit(io));
+        disk.power_cut(before * 100 + after);
+        let store = open(&mut disk);
+        assert!(!has_it(&store) || store.format_in_use() == Format::NINE, "{before}, {after}");
+        assert!(!store.was_damaged() && (has_it(&store) || after < 20), "{before}, {after}");
+    }
 }

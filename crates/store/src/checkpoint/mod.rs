@@ -93,6 +93,8 @@ pub struct Checkpoints {
     root: Root,
     /// Of the roots to come.
     format: ballast_map::Format,
+    /// How many copies of the standing root have been started in that format.
+    restamped: usize,
     /// Those of its image.
     frames: VecDeque<Header>,
     /// One for each closed generation.
@@ -118,6 +120,7 @@ impl Checkpoints {
         Self {
             root,
             format: root.format,
+            restamped: 0,
             frames,
             boundaries: VecDeque::new(),
             opened,
@@ -166,7 +169,7 @@ impl Checkpoints {
         self.asked = core.state.dirty.open_number() + 1;
     }
 
-    /// Likewise, if the disk is not yet in this format. It is from that checkpoint on.
+    /// Likewise, if the disk is not yet in this format. It is from that checkpoint on at the latest.
     pub fn use_format(&mut self, format: ballast_map::Format, core: &Core) {
         if format > self.format && format.is_known() {
             self.format = format;
@@ -174,7 +177,13 @@ impl Checkpoints {
         }
     }
 
-    /// Likewise, but only of the records up to `ticket`.
+    /// Whether the standing root is being written again, in a later format. The journal must wait for
+    /// that, since an older program would take a record of that format for damage.
+    pub fn is_restamping(&self) -> bool {
+        (ballast_map::Format::OLDEST..self.format).contains(&self.root.format)
+    }
+
+    /// Asks for a checkpoint of the records up to `ticket`.
     pub fn ask_through(&mut self, ticket: Ticket, core: &Core) {
         let points = std::iter::once(&self.root.point)
             .chain(self.boundaries.iter().map(|boundary| &boundary.point));
@@ -215,7 +224,7 @@ impl Checkpoints {
         if self.boundaries.is_empty() && self.is_asked(core) {
             self.close_generation(core);
         }
-        while !self.boundaries.is_empty() {
+        while self.restamp(core) && !self.boundaries.is_empty() {
             let is_idle = self.in_flight == 0;
             let (phase, is_waiting) = match std::mem::take(&mut self.phase) {
                 Phase::Idle => (Phase::Waiting(reads.fence()), false),
@@ -403,12 +412,34 @@ impl Checkpoints {
         Phase::Flushing(next)
     }
 
-    fn write_root(&mut self, next: Box<Next>, copy: usize, core: &mut Core) -> Phase {
+    fn write_root(&mut self, mut next: Box<Next>, copy: usize, core: &mut Core) -> Phase {
         let Some(&offset) = ROOTS.get(copy) else { return self.finish(*next, core) };
-        let parts = smallvec![next.root.encode()];
+        next.root.format = next.root.format.max(self.root.format);
+        self.write_copy(next.root, offset, core);
+        Phase::Rooting(next, copy + 1)
+    }
+
+    fn write_copy(&mut self, root: Root, offset: u64, core: &mut Core) {
+        let parts = smallvec![root.encode()];
         core.ops.write_durably(Purpose::Checkpoint(1), IoClass::Apply, offset, parts);
         self.in_flight = 1;
-        Phase::Rooting(next, copy + 1)
+    }
+
+    /// Says whether checkpoints may go on. One that is writing its roots finishes that first.
+    fn restamp(&mut self, core: &mut Core) -> bool {
+        if !self.is_restamping() || matches!(self.phase, Phase::Rooting(..)) {
+            return true;
+        }
+        let root = Root { format: self.format, ..self.root };
+        match ROOTS.get(self.restamped) {
+            _ if self.in_flight > 0 => {}
+            Some(&offset) => {
+                self.restamped += 1;
+                self.write_copy(root, offset, core);
+            }
+            None => (self.root, self.restamped) = (root, 0),
+        }
+        !self.is_restamping()
     }
 
     fn finish(&mut self, Next { root, frames }: Next, core: &mut Core) -> Phase {

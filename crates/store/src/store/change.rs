@@ -95,7 +95,7 @@ impl Store {
         self.core.state.signature.as_ref()
     }
 
-    /// Moves the disk on to a later format, in the background. An older program then refuses it.
+    /// Moves the disk on to a later format, before any further record. An older program then refuses it.
     pub fn use_format(&mut self, format: ballast_map::Format) {
         self.checkpoints.use_format(format, &self.core);
         self.is_stirred = true;

@@ -104,7 +104,9 @@ impl Store {
         let Self { core, checkpoints, reads, placing, direct, scrub, .. } = self;
         let patch = direct.oldest().map(|patch| patch.ticket);
         let outside = Outside { patch, entry: placing.oldest() };
-        core.journal.pump(outside, &mut core.ops);
+        if !checkpoints.is_restamping() {
+            core.journal.pump(outside, &mut core.ops);
+        }
         placing.pump(core);
         direct.pump(core, reads, checkpoints.draining());
         let mut outcome = checkpoints.pump(core, reads, direct);
@@ -113,7 +115,9 @@ impl Store {
             outcome = checkpoints.pump(core, reads, direct);
         }
         // The checkpoint may have made room, or closed a batch.
-        core.journal.pump(outside, &mut core.ops);
+        if !checkpoints.is_restamping() {
+            core.journal.pump(outside, &mut core.ops);
+        }
         if outcome.is_err() || core.journal.is_jammed() {
             self.fail(&OpenError::Overflow);
         }
