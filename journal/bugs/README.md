@@ -102,6 +102,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools2-7](tools2-7-a-restore-ended-running-domains-attachments.md): A restore ended running domains' attachments
 - [tools2-8](tools2-8-a-restore-lifted-the-bars-of-the-step-from-0-2.md): A restore lifted the bars of the step from 0.2
 - [tools2-9](tools2-9-a-disk-held-records-of-format-9-while-it-said-8.md): A disk held records of format 9 while it said 8
+- [k-90](k-90-a-failing-scenario-was-taken-off-two-promises.md): A failing scenario was taken off two promises
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
