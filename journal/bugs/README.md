@@ -208,6 +208,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md): two domains wrote one private volume that was plugged into both
 - [fronts2-5](fronts2-5-a-container-hid-its-clients.md): a gateway in a container let a replaced VM write
 - [fronts2-6](fronts2-6-a-bitmap-froze-a-migration.md), which is open: a domain cannot migrate if QEMU itself writes on the target
+- [fronts2-8](fronts2-8-a-second-migration-never-wrote.md): a migration that followed a cancelled one left its guest unable to write
+- [fronts2-9](fronts2-9-a-replaced-sharer-migrated.md): a replaced domain wrote its shared volume once it had been migrated
+- [fronts2-10](fronts2-10-a-cut-off-sharer-outdated-nothing.md): a sharer that was cut off from the monitors outdated no image
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

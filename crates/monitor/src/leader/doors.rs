@@ -21,6 +21,9 @@ use crate::state::{Command, DoorCommand, Role, Volume};
 /// How long a domain's start waits to hear that the last client on its gateway has left.
 const LEAVING: std::time::Duration = std::time::Duration::from_secs(3);
 
+/// How long other gateways have to hear of a save, before its image needs a confirmation.
+const HEEDING: Duration = Duration::from_secs(2);
+
 type Life = (GatewayId, Incarnation);
 
 #[derive(Default)]
@@ -152,6 +155,18 @@ impl Turn<'_, '_> {
         let (id, volume) = find(state, lane, &asked.name)?;
         if state.gateways[&lane].last_step == token {
             let behind = self.gateways.tell_of_doors(self.world, id, self.commands);
+            // A lane that has not heard of a save can still write without asking.
+            if matches!(step, DomainStep::SaveImage(_) | DomainStep::FailRestore { .. })
+                && state.has_format_9()
+                && volume.has_image_at_stake()
+                && behind
+                    .iter()
+                    .any(|(it, _)| it.number != lane.number && !volume.is_mere_target(*it))
+            {
+                let doubt = Command::Doors(id, DoorCommand::DoubtImages);
+                self.commands.extend((now - since >= HEEDING).then_some(doubt));
+                return Ok(None);
+            }
             return Ok((behind.is_empty() || step.is_end()).then(|| listing(volume)));
         }
         if self.gateways.delays_step_in_format_8(self.world, volume, self.commands) {

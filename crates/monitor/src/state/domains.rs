@@ -55,6 +55,9 @@ impl State {
         if !step.is_end() {
             self.check_no_other_shut_out(&volume.name, gateway, holder)?;
         }
+        if step == DomainStep::Arrive && volume.is_shared() {
+            self.check_sharers_arrival(volume, gateway, holder)?;
+        }
         if step.is_end() || volume.is_shared() {
             return Ok(Hindrances::default());
         }
@@ -209,6 +212,7 @@ impl State {
         self.forget_shut_out(gateway);
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
             self.end_readers(id, |at, _| at == gateway);
+            self.volume_mut(id).attachments.saved.end_runs_on(gateway);
             let attachments = &self.volume_mut(id).attachments;
             for number in attachments.numbers(|it| it.is_domain && it.gateway == Some(gateway)) {
                 self.end_attachment(id, number);

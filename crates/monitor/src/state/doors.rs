@@ -29,9 +29,16 @@ pub enum DoorCommand {
     Refuse(u64),
     /// This lane has lost a client that may be a migration's source.
     LoseSource(GatewayId),
+    /// A lane has been slow to hear of a save, and may have written since. Format 9 only.
+    DoubtImages,
 }
 
 impl Volume {
+    /// Whether a write would outdate some saved image.
+    pub fn has_image_at_stake(&self) -> bool {
+        self.owner.is_none() && self.attachments.saved.minds_write(self.is_shared())
+    }
+
     /// Whether some target would take the detach of its source's lane for that source's own act.
     pub fn has_watched_target(&self) -> bool {
         self.attachments.standing.values().any(|it| it.role == Role::Target && !it.is_source_lost)
@@ -204,6 +211,10 @@ impl State {
         match command {
             DoorCommand::Domain { lane, life, token, holder, step } => {
                 self.take_domain_step(id, (lane, life), token, holder, step);
+            }
+            DoorCommand::DoubtImages => {
+                let volume = self.volume_mut(id);
+                volume.attachments.saved.note_write(volume.is_shared());
             }
             DoorCommand::Abandon(number) => self.evict(id, number, "its gateway was silent"),
             DoorCommand::Write { lane, life, door } => {

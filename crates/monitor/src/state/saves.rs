@@ -117,6 +117,13 @@ impl Saved {
         self.outdate_where(|_| true);
     }
 
+    /// See [`Runs::end_on`].
+    pub(super) fn end_runs_on(&mut self, gateway: u32) {
+        if let Self::Recorded(_, runs) = self {
+            runs.end_on(gateway);
+        }
+    }
+
     /// See [`Runs::is_latest`].
     pub(super) fn is_latest_run(&self, domain: &str, gateway: u32) -> bool {
         !matches!(self, Self::Recorded(_, runs) if !runs.is_latest(domain, gateway))
@@ -216,6 +223,29 @@ impl State {
     ) -> Result<(), AttachError> {
         let image = Image::of(step).filter(|_| self.has_format_9());
         image.map_or(Ok(()), |it| volume.attachments.saved.find(domain, it).map(drop))
+    }
+
+    /// A shared volume has no door at which a target could wait, and no hook is told where a guest comes
+    /// from. So no instance of a domain may arrive while one that has been replaced may still run.
+    pub(super) fn check_sharers_arrival(
+        &self,
+        volume: &Volume,
+        gateway: u32,
+        domain: &str,
+    ) -> Result<(), AttachError> {
+        let Saved::Recorded(_, runs) = &volume.attachments.saved else { return Ok(()) };
+        let is_replaced = |it: &u32| {
+            *it != gateway
+                && (!self.replaced_on(&volume.name, *it).is_empty()
+                    || self.check_unbarred(&volume.name, *it).is_err())
+        };
+        let Some(place) = runs.earlier(domain).into_iter().find(is_replaced) else { return Ok(()) };
+        Err(AttachError::Attached(format!(
+            "a later instance of this domain than the one on {}. Destroy that one, or if it has gone, run \
+             `ballast volume forget-guests {}`",
+            self.name_of_gateway(place),
+            volume.name
+        )))
     }
 
     /// For a step that is being taken. It makes no image fit, since the domain may have been replaced.

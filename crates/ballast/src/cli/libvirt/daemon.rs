@@ -59,8 +59,12 @@ impl Record {
     }
 
     /// To be asked as the domain stops. Nothing if it has failed to start.
-    pub fn ending(&self) -> Option<Ending> {
-        read(&self.path, ending)
+    pub fn ending(&self, domain: &str) -> Option<Ending> {
+        match read(&self.path, ending)? {
+            // libvirt 9.0 drops the job from its record early if it migrates peer to peer after a cancellation.
+            Ending::Final if is_logged_as_migrated(domain) => Some(Ending::Migrated),
+            ending => Some(ending),
+        }
     }
 
     /// Whether the migration that is under way copies any disks. The record does not say which.
@@ -76,6 +80,20 @@ impl Record {
     pub fn stage(&self) -> Option<Stage> {
         read(&self.path, |it| (it.attribute("pid") == Some(&self.pid)).then(|| stage(it)))
     }
+}
+
+/// Whether libvirt's log of the domain gives that as the reason for the end of its latest run.
+fn is_logged_as_migrated(domain: &str) -> bool {
+    let users = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
+    let users = users.map(|root| root.join("libvirt/qemu/log"));
+    let mut directories = users.into_iter().chain(["/var/log/libvirt/qemu".into()]);
+    let log = directories.find_map(|it| fs::read(it.join(format!("{domain}.log"))).ok());
+    let is_event = |it: &&str| it.starts_with("starting up") || it.starts_with("shutting down");
+    String::from_utf8_lossy(&log.unwrap_or_default())
+        .lines()
+        .filter_map(|it| Some(it.split_once(": ")?.1))
+        .rfind(is_event)
+        == Some("shutting down, reason=migrated")
 }
 
 fn read<T>(path: &Path, take: impl FnOnce(Node) -> Option<T>) -> Option<T> {

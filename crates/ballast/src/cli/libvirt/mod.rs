@@ -210,7 +210,9 @@ impl Domain<'_> {
 
     /// libvirt removes its record before it releases the domain.
     fn note_ending(&self) -> anyhow::Result<()> {
-        let Some(ending) = Record::of(self.name).and_then(|it| it.ending()) else { return Ok(()) };
+        let Some(ending) = Record::of(self.name).and_then(|it| it.ending(self.name)) else {
+            return Ok(());
+        };
         Ok(notes::write(&self.note("stopped"), &serde_json::to_string(&ending)?)?)
     }
 

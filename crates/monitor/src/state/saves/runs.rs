@@ -21,6 +21,8 @@ struct Run {
     gateway: Option<u32>,
     /// The gateways to which some instance is migrating, perhaps one that has been replaced.
     targets: BTreeSet<u32>,
+    /// Those of all its instances that are not known to have ended.
+    live: BTreeSet<u32>,
 }
 
 impl Runs {
@@ -29,14 +31,33 @@ impl Runs {
         self.0.iter().all(|it| it.domain != domain || it.gateway == Some(gateway))
     }
 
+    /// The gateways on which an instance before the latest may still run.
+    pub fn earlier(&self, domain: &str) -> Vec<u32> {
+        let live = self.0.iter().filter(|it| it.domain == domain).flat_map(|it| &it.live);
+        live.copied().filter(|it| !self.is_latest(domain, *it)).collect()
+    }
+
+    /// Every instance on this gateway has ended.
+    pub fn end_on(&mut self, gateway: u32) {
+        for Run { targets, live, .. } in &mut self.0 {
+            targets.remove(&gateway);
+            live.remove(&gateway);
+        }
+    }
+
     pub fn follow(&mut self, domain: &str, gateway: u32, step: DomainStep) {
         if step.begins_to_write() {
-            self.0.retain(|it| it.domain != domain);
+            let earlier = self.0.extract_if(.., |it| it.domain == domain);
+            let live = earlier.flat_map(|it| it.live).collect();
             let (domain, targets) = (domain.into(), BTreeSet::new());
-            self.0.push(Run { domain, gateway: Some(gateway), targets });
+            self.0.push(Run { domain, gateway: Some(gateway), targets, live });
             self.0.drain(..self.0.len().saturating_sub(MAX_RECORDS));
         }
         let Some(run) = self.0.iter_mut().find(|it| it.domain == domain) else { return };
+        match step.is_end() {
+            true => run.live.remove(&gateway),
+            false => run.live.insert(gateway),
+        };
         match step {
             DomainStep::Arrive => _ = run.targets.insert(gateway),
             DomainStep::Depart { .. } if run.gateway == Some(gateway) => {
