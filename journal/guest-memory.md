@@ -40,3 +40,14 @@ stand in one line, so a large request waits about 4 s for each connection of its
 
 **Wrong guesses.** The first test of throttled neighbours passed on the old code, after 257 s, when their debt ran out. It now gives them one
 byte a second. We also expected a write with a bad address at its very end to be a second free copy. The ring already checks every descriptor first.
+
+## The spare
+
+Stalled volumes could still keep the largest requests out for ever ([k-24](bugs/k-24-stalled-volumes-keep-large-requests-out.md)).
+
+| option | verdict |
+| --- | --- |
+| Stream each large request. | Not built. Besides the faults above, a reload could not hand over an NBD request that is half done. |
+| Stop counting what has stalled. | Not built. Each stalled volume could then hold 48 MiB, with no bound on the sum. |
+| Ask the lane which groups have stalled. | Not built. A lane learns that only from its own requests, so its first would take the room. |
+| **Try the request without its data, and give it one place beyond the pool if that is answered.** | Built. A write's trial begins with a fence, since a group can serve reads while it takes no writes. |

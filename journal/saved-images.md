@@ -29,6 +29,6 @@ Refusing after any write would send every member of a guests' cluster to an oper
 
 ## What is left
 
-- A wrong image passes if its file was written or touched during the rightful save, and is of no save that the monitors have heard of.
+- A wrong image passes if its file was written or touched during the rightful save, and is of no save that the monitors have heard of. `an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save` is expected to fail for that. A copy that is made then also has its times of birth and change within the save, and two fresh boots have the same XML.
 - A disk with no attachment, as on a shared volume, is unguarded from QEMU's stop until its save is heard. A save that is reported late vouches for nothing there.
 - Until `upgrade finish`, format 8's rule holds, and with it attach-5, attach-6, attach-15, steps-2, leads-4 and clients1-7.

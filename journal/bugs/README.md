@@ -92,7 +92,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
 - [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md): a dead host's rebuild fills the cluster, though `health` said that it would be held back
 - [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
-- [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes keep large requests out
+- [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes kept large requests out
 - [ci-6](ci-6-a-scenario-took-every-epoch-for-a-lag.md): a scenario took every epoch for a lag
 - [upgrade-lanes](upgrade-lanes-an-upgraded-gateway-was-called-old.md): An upgraded gateway was called old
 - [reports-1](reports-1-a-report-could-overwrite-a-key.md): A report could overwrite a key
@@ -211,6 +211,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts2-8](fronts2-8-a-second-migration-never-wrote.md): a migration that followed a cancelled one left its guest unable to write
 - [fronts2-9](fronts2-9-a-replaced-sharer-migrated.md): a replaced domain wrote its shared volume once it had been migrated
 - [fronts2-10](fronts2-10-a-cut-off-sharer-outdated-nothing.md): a sharer that was cut off from the monitors outdated no image
+- [k-75](k-75-writes-were-held-after-a-keepers-death.md): a domain's writes were held after its keeper had been killed
+- [k-73](k-73-a-refused-copy-crashed-qemu.md): a refused copy could crash the source's QEMU
+- [gateway-1](gateway-1-a-reload-on-a-full-file-system.md): a reload on a full file system ended vhost and the hook's orders
+- [gateway-2](gateway-2-clients-took-the-last-descriptors.md): clients could take a gateway's last descriptors
+- [gateway-3](gateway-3-a-second-reload-was-refused.md): a reload that closely followed another was refused
+- [k-86](k-86-a-reload-drops-tls-clients.md), which is open: a reload disconnects NBD clients that use TLS
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

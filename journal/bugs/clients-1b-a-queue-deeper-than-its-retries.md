@@ -10,3 +10,5 @@ for a limit of 1 MiB/s. After 194 s, 61 writes failed with EIO. At 5 MiB/s none 
 A shallower queue on a limited volume would have kept requests in the host, where no timer runs. But the depth is agreed on connecting, and limits change at any time.
 
 **Tests.** The three in `nvme_limits.rs` were each seen to fail without the fix. Two have Linux hosts, and also check that the host keeps to its limit.
+
+**Crashes.** What has been counted and paid is now written to shared memory as it changes, and not only when the gateway stops. `and_after_a_crash` in `nvme_waits.rs` had not ended after 55 s without that. A crash while the host has a controller still costs each of its commands one retry.

@@ -1,4 +1,4 @@
-# k-24: stalled volumes keep large requests out
+# k-24: stalled volumes kept large requests out
 
 **Found by** the project's own pages, and shown by the recorded check of 62589170.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Other volumes' large writes, which waited for a stalled group, held the gateway's pool of memory.
 
-**Fix.** **None: this bug is open.** The idea is to stream each large request through its volume's own 1 MiB. Its script passed once at 2749e149, though no fix was aimed at it, and that was not traced. The same is so of leads-31.
+**Fix.** There is [room for one more request](../guest-memory.md#the-spare), which goes only to one whose groups have just answered a trial.
 
-**Test.** `known_issues/record/stalled-volumes-keep-large-reads-out.py`, which only reports.
+**Test.** `the_largest_requests_to_groups_that_are_well_pass_volumes_that_have_stalled_with_the_pool`, which had not ended after 55 s without the fix. It writes as well as reads, and replaces the script.
+
+**Cost.** A gateway may hold 32 MiB more. A large request that has waited 50 ms for the pool asks for its blocks' checksums, and a write first sends its groups an empty entry.
+
+**What is left.** Such requests go one at a time. If a second stall catches that one, the rest wait as before.

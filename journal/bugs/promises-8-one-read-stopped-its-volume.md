@@ -8,7 +8,7 @@ This covers promises-8.
 
 **Fix.** Whenever nothing has been sent to such a group for a round trip or two, the next command goes all the same (`gateway/src/window.rs`). Its answer frees those that were set aside.
 
-**What is left.** If that command must wait too, and the guest's whole queue is set aside before the next trial is due, the volume still waits for the copy.
+**A second fix.** If that command had to wait too, and the guest's whole queue was set aside before the next trial was due, no further command came. A timer now takes one of those that were set aside. `every_command_that_is_set_aside_is_tried_though_the_guest_sends_no_more` shows that. It was not run without the fix, and the case has not been played on real processes.
 
 **Test.** `a_piece_that_waits_for_its_own_sake_holds_up_no_other_of_its_group` in `window.rs`, seen to fail without the fix.
 

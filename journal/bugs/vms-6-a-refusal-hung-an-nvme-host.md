@@ -10,4 +10,6 @@
 
 **Cost.** A refused host that knows its secret can keep its place among the handshakes for 30 s more.
 
-**What is left.** A gateway that dies or reloads in the middle of a handshake still costs Linux a timeout of 60 s.
+**Reloads.** A reload waits for handshakes, and tells a host that it is holding back to try again. `a_reload_answers_a_host_that_it_was_holding` was seen to fail without the latter.
+
+**What is left.** A gateway that dies in the middle of a handshake still costs Linux a timeout of 60 s. Only a holder that followed each handshake could answer in its place.

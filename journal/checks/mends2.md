@@ -19,7 +19,7 @@ Each script belongs beside the unchanged rig of `known_issues/record`. The NVMe 
 - **How it showed.** In 2 of 2 runs the host had no controller 30 s after the fault had ended, so it could not read either. The control and release 0.3 passed.
 - **Cause.** The `Command::Knock` of df72701d has no data, so its request has no marks. The source then never reports `is_new_data`, and never yields while it stays connected.
 - **A fix to try.** The rehearsal should keep the write's marks, and the knock should carry them.
-- **Script.** `an-nvme-target-that-timed-out-is-held-beside-an-idle-source.py`.
+- **Script.** An idle source no longer yields to any write, so it has become `a_target_that_has_timed_out_behind_a_frozen_source_needs_no_operator_once_that_has_closed`, whose source closes.
 
 ## mends2-3: a reload back to release 0.3 disconnects an incremental backup
 

@@ -68,6 +68,17 @@ impl Backlog {
 
     /// The next command that may go. Failing that, when one may if nothing is answered.
     pub fn next(&mut self, now: Time) -> Result<Next, Time> {
+        self.next_in_line(now).or_else(|due| {
+            if !self.window.has_set_aside() {
+                return Err(due);
+            }
+            // The guest may send nothing more until those that are set aside have been answered.
+            let trial = self.window.has_room(now).then(|| self.window.next_trial()).flatten();
+            trial.ok_or(due.min(self.window.next_room()))
+        })
+    }
+
+    fn next_in_line(&mut self, now: Time) -> Result<Next, Time> {
         if !self.is_waiting() {
             return Err(Time::NEVER);
         }
@@ -134,4 +145,29 @@ impl Backlog {
 fn cost_of(job: &Job) -> u32 {
     let bytes = usize::try_from(job.data_len()).unwrap_or(usize::MAX);
     share::cost(bytes.div_ceil(BLOCK_SIZE))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::credit::Flow;
+
+    #[test]
+    fn every_command_that_is_set_aside_is_tried_though_the_guest_sends_no_more() {
+        let (mut backlog, flow) = (Backlog::default(), Flow::Reads(ballast_map::GroupId(0)));
+        backlog.window.take(3, Some(flow));
+        (0..3).for_each(|it| backlog.window.set_aside(flow, Next::Whole(JobSlot(it))));
+        let (mut now, mut tried) = (Time(0), Vec::new());
+        while now != Time::NEVER {
+            match backlog.next(now) {
+                Ok(Next::Whole(slot) | Next::OnCredit(slot)) => {
+                    backlog.window.take(3, Some(flow));
+                    tried.push(slot.0);
+                    now = now + Duration::from_secs(1);
+                }
+                Err(due) => now = due,
+            }
+        }
+        assert_eq!(tried, [0, 1, 2]);
+    }
 }

@@ -70,6 +70,13 @@ pub enum Command {
         /// How long it is.
         len: u64,
     },
+    /// As [`Command::Survey`], but it also waits until the range's groups take writes. It changes no data.
+    SurveyToWrite {
+        /// Where the range begins.
+        offset: u64,
+        /// How long it is.
+        len: u64,
+    },
     /// Asks for the right to write, and waits for it, as a write would. It changes no data.
     Knock {
         /// Whether that write would be of zeroes.
@@ -84,6 +91,7 @@ impl Command {
             Self::Read { .. }
                 | Self::Status { .. }
                 | Self::Survey { .. }
+                | Self::SurveyToWrite { .. }
                 | Self::Flush
                 | Self::Knock { .. }
         )
@@ -97,7 +105,8 @@ impl Command {
             Self::Zero { offset, len }
             | Self::Fill { offset, len }
             | Self::Status { offset, len }
-            | Self::Survey { offset, len } => (offset, len),
+            | Self::Survey { offset, len }
+            | Self::SurveyToWrite { offset, len } => (offset, len),
             Self::Damage { offset } => (offset, crate::divide::BLOCK),
             Self::Flush | Self::Knock { .. } => (0, 0),
         };

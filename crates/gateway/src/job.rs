@@ -41,6 +41,8 @@ pub struct Job {
     pub weight: u64,
     /// The limits have been paid for it already.
     pub is_prepaid: bool,
+    /// Each of its reads follows a fence, which waits for whatever a write would.
+    pub must_fence: bool,
     pub trail: Option<Arc<dyn Trail>>,
     pub tag: u64,
     pub submitted: Time,

@@ -191,6 +191,13 @@ impl Gateway {
         })
     }
 
+    /// Has `status` say so for some seconds.
+    pub fn report_lack_of_descriptors(&mut self) {
+        if self.format() >= ballast_map::Format::NINE {
+            self.lane.tell_monitor(ballast_wire::control::FromGateway::LacksDescriptors);
+        }
+    }
+
     /// Asks where the snapshot `VOLUME@NAME` may differ from its volume's snapshot `old`.
     pub fn diff(&mut self, now: Time, name: String, old: String) -> Ticket {
         let ticket = Ticket(self.lane.next_number());

@@ -23,6 +23,8 @@ pub struct Piece {
     /// In bytes of the volume.
     pub range: Range<u64>,
     pub work: Work,
+    /// Its command [wants a fence](crate::job::Job::must_fence), and it has had none.
+    pub must_fence: bool,
     /// Its command's.
     pub trail: Option<Arc<dyn Trail>>,
     /// Nothing if the volume had only its bottom layer when the piece was launched.
@@ -86,6 +88,7 @@ impl Piece {
             key,
             range,
             work,
+            must_fence: false,
             trail: None,
             path: None,
             is_older: false,

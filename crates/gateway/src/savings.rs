@@ -33,6 +33,7 @@ impl Cost {
             | Command::Damage { .. }
             | Command::Status { .. }
             | Command::Survey { .. }
+            | Command::SurveyToWrite { .. }
             | Command::Knock { .. } => Self { operations: 1, bytes: 0 },
             Command::Flush => Self::default(),
         }

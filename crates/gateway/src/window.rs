@@ -48,6 +48,8 @@ pub struct Window {
     round_trip: Duration,
     /// The groups that owe answers.
     debtors: FxHashMap<Flow, Debtor>,
+    /// Those for which commands are set aside.
+    stalled: Vec<Flow>,
 }
 
 struct Debtor {
@@ -108,7 +110,23 @@ impl Window {
 
     /// Keeps a command until its stalled group answers.
     pub fn set_aside(&mut self, flow: Flow, command: Next) {
-        self.debtors.get_mut(&flow).expect("the group is stalled").set_aside.push(command);
+        let set_aside = &mut self.debtors.get_mut(&flow).expect("the group is stalled").set_aside;
+        self.stalled.extend(set_aside.is_empty().then_some(flow));
+        set_aside.push(command);
+    }
+
+    pub fn has_set_aside(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
+    /// Takes a command that was set aside, if its group is due another trial.
+    pub fn next_trial(&mut self) -> Option<Next> {
+        let place = self.stalled.iter().position(|it| !self.is_stalled(*it))?;
+        let set_aside = &mut self.debtors.get_mut(&self.stalled[place])?.set_aside;
+        if set_aside.len() == 1 {
+            self.stalled.remove(place);
+        }
+        Some(set_aside.remove(0))
     }
 
     /// A piece is being sent.
@@ -130,6 +148,7 @@ impl Window {
         let debtor = self.debtors.get_mut(&flow).expect("it owed this piece");
         (debtor.pieces, debtor.silent_since) = (debtor.pieces - 1, self.outstanding.add(0));
         let set_aside = std::mem::take(&mut debtor.set_aside);
+        self.stalled.retain(|it| *it != flow);
         if debtor.pieces == 0 {
             self.debtors.remove(&flow);
         }

@@ -202,6 +202,11 @@ impl Session {
         }))
     }
 
+    /// Where the request that [`Session::peek`] has seen begins, and whether it is a write.
+    pub fn place(input: &[u8]) -> Option<(u64, bool)> {
+        Header::parse(input).ok()?.map(|header| (header.offset, header.kind == kind::WRITE))
+    }
+
     /// Takes the next request from `input`, if all of it is there.
     pub fn decode(&mut self, input: &mut BytesMut) -> Result<Option<Request>, StreamError> {
         let Some(header) = self.header(input)? else { return Ok(None) };

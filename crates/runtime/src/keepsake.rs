@@ -26,11 +26,6 @@ impl Keepsake {
         Some(fs::read(&self.path).ok()?.strip_prefix(&self.header[..])?.to_vec())
     }
 
-    /// The same, for bytes that only one process may find.
-    pub fn take(self) -> Option<Vec<u8>> {
-        self.read().filter(|_| fs::remove_file(&self.path).is_ok())
-    }
-
     /// Replaces that in one step.
     pub fn write(&self, bytes: &[u8]) -> io::Result<()> {
         self.begin(bytes).map(drop)

@@ -150,6 +150,16 @@ impl Request {
         if is_within { Ok(self) } else { Err(Status::Failed) }
     }
 
+    pub fn offset(self) -> u64 {
+        match self {
+            Self::Read { offset, .. }
+            | Self::Write { offset, .. }
+            | Self::Zero { offset, .. }
+            | Self::Fill { offset, .. } => offset,
+            Self::Flush | Self::GetSerial => 0,
+        }
+    }
+
     pub fn is_write(self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. } | Self::Fill { .. })
     }

@@ -71,6 +71,17 @@ pub enum Watch {
     Remove(Arc<OwnedFd>),
 }
 
+/// A request that has yet to be taken.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    /// How many bytes of data it would hold.
+    pub cost: usize,
+    /// Where in the volume it begins.
+    pub offset: u64,
+    /// Whether it changes the volume.
+    pub is_write: bool,
+}
+
 /// What came of looking for the next request.
 #[derive(Debug)]
 pub enum Taken {
@@ -159,11 +170,16 @@ impl Device {
     }
 
     /// Takes the next request, from each queue in turn, if `admits` allows its cost in bytes.
-    pub fn take(&mut self, admits: impl FnMut(usize) -> bool) -> Taken {
+    pub fn take(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
+        self.take_if(|offer| admits(offer.cost))
+    }
+
+    /// The same, for a judge that needs to know more of the request.
+    pub fn take_if(&mut self, admits: impl FnMut(Offer) -> bool) -> Taken {
         self.holder.clone().unless_replaced(|| self.take_next(admits)).unwrap_or(Taken::Nothing)
     }
 
-    fn take_next(&mut self, mut admits: impl FnMut(usize) -> bool) -> Taken {
+    fn take_next(&mut self, mut admits: impl FnMut(Offer) -> bool) -> Taken {
         self.release();
         if self.withheld.is_full() {
             return Taken::Blocked;
@@ -279,7 +295,7 @@ impl Device {
     fn take_from(
         &mut self,
         index: usize,
-        mut admits: impl FnMut(usize) -> bool,
+        mut admits: impl FnMut(Offer) -> bool,
     ) -> Result<Taken, RingError> {
         let (queue, memory) = (&mut self.queues[index], &self.memory);
         let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
@@ -294,11 +310,13 @@ impl Device {
         let request = request.and_then(|request| status.and(Some(request)).ok_or(Status::Failed));
         let request = request.and_then(|request| request.check(size, self.is_read_only));
         let cost = request.map_or(0, Request::cost);
-        if !admits(cost) {
+        let (offset, is_write) =
+            (request.map_or(0, Request::offset), request.is_ok_and(Request::is_write));
+        if !admits(Offer { cost, offset, is_write }) {
             return Ok(Taken::Blocked);
         }
         let (inherited, room) = (ring.next_inherited(), writable.len);
-        let (is_inherited, is_write) = (inherited.is_some(), request.is_ok_and(Request::is_write));
+        let is_inherited = inherited.is_some();
         ring.take(head, memory)?;
         let mut pending = Pending {
             queue: index,

@@ -27,6 +27,6 @@ mod used;
 mod withheld;
 
 pub use control::{ControlError, Slots};
-pub use device::{Device, Taken, Watch, WriteId};
+pub use device::{Device, Offer, Taken, Watch, WriteId};
 pub use keeper::Keeper;
 pub use saved::Step;

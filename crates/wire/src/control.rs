@@ -661,6 +661,8 @@ pub enum FromGateway {
         /// The earlier ones of its name.
         earlier: Vec<crate::origin::Registered>,
     },
+    /// Repeated while it accepts no client for want of descriptors. It is sent from format 9 on.
+    LacksDescriptors,
 }
 
 impl FromGateway {

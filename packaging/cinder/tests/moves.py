@@ -173,8 +173,11 @@ assert export_of(back) != export_of(source)
 brick("connect", back, "/dev/nvme0n1")
 assert other.read(after_writing="last") == "last"
 assert_guest_reads("last")
+guest("(yes back | dd of=/dev/nvme0n1 bs=4k count=1 iflag=fullblock oflag=direct; echo $? >/wrote) &")
+guest("until cat /sys/block/nvme*/inflight | grep -q ' 1$'; do sleep 0.1; done; sleep 1; [ ! -e /wrote ]")
+assert other.read() == "last"
 detach(volume, away)
-write("back")
+guest("until [ -s /wrote ]; do sleep 0.1; done; grep -x 0 /wrote")
 assert other.read(after_writing="late") == "refused"
 assert_guest_reads("back")
 

@@ -251,3 +251,27 @@ fn a_limited_guests_queue_stops_at_once_and_takes_no_more_until_the_debt_is_paid
         assert_eq!(guest.index(USED), 4);
     }
 }
+
+#[test]
+fn the_largest_requests_to_groups_that_are_well_pass_volumes_that_have_stalled_with_the_pool() {
+    let up_args = ["--lanes", "2", "--racks", "3"].map(String::from).into();
+    let cluster = Options { nodes: 9, up_args, ..options() }.start().unwrap();
+    let names = ["well", "a", "b", "c", "d", "e"];
+    let uris = names.map(|it| cluster.create_volume(it, 4096 * MIB).unwrap());
+    let dead = cluster.acting("well", 0).unwrap();
+    let stalls = |name, at| cluster.acting(name, at).unwrap().iter().all(|it| dead.contains(it));
+    let chunks = || (0..).map(|it| it * ballast_map::CHUNK_SIZE);
+    let places = names.map(|name| chunks().find(|at| stalls(name, *at)).unwrap());
+    let is_well = |start: &u64| !chunks().take(8).any(|at| stalls("well", start + at));
+    let good = chunks().step_by(8).find(is_well).unwrap();
+    let [mut well, others @ ..] = uris.map(|it| Raw::open(&it).unwrap());
+    cluster.strike(&dead).unwrap();
+    let data = noise(1, 32 * MIB);
+    for (Raw(socket), at) in others.iter().zip(&places[1..]) {
+        socket.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        _ = (&*socket).write_all(&[&header(raw::WRITE, 0, *at, 32 << 20), &data[..]].concat());
+    }
+    assert_eq!(well.write(good, &data), 0);
+    well.assert_holds(good, &data);
+    assert_memory_is_bounded(&cluster);
+}

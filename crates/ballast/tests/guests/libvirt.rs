@@ -565,3 +565,33 @@ fn an_image_is_restored_only_onto_the_snapshot_that_it_was_saved_with() {
     cluster.run("volume confirm vm1@base").unwrap();
     host.run(&format!("restore {image}"));
 }
+
+#[test]
+fn a_domain_whose_keeper_was_killed_writes_unaided_though_its_volume_has_been_changed() {
+    let (cluster, host) = one_hypervisor();
+    let mut machine = host.boot(&cluster, example("vhostuser"));
+    machine.run(&write("one"));
+    cluster.terminate("gateway-0").unwrap();
+    crate::keeper::kill_keepers(&cluster);
+    machine.run(&format!("{} & {AWAIT_REQUEST}", write("two")));
+    for order in ["snapshot create vm1@one", "volume limit vm1 --iops 9000"] {
+        cluster.run(order).unwrap();
+    }
+    cluster.restart("gateway-0").unwrap();
+    machine.run("wait $!");
+}
+
+/// As a copy of it has, if that was made during the last save.
+#[test]
+#[should_panic = "known issue k-60"]
+fn an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save() {
+    let (cluster, host) = one_hypervisor();
+    let image = |name| cluster.scratch(name).display().to_string();
+    for name in ["older", "latest"] {
+        output_of(&mut host.create(&cluster, example("protocol='nbd'"))).unwrap();
+        host.run(&format!("save vm1 {}", image(name)));
+    }
+    sh(&cluster, "touch -r latest older");
+    output_of(&mut host.virsh(&format!("restore {}", image("older"))))
+        .expect_err("known issue k-60");
+}

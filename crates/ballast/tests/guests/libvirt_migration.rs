@@ -251,3 +251,14 @@ fn a_migration_that_is_cancelled_leaves_the_volume_with_its_source() {
     machine.run(AWAIT_PASSES);
     assert_only_on(&cluster, "gateway-0");
 }
+
+/// QEMU 7.2 can abort if such a copy's first write is refused.
+#[test]
+fn a_migration_with_synchronous_writes_is_refused_before_anything_is_copied() {
+    let (cluster, [here, there]) = two_hypervisors();
+    let disk = example("protocol='nbd'");
+    output_of(&mut here.create(&cluster, disk)).unwrap();
+    let options = "--copy-storage-all --copy-storage-synchronous-writes";
+    refused(&mut here.migrate_with(&cluster, &there, disk, options), "migrate without");
+    assert_only_on(&cluster, "gateway-0");
+}

@@ -41,6 +41,8 @@ mod restart;
 mod rings;
 mod self_copies;
 mod serials;
+mod shortages;
+mod signal_storm;
 mod snapshots;
 mod sources;
 mod space;

@@ -4,11 +4,11 @@
 use std::thread;
 use std::time::Duration;
 
-use ballast_verify::cluster::Options;
+use ballast_verify::cluster::{Cluster, Options};
 
 use crate::initiator::{Entry, Host, Queue, READ};
 use crate::nvme::{HOST, export};
-use crate::raw::Raw;
+use crate::raw::{DISCONNECT, Raw, header};
 use crate::reload::reload;
 use crate::{LIMIT, MIB, eventually, options, path_of};
 
@@ -47,12 +47,15 @@ fn a_host_whose_write_waited_for_a_migrations_source_is_held_until_that_has_gone
     queue.ask(Entry::io(WRITE_ZEROES, 0, 4096), &[]).unwrap();
 }
 
-#[test]
-fn what_a_host_left_waiting_for_its_limits_is_saved_up_for_after_a_reload_and_a_restart() {
+fn read(id: u16) -> Entry {
+    Entry::io(READ, 0, 1 << 20).numbered(id)
+}
+
+/// Returns a host whose reads have been counted after a reload, and are yet to be paid for.
+fn leave_a_backlog() -> (Cluster, Host) {
     let cluster = Options { nodes: 3, ..options() }.start().unwrap();
     let host = export(&cluster, 64 * MIB);
     cluster.run("volume limit disk --bandwidth 4K --burst 1s").unwrap();
-    let read = |id| Entry::io(READ, 0, 1 << 20).numbered(id);
     let (admin, mut queue) = host.open().unwrap();
     (0..4).for_each(|id| queue.submit(read(id), &[]));
     queue.completion().unwrap().1.unwrap();
@@ -69,12 +72,57 @@ fn what_a_host_left_waiting_for_its_limits_is_saved_up_for_after_a_reload_and_a_
     assert_eq!(admin.receive().unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
     drop((queue, admin));
     drop(Raw::open(&cluster.uri(0, "disk")).unwrap());
+    (cluster, host)
+}
 
-    cluster.terminate("gateway-0").and_then(|()| cluster.restart("gateway-0")).unwrap();
+fn is_saved_up_for_after(end: fn(&Cluster, &str) -> ballast_verify::cluster::Result<()>) {
+    let (cluster, host) = leave_a_backlog();
+    end(&cluster, "gateway-0").and_then(|()| cluster.restart("gateway-0")).unwrap();
     eventually("the gateway", || cluster.run("vhost list").ok());
     cluster.run("volume limit disk --bandwidth 8M").unwrap();
     let (_admin, mut queue) = host.open().unwrap();
     // What it has saved up owes nothing to the limit, which would now take many minutes.
     cluster.run("volume limit disk --bandwidth 4K").unwrap();
     (1..5).for_each(|id| drop(queue.ask(read(id), &[]).unwrap()));
+}
+
+#[test]
+fn what_a_host_left_waiting_for_its_limits_is_saved_up_for_after_a_reload_and_a_restart() {
+    is_saved_up_for_after(Cluster::terminate);
+}
+
+#[test]
+fn and_after_a_crash() {
+    is_saved_up_for_after(Cluster::kill);
+}
+
+#[test]
+fn a_reload_answers_a_host_that_it_was_holding() {
+    let (cluster, host) = leave_a_backlog();
+    let held = thread::spawn(move || host.open().is_err());
+    thread::sleep(TIMEOUT);
+    assert!(!held.is_finished());
+    reload(&cluster);
+    assert!(held.join().expect("its socket was closed with no answer"));
+}
+
+#[test]
+fn a_target_that_has_timed_out_behind_a_frozen_source_needs_no_operator_once_that_has_closed() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("disk", MIB).unwrap();
+    let attach = |words: &str| cluster.run(&format!("volume attach disk {words}")).unwrap();
+    let mut source = Raw::open(&cluster.uri(1, attach("--holder source").trim())).unwrap();
+    assert_eq!(source.write(0, b"source"), 0);
+    let name = attach(&format!("--holder {HOST} --migrating"));
+    let host = Host::new(&path_of(&cluster, "gateway-0", "nvme"), HOST, name.trim());
+    let (admin, mut queue) = host.open().unwrap();
+    cluster.pause("gateway-1").unwrap();
+    queue.submit(Entry::io(crate::initiator::WRITE, 0, 4096), &[1; 4096]);
+    sync(&mut queue);
+    thread::sleep(TIMEOUT);
+    drop((queue, admin));
+    cluster.resume("gateway-1").unwrap();
+    source.send(&header(DISCONNECT, 0, 0, 0));
+    let (_admin, mut queue) = eventually("a controller", || host.open().ok());
+    crate::nvme::write(&mut queue, 0, &[1; 4096]).unwrap();
 }

@@ -15,14 +15,24 @@ use crate::{MIB, noise, nvme, options};
 const RELOADS: u64 = 60;
 
 /// Returns once the gateway has seen it leave.
-fn leave(mut client: Raw) {
+pub fn leave(mut client: Raw) {
     client.send(&header(DISCONNECT, 0, 0, 0));
     _ = client.0.read(&mut [0]);
 }
 
-fn write_and_check(client: &mut Raw, round: u64) {
+pub fn write_and_check(client: &mut Raw, round: u64) {
     assert_eq!(client.write(0, &noise(round, 4096)), 0);
     client.assert_holds(0, &noise(round, 4096));
+}
+
+/// Its buffer has room for two blocks.
+pub fn write_and_check_ring(disk: &mut Disk, round: u64) {
+    let (queue, data) = (&mut disk.queues[0], noise(round, 4096));
+    queue.buffer()[..4096].copy_from_slice(&data);
+    queue.write(0, 0, 4096);
+    assert!(queue.wait()[0].1);
+    queue.read(0, 4096, 4096);
+    assert!(queue.wait()[0].1 && queue.buffer()[4096..] == data);
 }
 
 #[test]
@@ -58,13 +68,7 @@ fn no_client_notices_a_storm_of_reloads() {
             nvme::assert_holds(&mut queue, 0, &noise(round, 4096));
         }),
         Box::new(|round| {
-            let mut disk = Disk::open(ring.trim(), 1, 8192).unwrap();
-            let (queue, data) = (&mut disk.queues[0], noise(round, 4096));
-            queue.buffer()[..4096].copy_from_slice(&data);
-            queue.write(0, 0, 4096);
-            assert!(queue.wait()[0].1);
-            queue.read(0, 4096, 4096);
-            assert!(queue.wait()[0].1 && queue.buffer()[4096..] == data);
+            write_and_check_ring(&mut Disk::open(ring.trim(), 1, 8192).unwrap(), round)
         }),
         Box::new(|_| drop(cluster.run("vhost list").unwrap())),
     ];

@@ -152,3 +152,16 @@ fn tls_carries_data_and_keeps_out_everyone_else() {
     sh(&cluster, &format!("cp ours/ca-cert.pem theirs; {}", nbdinfo("ours")));
     refused(&mut command(&cluster, &nbdinfo("theirs")), "");
 }
+
+#[test]
+#[should_panic = "known issue k-86"]
+fn a_reload_keeps_a_client_that_uses_tls() {
+    let cluster = start();
+    let plain = cluster.create_volume("disk", MIB).unwrap();
+    make_certificates(&cluster, "ours");
+    require_tls(&cluster, &plain);
+    let mut client = open(&cluster, &plain);
+    crate::reload::reload(&cluster);
+    let sent = client.write_all(&header(raw::READ, 0, 0, 0));
+    sent.and_then(|()| client.read_exact(&mut [0; 16])).expect("known issue k-86");
+}

@@ -5,17 +5,21 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use ballast_gateway::{ClientId, Gateway};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::budget::{self, Pressure};
+use super::spare::Trial;
 
-/// How many bytes all the lanes hold beyond their volumes' allowances. Small requests leave it alone.
+/// What all the lanes hold beyond their volumes' allowances. Small requests leave it alone.
 #[derive(Clone, Default)]
-pub struct Pool(Arc<AtomicUsize>);
+pub struct Pool {
+    bytes: Arc<AtomicUsize>,
+    is_spare_taken: Arc<AtomicBool>,
+}
 
 /// The accounts of one lane.
 pub struct Accounts {
@@ -38,6 +42,7 @@ struct Account {
     guests: usize,
     held: usize,
     abandoned: usize,
+    has_spare: bool,
     line: VecDeque<ClientId>,
 }
 
@@ -47,6 +52,7 @@ pub struct Holding {
     account: usize,
     held: usize,
     is_in_line: bool,
+    pub trial: Trial,
 }
 
 impl Accounts {
@@ -69,7 +75,7 @@ impl Accounts {
             self.accounts.insert(Account { volume: volume.to_owned(), ..Account::default() })
         });
         self.accounts[account].guests += 1;
-        Holding { client, account, held: 0, is_in_line: false }
+        Holding { client, account, held: 0, is_in_line: false, trial: Trial::None }
     }
 
     /// Removes a guest. What it held counts as abandoned until [`Self::settle`] knows better.
@@ -110,7 +116,7 @@ impl Accounts {
             own: holding.held,
             volume: account.held,
             abandoned: account.abandoned,
-            pool: self.pool.0.load(Ordering::Relaxed),
+            pool: self.pool.bytes.load(Ordering::Relaxed),
             is_preceded: account.line.front().is_some_and(|&first| first != holding.client),
             ..Pressure::default()
         }
@@ -148,6 +154,13 @@ impl Accounts {
         self.queued.iter().map(|&account| self.accounts[account].line[0])
     }
 
+    /// Gives a guest's volume the [spare](super::spare), if that is free. The caller then counts its request.
+    pub fn take_spare(&mut self, holding: &Holding) -> bool {
+        let was_free = !self.pool.is_spare_taken.swap(true, Ordering::Relaxed);
+        self.accounts[holding.account].has_spare |= was_free;
+        was_free
+    }
+
     /// Whether this lane holds any of the pool.
     pub fn is_drawing(&self) -> bool {
         self.drawn > 0
@@ -160,15 +173,18 @@ impl Accounts {
     }
 
     fn change(&mut self, account: usize, before: usize, after: usize) {
-        let held = &mut self.accounts[account].held;
+        let Account { held, has_spare, .. } = &mut self.accounts[account];
         let was_drawn = budget::excess(*held);
         *held = *held + after - before;
         let drawn = budget::excess(*held);
+        if drawn == 0 && std::mem::take(has_spare) {
+            self.pool.is_spare_taken.store(false, Ordering::Relaxed);
+        }
         self.drawn = self.drawn + drawn - was_drawn;
         if drawn > was_drawn {
-            self.pool.0.fetch_add(drawn - was_drawn, Ordering::Relaxed);
+            self.pool.bytes.fetch_add(drawn - was_drawn, Ordering::Relaxed);
         } else if drawn < was_drawn {
-            self.pool.0.fetch_sub(was_drawn - drawn, Ordering::Relaxed);
+            self.pool.bytes.fetch_sub(was_drawn - drawn, Ordering::Relaxed);
         }
     }
 }

@@ -80,6 +80,11 @@ impl Pressure {
         }
     }
 
+    /// Whether nothing but other volumes' use of the pool keeps such a request out.
+    pub fn may_have_spare(self, more: usize) -> bool {
+        excess(self.volume) == 0 && Self { pool: 0, ..self }.judge(more) == Verdict::Admit
+    }
+
     /// Deep queues get only half of the pool. The rest is for guests that have nothing under way.
     fn fits_in_pool(self, more: usize) -> bool {
         let drawn = excess(self.volume + more) - excess(self.volume);

@@ -216,6 +216,7 @@ async fn admit_guests(listener: UnixListener, export: Export, slots: Slots, lane
     let places = Arc::new(Semaphore::new(MAX_WAITING));
     loop {
         let place = places.clone().acquire_owned().await.expect("it is never closed");
+        super::descriptors::await_enough().await;
         let (socket, pass) = lanes.gate.admit(accept(&listener)).await;
         let (export, keepers, lanes) = (export.clone(), keepers.clone(), lanes.clone());
         while in_lobby.try_join_next().is_some() {}

@@ -41,6 +41,27 @@ impl Gate {
         }
     }
 
+    /// For an `admission` that can take long, and gives up [when the gate shuts](Self::shutting). A
+    /// reload waits only for that.
+    pub async fn covering_at_shutting<T>(
+        &self,
+        pass: Pass,
+        admission: impl Future<Output = T>,
+    ) -> T {
+        drop(pass);
+        let mut admission = pin!(admission);
+        tokio::select! {
+            biased;
+            () = self.shutting() => self.issue().covering(admission).await,
+            outcome = &mut admission => outcome,
+        }
+    }
+
+    /// Returns once the gate is shut.
+    pub async fn shutting(&self) {
+        _ = self.is_shut.subscribe().wait_for(|it| *it).await;
+    }
+
     fn issue(&self) -> Pass {
         let mut key = 0;
         self.passes.send_modify(|all| key = all.insert(Instant::now()));
@@ -63,9 +84,12 @@ impl Gate {
     }
 
     /// Accepts no more.
-    pub fn shut(&self) -> Shut {
+    pub async fn shut(&self) -> Shut {
         self.is_shut.send_replace(true);
-        Shut(self.is_shut.clone())
+        let shut = Shut(self.is_shut.clone());
+        // Those who give up now take their passes.
+        tokio::task::yield_now().await;
+        shut
     }
 }
 

@@ -13,6 +13,7 @@ use super::accounts::{Accounts, Holding};
 use super::budget::{Pressure, Verdict};
 use super::probe::Route;
 use super::reload::SavedGuest;
+use super::spare::Reach;
 use super::writer::Writer;
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
@@ -170,6 +171,11 @@ pub struct Intake<'a> {
 impl Intake<'_> {
     /// Whether a guest that holds `own` bytes may take a request of `more`. If so, they are counted.
     pub fn admits(&mut self, own: usize, more: usize) -> bool {
+        self.admits_at(own, more, None)
+    }
+
+    /// The same, for a transport whose requests can be larger than a volume's allowance.
+    pub fn admits_at(&mut self, own: usize, more: usize, reach: Option<Reach>) -> bool {
         self.accounts.count(self.holding, own);
         let pressure = Pressure {
             throttle: self.gateway.throttle(self.now, self.client),
@@ -179,7 +185,14 @@ impl Intake<'_> {
         };
         let has_room = self.gateway.has_room(self.client);
         self.verdict = if has_room { pressure.judge(more) } else { Verdict::Defer };
+        if self.verdict == Verdict::Queue
+            && pressure.may_have_spare(more)
+            && reach.is_some_and(|it| self.seek_spare(it))
+        {
+            self.verdict = Verdict::Admit;
+        }
         if self.verdict == Verdict::Admit {
+            self.holding.trial.handle_admitted();
             self.accounts.count(self.holding, own + more);
             self.accounts.leave_line(self.holding);
             *self.was_refused = false;

@@ -258,7 +258,7 @@ impl Lanes {
         opener: Opener,
         origin: Option<Origin>,
     ) -> Result<Claim, OpenError> {
-        timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)?;
+        self.await_boot().await?;
         let choosing = self.choosing.lock().await;
         let lane_handle = self.choose(&volume).await?.clone();
         let (name, (reply, opened)) = (volume.clone(), oneshot::channel());
@@ -354,6 +354,11 @@ impl Lanes {
     /// Whether every lane has booted, and has a map.
     pub async fn are_ready(&self) -> bool {
         !self.ask_all(|lane, _| lane.gateway.is_ready()).await.contains(&false)
+    }
+
+    /// Waits for that, but not for long.
+    pub async fn await_boot(&self) -> Result<(), AttachError> {
+        timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)
     }
 
     /// After a restart a volume may still be attached to the previous incarnation of any lane.

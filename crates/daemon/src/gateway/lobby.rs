@@ -87,6 +87,7 @@ impl Lobby {
     pub async fn serve(self, lanes: &Arc<Lanes>) {
         let mut handshakes = VecDeque::new();
         loop {
+            super::descriptors::await_enough().await;
             let accepted = tokio::select! {
                 (socket, pass) = lanes.gate.admit(self.accept_tcp()) => {
                     socket.map(|it| greet(it, pass, self.tls.clone(), lanes))

@@ -9,6 +9,7 @@ mod accounts;
 mod budget;
 mod changes;
 mod channel;
+mod descriptors;
 mod desk;
 mod detached;
 pub mod domains;
@@ -33,6 +34,7 @@ mod resumption;
 mod setup;
 mod signals;
 pub mod signpost;
+mod spare;
 mod stream;
 mod trial;
 mod vhost;
@@ -156,6 +158,7 @@ async fn serve(
     };
     let prepared = tokio::select! {
         () = lobby.serve(&lanes) => None,
+        () = descriptors::report_shortages(&lanes) => None,
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
         prepared = reload_or_stop => prepared,
     };
@@ -171,7 +174,7 @@ async fn serve(
     lanes.stop().await;
     if let Some(target) = nvme {
         target.await_hosts(began).await;
-        target.leave_stalls(&lanes.identity, &invocation.config);
+        target.leave_stalls();
     }
     Ok(())
 }

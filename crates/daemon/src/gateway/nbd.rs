@@ -17,6 +17,7 @@ use super::channel::Channel;
 use super::guest::{Guest, Intake, Pulled};
 use super::probe::Route;
 use super::reload::{SavedGuest, contents_of, file_of};
+use super::spare::Reach;
 use super::stream::Stream;
 use super::writer::Writer;
 
@@ -107,8 +108,13 @@ impl Connection {
         let Some(cost) = self.session.peek(&mut self.channel.input)? else {
             return Ok(Pulled::All);
         };
+        let reach = Session::place(&self.channel.input).map(|(offset, is_write)| Reach {
+            offset,
+            len: cost as u64,
+            is_write,
+        });
         if self.is_withholding()
-            || self.channel.arriving.is_none() && !intake.admits(self.held(), cost)
+            || self.channel.arriving.is_none() && !intake.admits_at(self.held(), cost, reach)
         {
             return Ok(Pulled::Blocked);
         }

@@ -9,6 +9,10 @@ use std::{fs, io};
 
 /// Replaces the note at `path` in one step. The `text` must not be empty.
 pub fn write(path: &Path, text: &str) -> io::Result<()> {
+    // That needs no room, so a gateway can start again on a full file system.
+    if read(path).is_some_and(|it| it == text) {
+        return Ok(());
+    }
     let draft = path.with_file_name(format!("{:016x}.draft", rand::random::<u64>()));
     symlink(text, &draft)?;
     fs::rename(&draft, path).inspect_err(|_| _ = fs::remove_file(&draft))

@@ -180,7 +180,7 @@ impl Invocation {
             let checked = self.check(lanes).await?;
             let (_, _, monitors) = newest_map(lanes).await;
             let limit = limits.next().expect("the last attempt goes ahead");
-            let shut = lanes.gate.shut();
+            let shut = lanes.gate.shut().await;
             if !lanes.gate.await_admissions(gate::SHORT).await && limits.peek().is_some() {
                 tracing::info!("a client is slow to come in, so the reload is put off");
                 continue;
@@ -199,6 +199,8 @@ impl Invocation {
 
     /// Returns what the next program has found that it can start with.
     async fn check(&self, lanes: &Lanes) -> anyhow::Result<String> {
+        // A program that has only just begun knows neither. One that cannot boot is refused below.
+        _ = lanes.await_boot().await;
         let (_, format, monitors) = newest_map(lanes).await;
         let running =
             Running::new(&lanes.identity, monitors.into_values().collect(), &listening_sockets()?);
@@ -239,7 +241,7 @@ impl Invocation {
         while let Ok(Some(controller)) = timeout(CONTROLLER_LIMIT, saved.recv()).await {
             guests.push(controller);
         }
-        nvme.into_iter().for_each(|target| target.leave_stalls(&lanes.identity, &self.config));
+        nvme.into_iter().for_each(|target| target.leave_stalls());
         let Abilities { looks_at_blocked_stops, reads_changes_file } = Abilities::of(&checked);
         if !reads_changes_file {
             guests.retain_mut(|kept| super::nbd::put_changes_in_state(&mut kept.guest).is_ok());

@@ -8,11 +8,12 @@ use std::thread;
 use anyhow::{Context, ensure};
 use ballast_gateway::{Answer, Command, CommandError, Parting, Trail};
 use ballast_runtime::{Interest, Reactor, Ready};
-use ballast_vhost::{ControlError, Device, Step, Taken, Watch};
+use ballast_vhost::{ControlError, Device, Offer, Step, Taken, Watch};
 
 use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
 use super::ledger::{Ledger, Ledgers};
 use super::reload::SavedGuest;
+use super::spare::Reach;
 use super::stream::{FarEnd, far_end};
 use super::vhost_note::Note;
 
@@ -186,7 +187,10 @@ impl Guest for Connection {
             if held - before >= TURN_BYTES || read >= TURN_DESCRIPTORS {
                 break;
             }
-            match self.device.take(|cost| intake.admits(held, cost)) {
+            let admits = |Offer { cost, offset, is_write }| {
+                intake.admits_at(held, cost, Some(Reach { offset, len: cost as u64, is_write }))
+            };
+            match self.device.take_if(admits) {
                 Taken::Command(tag, command) => {
                     let trail = self.trail(intake, tag, &command);
                     intake.submit_with(tag, command, trail);

@@ -3,6 +3,7 @@
 //! If its keeper has been killed, a QEMU that reconnects starts the rings even of a guest that has
 //! migrated. To migrate, the guest must have had its volume shared or taken over, and either raises
 //! the volume's revision. So a guest is known to be still here if the revision is as it was noted.
+//! So is one of libvirt's domains while it has the same attachment, since its departure ends that.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -39,7 +40,9 @@ impl Note {
         // Opening the volume again may have raised it by one.
         let revisions = [grant.revision, grant.revision.wrapping_sub(1)];
         let is_noted = |text| revisions.iter().any(|&it| text == describe(device, grant, it));
+        let attachment = describe_attachment(device, grant);
         grant.exclusive && notes::read(&self.path).is_some_and(is_noted)
+            || attachment.is_some() && notes::read(&self.of_attachment()) == attachment
     }
 
     /// To be called before requests are taken. A guest whose rings are stopped may have left.
@@ -48,8 +51,21 @@ impl Note {
             return Ok(());
         }
         self.noted = Some(grant.revision);
-        notes::write(&self.path, &describe(device, grant, grant.revision))
+        notes::write(&self.path, &describe(device, grant, grant.revision))?;
+        describe_attachment(device, grant)
+            .map_or(Ok(()), |it| notes::write(&self.of_attachment(), &it))
     }
+
+    fn of_attachment(&self) -> PathBuf {
+        self.path.with_extension("attached")
+    }
+}
+
+/// Nothing unless the bare name leads to a domain that has the volume to itself.
+fn describe_attachment(device: &Device, grant: &Grant) -> Option<String> {
+    let door = grant.doors.iter().find(|it| it.is_bare && it.token.is_some() && !it.is_target)?;
+    let (volume, memory) = (grant.volume, device.memory_identity()?);
+    grant.exclusive.then(|| format!("volume {volume} attachment {} memory {memory:?}", door.id))
 }
 
 fn describe(device: &Device, grant: &Grant, revision: u64) -> String {

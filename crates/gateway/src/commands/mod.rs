@@ -69,7 +69,9 @@ fn interpret(command: Command, size: u64) -> Result<Option<(Kind, Range<u64>)>, 
         Command::Zero { offset, len } => (offset, len, u64::MAX, Kind::Zero),
         Command::Fill { offset, len } => (offset, len, u64::MAX, Kind::Write(zeroes())),
         Command::Damage { offset } => (offset, 1, most, Kind::Damage),
-        Command::Status { offset, len } | Command::Survey { offset, len } => {
+        Command::Status { offset, len }
+        | Command::Survey { offset, len }
+        | Command::SurveyToWrite { offset, len } => {
             (offset, len, u64::MAX, Kind::Status(Vec::new()))
         }
         Command::Flush => return Ok(None),
@@ -105,6 +107,7 @@ impl Commands {
             command,
             Command::Zero { .. } | Command::Fill { .. } | Command::Knock { is_zeroes: true }
         );
+        let must_fence = matches!(command, Command::SurveyToWrite { .. });
         let is_mapping = matches!(command, Command::Status { .. });
         let is_prepaid = state.savings.spend(Cost::of(&command));
         let work = interpret(command, size).and_then(|work| match work {
@@ -150,6 +153,7 @@ impl Commands {
             error: None,
             weight: COMMAND_BYTES,
             is_prepaid,
+            must_fence,
             trail,
             tag,
             submitted: now,

@@ -315,6 +315,7 @@ impl Commands {
         job.cursor = range.end;
         job.pieces += 1;
         let mut piece = Piece::new(slot, job.volume, key, range, work);
+        piece.must_fence = job.must_fence;
         piece.trail.clone_from(&job.trail);
         let (backlog, cost) = (&mut lane.volumes[job.volume].backlog, piece.cost());
         backlog.spend(now, cost, !piece.is_read());

@@ -95,8 +95,10 @@ impl InFlight {
     pub fn launch(&mut self, lane: &mut Lane, now: Time, mut piece: Piece) {
         let volume = &lane.volumes[piece.volume];
         piece.revision = volume.grant().map_or(0, |grant| grant.revision);
+        let must_fence = std::mem::take(&mut piece.must_fence)
+            && piece.path.as_ref().is_none_or(|it| !it.is_in_ancestor());
         if let Work::Read { sums_only, .. } = piece.work
-            && self.needs_fence(lane, &piece)
+            && (must_fence || self.needs_fence(lane, &piece))
         {
             piece.work = Work::Fence { sums_only };
         }

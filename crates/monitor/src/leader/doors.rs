@@ -5,6 +5,7 @@
 //! finds both out again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
 use ballast_wire::control::{

@@ -161,6 +161,7 @@ impl Leader {
             stale_guests: self.gateways.stale.list(world),
             warnings: waits
                 .chain(self.waiting_writes(world))
+                .chain(self.gateways.shortages(now))
                 .chain(self.boots.twins.warnings(world))
                 .chain(self.damaged.warnings(world))
                 .collect(),

@@ -47,6 +47,8 @@ pub struct Gateways {
     /// When each was welcomed, for as long as that keeps it from being retired.
     welcomed: BTreeMap<Life, Time>,
     pub stale: StaleGuests,
+    /// When each gateway, by name, last said that it lacks descriptors.
+    short: BTreeMap<String, Time>,
     /// The proofs that have come since the last decision, by name and gateway.
     ended_clients: BTreeMap<(String, u32), Origins>,
     ending: BTreeSet<Life>,
@@ -137,6 +139,15 @@ impl Gateways {
         self.heard.get(&gateway).copied().unwrap_or_default()
     }
 
+    pub fn shortages(&self, now: Time) -> impl Iterator<Item = String> {
+        let recent = self.short.iter().filter(move |(_, at)| now - **at < LEASE_WITH_MARGIN);
+        recent.take(8).map(|(name, _)| {
+            format!(
+                "{name} accepts no new client, since it is near its limit of open files. Raise that"
+            )
+        })
+    }
+
     pub fn is_up(&self, now: Time, life: Life) -> bool {
         self.silence(now, life) < LEASE
     }
@@ -155,6 +166,10 @@ impl Gateways {
         let state = world.state;
         let first_epoch = *self.first_epoch.get_or_insert(state.map.epoch);
         let reply = match request {
+            FromGateway::LacksDescriptors => {
+                self.short.insert(state.name_of(Peer::Gateway(gateway)), world.now);
+                return false;
+            }
             FromGateway::AskLastArrival { token, volume } => {
                 let epoch = self.last_arrivals.get(&volume).copied().unwrap_or(first_epoch);
                 ToGateway::LastArrival { token, epoch }

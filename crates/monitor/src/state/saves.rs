@@ -261,7 +261,8 @@ impl State {
         }
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
-        if step.begins_to_write() || matches!(saved, Saved::Recorded(..)) {
+        if step.begins_to_write() || !step.begins_to_read() && matches!(saved, Saved::Recorded(..))
+        {
             saved.recorded().1.follow(domain, gateway, step);
         }
         match (step, Image::of(step)) {

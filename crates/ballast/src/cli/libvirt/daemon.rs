@@ -14,6 +14,8 @@ use super::image::unix_ms;
 
 /// The flags of a migration with `--copy-storage-all` or `--copy-storage-inc`.
 const COPIES_STORAGE: u64 = 0xc0;
+/// That of `--copy-storage-synchronous-writes`.
+const SYNCHRONOUS_WRITES: u64 = 1 << 18;
 
 /// Where the system's libvirt keeps a domain's XML, and where a user's would.
 pub fn definitions(domain: &str) -> Vec<PathBuf> {
@@ -69,11 +71,20 @@ impl Record {
 
     /// Whether the migration that is under way copies any disks. The record does not say which.
     pub fn copies_storage(&self) -> bool {
+        self.has_any_flag(COPIES_STORAGE)
+    }
+
+    /// Whether the guest's writes wait for that copy.
+    pub fn has_synchronous_writes(&self) -> bool {
+        self.has_any_flag(SYNCHRONOUS_WRITES)
+    }
+
+    fn has_any_flag(&self, wanted: u64) -> bool {
         let flags = read(&self.path, |status| {
             u64::from_str_radix(child(status, "job")?.attribute("flags")?.strip_prefix("0x")?, 16)
                 .ok()
         });
-        flags.is_some_and(|it| it & COPIES_STORAGE != 0)
+        flags.is_some_and(|it| it & wanted != 0)
     }
 
     /// Nothing once this run of the domain has ended.

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ballast_daemon::gateway::domains::Use;
 use ballast_daemon::gateway::exports::{self, Order};
 use ballast_daemon::gateway::{handover, notes};
@@ -186,6 +186,12 @@ impl Domain<'_> {
             .for_each(|it| handover::end_opening(&it.directory, it.volume(), self.uuid));
         let Some(record) = self.arrival().confirm()? else { return Ok(()) };
         let copies_storage = record.copies_storage();
+        let may_be_copied = |it: &Disk| it.transport == Transport::Nbd && it.is_writable();
+        ensure!(
+            !(record.has_synchronous_writes() && self.disks.iter().any(may_be_copied)),
+            "migrate without --copy-storage-synchronous-writes: libvirt does not say which disks it \
+             copies, and with that option QEMU can crash when a volume refuses to be copied"
+        );
         for disk in self.disks.iter().filter(|it| it.is_copied() && copies_storage) {
             let used = Use { volume: disk.volume().into(), ..self.use_of(disk) };
             used.begin(&disk.directory, DomainStep::Copy)?;

@@ -517,7 +517,10 @@ impl Lane {
                     self.reservations.entry(client).and_modify(|it| it.touching = None);
                     return;
                 };
-                seat.guest.complete(tag, result);
+                match tag {
+                    super::spare::TAG => seat.holding.trial.handle_answer(now),
+                    _ => seat.guest.complete(tag, result),
+                }
                 seat.mark_dirty(client, &mut self.to_flush);
                 if seat.pulled == Pulled::Blocked {
                     self.wake(client);

@@ -102,10 +102,14 @@ impl Target {
         let connect = link.check(first.ticket(), Connect::parse(&first).context("a bad Connect"));
         let connect = connect.await?;
         link.queue.configure(&connect);
-        // A reload does not wait for a host that is to be held. That is reconnecting, and tries again.
-        let _pass = Some(pass).filter(|_| !self.stalls.has(&connect));
         let context = format!("{:?} for {:?}", connect.host, connect.subsystem);
-        self.connect(link, first.ticket(), connect, &lanes).await.context(context)
+        let is_held = self.stalls.has(&connect);
+        let admission = self.connect(link, first.ticket(), connect, &lanes);
+        match is_held {
+            true => lanes.gate.covering_at_shutting(pass, admission).await,
+            false => pass.covering(admission).await,
+        }
+        .context(context)
     }
 
     async fn connect(
@@ -135,16 +139,15 @@ impl Target {
 
     /// Goes on holding the hosts that the last program of the gateway with this `config` was holding.
     pub fn adopt_stalls(&self, gateway: &Identity, config: &Path) {
-        let file = Keepsake::open(gateway, config, STALLS_FILE);
-        file.ok().and_then(Keepsake::take).iter().for_each(|bytes| self.stalls.adopt(bytes));
+        match Keepsake::open(gateway, config, STALLS_FILE) {
+            Ok(file) => self.stalls.adopt(file),
+            Err(error) => tracing::warn!(%error, "cannot keep a file of the NVMe hosts to hold"),
+        }
     }
 
     /// Leaves them for the next program. To be called once the queues have been closed or saved.
-    pub fn leave_stalls(&self, gateway: &Identity, config: &Path) {
-        let file = Keepsake::open(gateway, config, STALLS_FILE);
-        if let Err(error) = file.and_then(|file| file.write(&self.stalls.encode())) {
-            tracing::warn!(%error, "cannot tell the next process which NVMe hosts to hold");
-        }
+    pub fn leave_stalls(&self) {
+        self.stalls.save();
     }
 
     /// Gives the hosts of a gateway that `began` to stop their time to hang up. The holder would wait
@@ -183,7 +186,7 @@ impl Target {
         if connect.queue == 0 {
             let (claim, namespace) =
                 self.open_namespace(&connect.host, socket, volume, resumed, lanes).await?;
-            let terms = self.stalls.wait_out(connect, &claim, socket).await?;
+            let terms = self.stalls.wait_out(connect, &claim, socket, &lanes.gate).await?;
             let registration = self.controllers.register(connect.clone(), terms)?;
             return Ok(Place::Admin(claim, namespace, registration));
         }

@@ -9,16 +9,18 @@
 //! So a host that seems to have the defaults is let in before then, at the price of one retry.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use ballast_map::Time;
 use ballast_nvme::{Connect, Status};
+use ballast_runtime::Keepsake;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use tokio::time::{sleep, sleep_until};
 
+use super::super::gate::Gate;
 use super::super::lanes::Claim;
 use super::super::stream::{FarEnd, far_end};
 use super::backlog::{Backlog, Left, Terms};
@@ -33,12 +35,18 @@ const HOLD_LIMIT: Duration = Duration::from_secs(45);
 const LONG_REST: Duration = Duration::from_secs(7);
 const MAX_LONG_RESTS: u32 = 50;
 const HANG_UP_POLL: Duration = Duration::from_millis(100);
+/// A crash loses so much of what a host has paid.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// A host that has not tried to connect for so long has gone.
 const KEEP: Duration = Duration::from_secs(600);
 
 /// Where each host was waiting when it lost its last controller.
 #[derive(Default)]
-pub struct Stalls(Mutex<FxHashMap<Names, Stall>>);
+pub struct Stalls {
+    all: Mutex<FxHashMap<Names, Stall>>,
+    /// Has them for the gateway's next program, however this one ends.
+    file: OnceLock<Keepsake>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Stall {
@@ -76,6 +84,8 @@ impl Stalls {
         let stall = all.entry(names(connect)).or_insert(Stall::new(heard));
         stall.rehearsals.extend(stalled.map(|parts| (connect.queue, parts)));
         left.into_iter().for_each(|left| stall.backlog.note(connect.queue, left));
+        drop(all);
+        self.save();
     }
 
     /// Whether the host has left commands waiting.
@@ -89,6 +99,7 @@ impl Stalls {
         connect: &Connect,
         claim: &Claim,
         socket: &Socket,
+        gate: &Gate,
     ) -> Result<Terms, Status> {
         let names = names(connect);
         let is_held =
@@ -104,13 +115,17 @@ impl Stalls {
             biased;
             is_ready = is_ready => is_ready,
             () = sleep(HOLD_LIMIT) => false,
+            // Linux tries again after a refusal, but waits a minute for an answer on a closed socket.
+            () = gate.shutting() => false,
             () = hung_up(socket) => false,
         };
-        let mut all = self.all();
         if is_ready {
-            return Ok(all.remove(&names).map_or(Terms::Usual, |it| it.backlog.into_terms()));
+            let Some(stall) = self.all().remove(&names) else { return Ok(Terms::Usual) };
+            self.save();
+            return Ok(stall.backlog.into_terms());
         }
-        all.entry(names).and_modify(|stall| stall.heard = Instant::now());
+        self.all().entry(names).and_modify(|stall| stall.heard = Instant::now());
+        self.save();
         Err(Status::Busy)
     }
 
@@ -128,14 +143,20 @@ impl Stalls {
         Some(())
     }
 
-    /// What the gateway's next program needs, to go on holding these hosts.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(ballast_runtime::now().0, &*self.all())).expect("stalls serialize")
+    /// Leaves what the gateway's next program needs, to go on holding these hosts.
+    pub fn save(&self) {
+        let all = self.all();
+        let bytes =
+            postcard::to_stdvec(&(ballast_runtime::now().0, &*all)).expect("stalls serialize");
+        if let Some(Err(error)) = self.file.get().map(|it| it.write(&bytes)) {
+            tracing::warn!(%error, "cannot tell the next process which NVMe hosts to hold");
+        }
     }
 
-    /// Takes over what the last program has left.
-    pub fn adopt(&self, bytes: &[u8]) {
-        if let Ok((left_at, all)) = postcard::from_bytes(bytes)
+    /// Takes over what the last program has left in `file`, and keeps that up to date.
+    pub fn adopt(&self, file: Keepsake) {
+        let bytes = self.file.get_or_init(|| file).read().unwrap_or_default();
+        if let Ok((left_at, all)) = postcard::from_bytes(&bytes)
             && ballast_runtime::now() - Time(left_at) < KEEP
         {
             *self.all() = all;
@@ -144,7 +165,12 @@ impl Stalls {
 
     /// Pays for the host's backlog. What has been paid is kept for the next attempt, if this one fails.
     async fn save_up(&self, names: &Names, claim: &Claim) -> Option<()> {
+        let mut saved = Instant::now();
         loop {
+            if saved.elapsed() >= SAVE_EVERY {
+                self.save();
+                saved = Instant::now();
+            }
             let (owed, due) = self.all().get(names)?.backlog.debt();
             if let Some(due) = due {
                 sleep_until(due).await;
@@ -158,7 +184,7 @@ impl Stalls {
     }
 
     fn all(&self) -> MutexGuard<'_, FxHashMap<Names, Stall>> {
-        self.0.lock().expect("nothing panics while it is locked")
+        self.all.lock().expect("nothing panics while it is locked")
     }
 }
 
