@@ -217,6 +217,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [gateway-2](gateway-2-clients-took-the-last-descriptors.md): clients could take a gateway's last descriptors
 - [gateway-3](gateway-3-a-second-reload-was-refused.md): a reload that closely followed another was refused
 - [k-86](k-86-a-reload-drops-tls-clients.md), which is open: a reload disconnects NBD clients that use TLS
+- [fronts2-11](fronts2-11-a-stranded-sharer-wrote.md): a failed migration's target wrote a shared volume beside its source
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

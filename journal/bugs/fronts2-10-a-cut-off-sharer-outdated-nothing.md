@@ -1,6 +1,6 @@
 # fronts2-10: a sharer that was cut off from the monitors outdated no image
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** A client of a gateway that was cut off wrote a shared volume 6 s after a save, and the image was restored.
 

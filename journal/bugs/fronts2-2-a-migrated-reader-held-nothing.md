@@ -1,6 +1,6 @@
 # fronts2-2: a migrated domain no longer held a volume that it read
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** A domain's private volume was the backing store of a file. After a migration, another domain started on it and wrote beneath the first. `virsh blockcommit` failed too.
 

@@ -1,6 +1,6 @@
 # fronts2-3: a refused write landed once the volume's domain had ended
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** A domain had another's volume plugged in, and its write was refused. After the owner had stopped, its QEMU connected again, and that write landed on the owner's.
 

@@ -1,6 +1,6 @@
 # fronts2-4: two domains wrote one private volume that was plugged into both
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** The second domain overwrote the first's block.
 

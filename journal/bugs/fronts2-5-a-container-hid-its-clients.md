@@ -1,6 +1,6 @@
 # fronts2-5: a gateway in a container let a replaced VM write
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** With the gateway in a PID namespace of its own, an old QEMU came back after a restart, and overwrote its successor's block.
 

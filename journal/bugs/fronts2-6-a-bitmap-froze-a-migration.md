@@ -1,6 +1,6 @@
 # fronts2-6: a domain cannot migrate if QEMU itself writes on the target
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** The volume held a qcow2 image with a persistent bitmap. The domain stayed paused on both hosts, and `status` named no write.
 

@@ -1,6 +1,6 @@
 # fronts2-8: a migration that followed a cancelled one left its guest unable to write
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** A migration was cancelled, and then succeeded with `--p2p`. The guest's writes waited for `volume confirm`.
 

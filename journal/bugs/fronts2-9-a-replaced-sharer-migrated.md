@@ -1,6 +1,6 @@
 # fronts2-9: a replaced domain wrote its shared volume once it had been migrated
 
-**Found by** the independent check of clients and connectors at 26b0c632.
+**Found by** the [independent check of clients and connectors](../checks/fronts2.md) at 26b0c632.
 
 **How it showed.** The old domain was refused on its own gateway, and was then migrated. Its waiting write landed on its successor's block.
 

@@ -8,7 +8,7 @@
 //! Such a copy puts back what is there already until the guest writes, and is refused from then on.
 
 use ballast_map::{Format, Incarnation, Time};
-use ballast_wire::control::{DoorRequest, FromGateway, Writer};
+use ballast_wire::control::{Door, DoorRequest, FromGateway, Writer};
 
 use crate::Gateway;
 use crate::doors::Entry;
@@ -115,7 +115,9 @@ impl Gateway {
         for (client, suspicion) in self.lane.volumes[slot].doors.suspects.clone() {
             let is_waiting =
                 self.lane.volumes[slot].doors.parked.iter().any(|it| it.client == client);
-            let door = self.door_of(client).filter(|door| door.may_write && is_waiting);
+            // A copy must be refused even while its door waits for the migration's end.
+            let is_due = |door: &&Door| door.may_write || suspicion == Suspicion::Arriving;
+            let door = self.door_of(client).filter(|door| is_due(door) && is_waiting);
             let Some((door, grant)) = door.zip(self.grant_of(client)) else { continue };
             let (door, volume) = (door.id, grant.volume);
             match suspicion {

@@ -262,3 +262,20 @@ fn a_migration_with_synchronous_writes_is_refused_before_anything_is_copied() {
     refused(&mut here.migrate_with(&cluster, &there, disk, options), "migrate without");
     assert_only_on(&cluster, "gateway-0");
 }
+
+#[test]
+fn a_sharer_whose_source_cannot_depart_waits_for_the_command_that_status_names() {
+    let (cluster, [here, there]) = two_hypervisors();
+    cluster.run("volume share vm1").unwrap();
+    let disk = example("vhostuser");
+    let _source = here.boot(&cluster, disk);
+    cluster.terminate("gateway-0").unwrap();
+    output_of(&mut here.migrate(&cluster, &there, disk)).unwrap();
+    let mut machine = there.console();
+    machine.run("dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct & true");
+    let order = format!("volume confirm vm1 --holder {UUID}");
+    let status = || cluster.command("status").output().unwrap().stdout;
+    eventually("a warning", || String::from_utf8_lossy(&status()).contains(&order).then_some(()));
+    cluster.run(&order).unwrap();
+    machine.run("wait $!");
+}

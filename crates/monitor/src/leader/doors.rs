@@ -234,6 +234,7 @@ impl Turn<'_, '_> {
                 let verdict = write.judge(self.world, (lane, life), id, door);
                 self.commands.extend(verdict.map(|it| Command::Doors(id, it)));
             }
+            None if volume.sharer_held_at(lane, door).is_some() => {}
             None if volume.is_mere_target(lane) => {
                 let domain = state.reader_on(volume, lane.number).unwrap_or_default();
                 return Err(AttachError::Attached(format!(

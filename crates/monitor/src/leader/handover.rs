@@ -187,6 +187,13 @@ impl Leader {
 fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> String {
     let (name, all) = (&volume.name, &volume.attachments);
     let place = state.name_of(Peer::Gateway(lane));
+    if let Some(domain) = volume.sharer_held_at(lane, door).map(quoted) {
+        return format!(
+            "a write to {name} waits at a migration's target, domain {domain} on {place}. If that is the \
+             instance to keep, end its source and run `ballast volume confirm {name} --holder {domain}`. \
+             If not, destroy the domain there"
+        );
+    }
     let Some(target) = all.standing.get(&door).filter(|it| it.is_target()) else {
         return format!(
             "a write to {name} waits on {place} until the volume's last gateway has finished its own \

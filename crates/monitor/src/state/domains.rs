@@ -133,6 +133,7 @@ impl State {
         match (step, own) {
             (_, None) if step.is_end() && was_barred => {}
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step, is_latest),
+            (DomainStep::Arrive, _) if is_shared => self.hold_sharer(id, gateway, &holder),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
             (_, own) => {

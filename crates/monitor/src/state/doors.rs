@@ -34,6 +34,14 @@ pub enum DoorCommand {
 }
 
 impl Volume {
+    /// The domain for whose source a write at this door of a shared volume waits.
+    pub fn sharer_held_at(&self, lane: GatewayId, door: u64) -> Option<&str> {
+        self.attachments
+            .saved
+            .sharer_held_on(lane.number)
+            .filter(|_| door == self.attachments.plain)
+    }
+
     /// Whether a write would outdate some saved image.
     pub fn has_image_at_stake(&self) -> bool {
         self.owner.is_none() && self.attachments.saved.minds_write(self.is_shared())
@@ -175,7 +183,9 @@ impl State {
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
         let has_bare_name = !is_beside || self.reader_on(volume, lane.number).is_some();
         if has_bare_name && self.attachment_for(volume, lane.number, None) == Ok(None) {
-            let is_free = !is_beside && volume.in_the_way_of_plain(lane).is_empty();
+            let is_free = !is_beside
+                && volume.sharer_held_at(lane, volume.attachments.plain).is_none()
+                && volume.in_the_way_of_plain(lane).is_empty();
             let may_write = is_free && !self.must_ask(volume, lane, volume.attachments.plain);
             doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
         }
@@ -239,6 +249,7 @@ impl State {
         let volume = self.catalogue.get(id).expect("it is held");
         let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
         if !is_shut
+            || volume.sharer_held_at(lane, door).is_some()
             || self.is_doubted(volume, lane.number, door)
             || !volume.in_the_way_of_write(lane, door).is_empty()
         {

@@ -75,8 +75,10 @@ impl State {
                 self.confirm_snapshot(&name)?
             }
             Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
-                self.confirm_target(&name, holder.as_deref())?;
-                self.order_confirm(&name, holder.as_deref())?
+                if !holder.as_ref().is_some_and(|it| self.free_sharer(&name, it)) {
+                    self.confirm_target(&name, holder.as_deref())?;
+                    self.order_confirm(&name, holder.as_deref())?;
+                }
             }
             Order::Volume { name, order } => self.order_volume(&name, order)?,
             Order::Import { volume, token, step } => self.order_import(volume, token, &step)?,

@@ -117,6 +117,11 @@ impl Saved {
         self.outdate_where(|_| true);
     }
 
+    /// See [`Runs::held_on`].
+    pub fn sharer_held_on(&self, gateway: u32) -> Option<&str> {
+        if let Self::Recorded(_, runs) = self { runs.held_on(gateway) } else { None }
+    }
+
     /// See [`Runs::end_on`].
     pub(super) fn end_runs_on(&mut self, gateway: u32) {
         if let Self::Recorded(_, runs) = self {
@@ -225,7 +230,29 @@ impl State {
         image.map_or(Ok(()), |it| volume.attachments.saved.find(domain, it).map(drop))
     }
 
-    /// A shared volume has no door at which a target could wait, and no hook is told where a guest comes
+    /// Has the writes of a domain that arrives with a shared volume wait for its source's departure. All of a
+    /// gateway's clients use one door, so that cannot be done beside a neighbour.
+    pub(super) fn hold_sharer(&mut self, id: VolumeId, gateway: u32, domain: &str) {
+        if self.bars.present_on(id, gateway).next().is_none() {
+            self.change_runs(id, |runs| runs.hold(domain, gateway));
+        }
+    }
+
+    /// See [`Runs::free`].
+    pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
+        let id = self.catalogue.find(name).map(|(id, _)| id);
+        id.is_ok_and(|id| self.change_runs(id, |runs| runs.free(domain)))
+    }
+
+    /// The `change` says whether it concerns the volume's doors, and so does this.
+    fn change_runs(&mut self, id: VolumeId, change: impl FnOnce(&mut Runs) -> bool) -> bool {
+        let Saved::Recorded(_, runs) = &mut self.volume_mut(id).attachments.saved else {
+            return false;
+        };
+        change(runs).then(|| self.revise_doors(id)).is_some()
+    }
+
+    /// A target does not always wait on a shared volume, and no hook is told where a guest comes
     /// from. So no instance of a domain may arrive while one that has been replaced may still run.
     pub(super) fn check_sharers_arrival(
         &self,
@@ -259,6 +286,7 @@ impl State {
         if !self.has_format_9() {
             return self.volume_mut(id).attachments.track_images_in_format_8(step, gateway);
         }
+        self.change_runs(id, |runs| runs.has_held());
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
         if step.begins_to_write() || !step.begins_to_read() && matches!(saved, Saved::Recorded(..))
