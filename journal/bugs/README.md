@@ -20,6 +20,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends3-3, mends3-4](mends3-3-the-wrong-record-was-taken-to-leave.md): the wrong record was taken to leave
 - [core1-7](core1-7-one-lost-block-keeps-a-lone-survivor.md), which is open: one lost block keeps a lone survivor from its second copy, so the group takes no write
 - [tools1-8](tools1-8-a-disks-sixteenth-enlargement-is-ignored-in.md), which is open: a disk's sixteenth enlargement is ignored in silence
+- [mends4-4](mends4-4-a-mirror-wipes-a-volume-through-attachments.md), which is open: a mirror wipes a volume through attachments
+- [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md), which is open: a mirror wipes a shared volume before `upgrade finish`
+- [mends4-6](mends4-6-a-look-at-a-lost-sources-disk.md), which is open: a look at a lost source's disk frees its target
+- [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md), which is open: a vhost source's crash frees its target
 - [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md), which is open: a migrated guest with no attachment never writes
 - [mends4-3](mends4-3-a-closed-source-does-not-free-its.md), which is open: a closed source does not free its target
 - [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md): a replaced sharer's image was restored
@@ -35,21 +39,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
-- [core1-5](core1-5-status-names-16-lost-blocks-for-each.md), which is open: `status` names 16 lost blocks for each node, and says that every other block is served
-- [core1-6](core1-6-accept-old-says-that-a-clone-has.md), which is open: `accept-old` says that a clone has lost nothing, while the block gives EIO
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
 - [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md): a monitor whose disk is known to hang counts as a voter
 - [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md): `maintenance begin` calls two monitors' hosts safe to stop together
 - [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md): `drain --wait` says "Drained, and safe to remove" after an `undrain`
 - [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md): a refused `node remove A B` has removed and revoked A, and does not say so
-- [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md), which is open: a lost block of a deleted parent leaves the cluster "Healthy"
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md): `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md): NBD did not list the context of changes
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md), which is open: A `volume delete --force` that is refused has ended the running VM's attachment
 - [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
-- [leads-30](leads-30-for-a-lost-block-status-names-a.md), which is open: For a lost block `status` names a volume that reads rightly and not the clone that gets EIO, `scrub --wait` exits 0, and a flattening that succeeds exits 1
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md), which is open: A snapshot that ends a dead holder fails, and blames a stalled group that does not exist
 - [mons-4](mons-4-two-confirmed-orders-undo-each-other.md): two confirmed orders undo each other
 - [mons-8](mons-8-a-refused-create-count-or-clone-count.md): a refused `create --count` or `clone --count` has made 1,000 volumes
@@ -57,7 +57,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [daily-5](daily-5-health-says-failing-when-data-begins-to.md): `health` says "Failing" when data begins to move
 - [daily-6](daily-6-maintenance-of-a-monitors-host-fires-an.md): maintenance of a monitor's host fires an alert
 - [daily-7](daily-7-events-forgets-a-retired-host.md): `events` forgets a retired host
-- [disks-6](disks-6-a-full-file-system-stops-reads-too.md), which is open: a full file system stops reads too, and `status` then blames the disks
 - [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md), which is open: Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together
 - [tools1-3](tools1-3-replacing-a-monitor-revokes-the-gateway-of.md): replacing a monitor revokes the gateway of the same name
 - [guards-4](guards-4-the-old-key-outlives-its-replacement.md): the old key outlives its replacement
@@ -363,6 +362,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [leads-29, k-65](leads-29-a-write-on-one-machine.md): a write was acknowledged by two nodes on one machine
 - [core1-1](core1-1-a-damaged-member-was-outvoted.md): one rotten bit on the only honest disk let two old disks win
 - [core1-2](core1-2-a-marker-was-not-heeded.md): a marker that remembered better did not stop a group that had gone back
+- [core1-5](core1-5-status-names-16-lost-blocks-for-each.md): `status` named 16 lost blocks for each node, and said that every other block was served
+- [core1-6](core1-6-accept-old-says-that-a-clone-has.md): `accept-old` said that a clone had lost nothing, while the block gave EIO
+- [core1-7](core1-7-one-lost-block-keeps-a-lone-survivor.md): one lost block kept a lone survivor from its second copy
+- [rescue-8](rescue-8-a-lost-block-of-a-deleted-parent.md): a lost block of a deleted parent left the cluster "Healthy"
+- [leads-30](leads-30-for-a-lost-block-status-names-a.md): three reports of a lost block were wrong
+- [disks-6](disks-6-a-full-file-system-stops-reads-too.md): a full file system stopped reads too, and `status` then blamed the disks
+- [tools1-8](tools1-8-a-disks-sixteenth-enlargement-is-ignored-in.md): a disk's sixteenth enlargement was ignored in silence
+- [core2-5](core2-5-another-branch-was-merged.md): a catch-up wrote another branch's bytes over a snapshot's last good copy
+- [core2-4](core2-4-joined-gaps-stopped-a-sound-group.md): once a gateway was unheard, later power cuts had sound disks called old
+- [tools2-6](tools2-6-a-restore-awaits-the-backups-gateways.md): after a restore, `status` blamed a power cut for a wait
 - [core2-1](core2-1-a-zeroed-block-came-back.md): a zeroed block got its old bytes back
 - [core2-3](core2-3-a-clones-trims-took-space.md): a clone's trims of what nobody had written filled the cluster
 - [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes

@@ -1,13 +1,14 @@
-# disks-6: a full file system stops reads too, and `status` then blames the disks
+# disks-6: a full file system stopped reads too, and `status` then blamed the disks
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check of failing disks at 62589170.
 
-**Broken promise, and false report.** It breaks P52 and P66: the runbook says only that writes wait. It takes plain use of sparse disks.
+**How it showed.** One volume filled the file system beneath three sparse disks, and a read of another had no answer for 60 s. After the deletion, `status` said that every disk had failed.
 
-**How it showed.** One volume filled the file system, and a read of another had no answer for 60 s, in 2 runs of 2. The control was answered at once. Meanwhile `status` led with "Start these nodes", though they were running. After the deletion it said of every node that "its disk has failed", with the advice to replace the disk if that recurs.
+**Cause.** ENOSPC made the store faulty, like any failed write. The node then refused reads, and the monitors marked it down.
 
-**Cause.** ENOSPC makes the store faulty, like any failed write. Its groups then refuse reads (`node/src/group/mod.rs:93`), and the daemon drops its operations (`daemon/src/node/mod.rs:324`). The reason comes from the last heartbeat, which a revival resets (`monitor/src/planner/status.rs:111-115`).
+**Fix.** A store that only lacks space goes on reading. The leader marks its node down only if each of its groups has two other members that can write, and from format 9 on records the true reason.
+The disk is revived only once it has room for a checkpoint and 2 MiB more, since a node that cannot record its start serves nothing. A node that starts on a full file system waits, where it used to end.
 
-**A fix to try.** Let a node that only lacks space answer reads, or say in the runbook that they wait. Keep the reason with the verdict.
+**Tests.** The script `full-file-system-stops-reads.py` now reads for half a minute, and checks `status` afterwards. It passed ten times of ten.
 
-    ./full-file-system-stops-reads.py
+**What is left.** A shared volume's reads wait once its group has had to peer, since that takes a write. So do all reads of a node that has restarted meanwhile.

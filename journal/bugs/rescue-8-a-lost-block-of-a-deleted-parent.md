@@ -1,10 +1,14 @@
-# rescue-8: a lost block of a deleted parent leaves the cluster "Healthy"
+# rescue-8: a lost block of a deleted parent left the cluster "Healthy"
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check of the tools for disasters at 62589170.
 
-- **Class:** false report. It breaks P66 and N47, and "`status` names the volume and offset of each block that has no good copy".
-- **It takes** a block that has rotted on every copy, in an image that was deleted after it was cloned.
-- **It showed** as EIO in the clone, while `status` listed nothing and `health` exited 0. `accept-old` on the clone said "No block of vm is lost there now", whether or not the parent was deleted.
-- **Cause:** `monitor/src/planner/status.rs:219` drops a block whose volume has no name. `state/accept.rs:27` looks only at the clone's own chunk.
-- **Fix:** report such a block under the clones that read it, and have `accept-old` follow ancestors.
-- **Command:** `./lost-block-of-a-deleted-parent.py`
+**How it showed.** A clone got EIO, while `status` listed nothing and `health` exited 0.
+
+**Cause.** `status` named the volume that owns the chunk, whatever the layer, and dropped a block whose owner had no name.
+
+**Fix.** The planner works out every volume, snapshot and clone that has the layer (`monitor/src/planner/lost.rs`). It asks their primaries which of them have written the block since, and names the rest.
+In format 8 it cannot ask, and names them all. To name only the snapshot would have been simpler, but would not tell an operator which tenants get errors.
+
+**Tests.** `damage::status_names_just_those_that_read_a_lost_block`, in the simulator, failed before the fix.
+
+**Cost.** While a block of a snapshot is lost, each view of it costs one question a second.

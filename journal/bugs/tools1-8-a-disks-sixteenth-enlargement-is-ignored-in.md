@@ -1,10 +1,11 @@
-# tools1-8: a disk's sixteenth enlargement is ignored in silence
+# tools1-8: a disk's sixteenth enlargement was ignored in silence
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check of the operator's tools at 62589170.
 
-- **Class:** broken promise, and a small one. **It takes** plain use.
-- **Promise:** `deploy.md`: a node "takes in the new room as it starts". Only `internals/store.md` gives the limit.
-- **What showed:** The sixteenth gave no room, and neither the log nor `status` said so (2 runs of 2).
-- **Cause:** `Shape::grown` (`store/src/layout.rs`) returns nothing once the regions are used up.
-- **A fix to try:** Say in the log that the disk cannot grow again, and that it must be drained and joined anew.
-- **Script:** `a-disk-stops-growing-in-silence.py`
+**How it showed.** The enlargement gave no room, and nothing said so.
+
+**Cause.** A store's root has room for sixteen regions.
+
+**Fix.** The node logs at each start that its store cannot grow again, and what to do.
+
+**Tests.** The script `a-disk-stops-growing-in-silence.py` failed before the fix.

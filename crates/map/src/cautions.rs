@@ -3,11 +3,13 @@
 //! Each comes in the same epoch as its cause. So no node can be in the interval that a caution is
 //! about, and not know of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, GatewayId, GroupId, Map, Members, NodeId, NodeState, VolumeId, VolumeSet};
+use crate::{
+    ChunkKey, Epoch, GatewayId, GroupId, Map, Members, NodeId, NodeState, VolumeId, VolumeSet,
+};
 
 /// The part of the map that format 9 has added.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Cautions {
     first_doubted_in: Epoch,
     /// The lanes that have not shown their proofs since then. Nobody else reads their volumes.
     pub unheard: BTreeMap<GatewayId, VolumeSet>,
+    /// The volumes that have been deleted, and some of whose layers are kept for their clones.
+    pub headless: BTreeSet<VolumeId>,
 }
 
 /// What holds for one group.
@@ -42,17 +46,14 @@ pub enum CautionChange {
     Doubted,
     /// These volumes, if any, wait for the lane.
     Unheard(GatewayId, VolumeSet),
+    /// Whether the volume is among the [`Cautions::headless`].
+    Headless(VolumeId, bool),
 }
 
 impl Cautions {
     /// What holds for the group.
     pub fn of(&self, group: GroupId) -> Caution {
         self.groups.get(&group).cloned().unwrap_or_default()
-    }
-
-    /// From which epoch on some lane has been unheard, if one is.
-    pub fn waiting_since(&self) -> Option<Epoch> {
-        (!self.unheard.is_empty()).then_some(self.first_doubted_in)
     }
 
     /// Whether a lane other than the `reader` may yet prove that the volume lacks a write.
@@ -80,6 +81,8 @@ impl Cautions {
             CautionChange::Doubted => self.doubted_in = epoch,
             CautionChange::Unheard(lane, it) if it.is_empty() => drop(self.unheard.remove(&lane)),
             CautionChange::Unheard(lane, it) => drop(self.unheard.insert(lane, it)),
+            CautionChange::Headless(volume, true) => drop(self.headless.insert(volume)),
+            CautionChange::Headless(volume, false) => drop(self.headless.remove(&volume)),
         }
     }
 
@@ -104,9 +107,45 @@ impl Map {
         self.state_of(node) == NodeState::Lost || self.groups_of(node).iter().all(has_good_copy)
     }
 
+    /// The unheard lanes that have had some volume which has not been deleted since.
+    pub fn awaited_lanes(&self) -> impl Iterator<Item = GatewayId> {
+        let is_any_left = |volumes: &VolumeSet| volumes.runs().any(|it| !self.deleted.covers(&it));
+        self.cautions.unheard.iter().filter(move |it| is_any_left(it.1)).map(|(lane, _)| *lane)
+    }
+
+    /// From which epoch on some lane has been unheard, if one is awaited.
+    pub fn waiting_since(&self) -> Option<Epoch> {
+        self.awaited_lanes().next().map(|_| self.cautions.first_doubted_in)
+    }
+
+    /// Whether the volume itself is known to read both layers of a chunk, which were in use in `epoch`.
+    /// Only then does the upper one go by being merged, and not by being freed.
+    pub fn reads_both(&self, lower: ChunkKey, upper: u32, epoch: Epoch) -> bool {
+        let mut both = [lower, lower.in_layer(upper)].into_iter();
+        !self.cautions.headless.contains(&lower.volume)
+            && !both.any(|key| self.rewrites.may_have_abandoned(key, epoch))
+    }
+
     /// When writes of this group may last have been given up. That voids all earlier proofs of them.
     pub fn given_up_in(&self, group: GroupId) -> Epoch {
         let own = self.cautions.groups.get(&group).map_or(Epoch(0), |it| it.given_up);
         own.max(self.settings.given_up)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lane_is_not_awaited_once_its_volumes_have_been_deleted() {
+        let (mut map, mut volumes) = (Map::default(), VolumeSet::default());
+        volumes.insert(VolumeId(1));
+        let lane = GatewayId { number: 0, lane: 0 };
+        map.cautions.change(Epoch(3), CautionChange::Doubted);
+        map.cautions.change(Epoch(3), CautionChange::Unheard(lane, volumes));
+        assert_eq!(map.waiting_since(), Some(Epoch(3)));
+        map.deleted.insert(VolumeId(1));
+        assert_eq!(map.waiting_since(), None);
     }
 }

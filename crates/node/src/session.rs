@@ -27,7 +27,6 @@ const FULL_REPORT: Duration = Duration::from_secs(3);
 /// A heartbeat goes early to ask for quotas, or to say that a block is lost or regained, but no sooner
 /// than this after the last that went early.
 const EARLY_HEARTBEAT: Duration = Duration::from_millis(20);
-const LOST_BLOCKS_REPORTED: usize = 16;
 
 pub(crate) struct Session {
     config: Config,
@@ -186,9 +185,14 @@ impl Session {
             }
             ToNode::Accept(order) if self.is_serving() => {
                 let group = groups.stir(cx.map().group_of(order.key));
-                group.into_iter().for_each(|group| group.accept(cx, order));
+                group.into_iter().for_each(|group| group.accept(cx, order, None));
             }
-            ToNode::Accept(_) => {}
+            ToNode::AcceptForClone(order, sight) if self.is_serving() => {
+                if let Some(group) = groups.stir(cx.map().group_of(order.key)) {
+                    group.accept(cx, order, Some(sight));
+                }
+            }
+            ToNode::Accept(_) | ToNode::AcceptForClone(..) => {}
             ToNode::Salvage { group, interval } => {
                 groups.stir(group).into_iter().for_each(|group| group.salvage(cx, interval))
             }
@@ -346,7 +350,7 @@ impl Session {
 
     fn heartbeat(&mut self, cx: &mut Context, groups: &Groups) -> Heartbeat {
         let room = self.room_report(cx, groups);
-        self.told_lost = groups.lost_blocks(cx).take(LOST_BLOCKS_REPORTED).collect();
+        self.told_lost = groups.some_lost_blocks(cx, Heartbeat::MAX_LOST_BLOCKS);
         Heartbeat {
             incarnation: cx.incarnation,
             inquiry: self.inquiry,

@@ -121,6 +121,10 @@ impl Shape {
         })
     }
 
+    pub fn can_grow(&self) -> bool {
+        self.segments.contains(&0)
+    }
+
     pub fn is_valid(&self) -> bool {
         [MIN_SECTOR_SIZE, BLOCK_SIZE].contains(&self.sector_size)
             && (MIN_JOURNAL_BYTES..=MAX_JOURNAL_BYTES).contains(&self.journal_bytes)

@@ -1,6 +1,6 @@
 //! An operator's order to make do with old copies of blocks that have lost their checksums.
 
-use ballast_map::{ChunkKey, Span};
+use ballast_map::{ChunkKey, LayerSet, Span};
 use serde::{Deserialize, Serialize};
 
 /// To a primary. Repeated until answered, and the primary acts only as a repeat arrives.
@@ -12,6 +12,16 @@ pub struct Accept {
     pub key: ChunkKey,
     /// At most [`MAX_BLOCKS`](crate::MAX_BLOCKS).
     pub span: Span,
+}
+
+/// How a clone reads the chunk of an [`Accept`], which is its own or an ancestor's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sight {
+    /// The layers that it reads.
+    pub layers: LayerSet,
+    /// For an ancestor's: a bit for each block of the segment that nearer layers hide. Only what the
+    /// clone reads is then accepted.
+    pub hidden: Option<u64>,
 }
 
 /// Answers [`Accept`], once every member has what was accepted.

@@ -142,6 +142,12 @@ impl Blocks {
         Self { data: data.into(), ..marked }
     }
 
+    /// A bit for each block of the chunk's `segment` that is among these, and is no hole.
+    pub fn written_in(&self, segment: u8) -> u64 {
+        let written = self.iter().filter(|(_, sum, _)| *sum != Checksum::HOLE);
+        written.fold(0, |bits, (block, ..)| bits | Span::block(block).mask_in(segment))
+    }
+
     /// The checksums of `span`, which lies within these.
     pub fn sums_of(&self, span: Span) -> &[Checksum] {
         &self.sums[usize::from(span.first - self.first)..][..usize::from(span.count)]

@@ -97,6 +97,13 @@ pub enum FromNode {
         /// As there.
         lineage: Option<Lineage>,
     },
+    /// Answers [`ToNode::AcceptForClone`].
+    AcceptedForClone {
+        /// As for any other order.
+        answer: Accepted,
+        /// A bit for each block of the segment that those layers have.
+        written: u64,
+    },
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -191,6 +198,11 @@ pub struct Heartbeat {
     pub users: Vec<DiskUser>,
     /// Unless there is nothing to tell or ask.
     pub room: Option<Box<RoomReport>>,
+}
+
+impl Heartbeat {
+    /// A node that names so many may have more.
+    pub const MAX_LOST_BLOCKS: usize = 257;
 }
 
 /// What a primary tells and asks so that room is kept for absent nodes.
@@ -424,6 +436,8 @@ pub enum ToNode {
     },
     /// These groups have no current copy, so the node is to say what it holds of each. From format 9 on.
     AskRemnants(Vec<GroupId>),
+    /// As [`ToNode::Accept`], for a clone. From format 9 on.
+    AcceptForClone(Accept, crate::accept::Sight),
 }
 
 /// Why the cluster will not have a node's process.

@@ -99,6 +99,13 @@ pub enum CensusTopic {
     },
     /// For each layer that takes space: its number, and how many bytes one copy takes.
     Usage,
+    /// For each segment of one chunk: its number, and a bit for each block that these layers have. From format 9 on.
+    Written {
+        /// The layers to look in.
+        layers: LayerSet,
+        /// The chunk's.
+        index: u32,
+    },
 }
 
 /// The bytes for which each bit of [`CensusTopic::Changes`] stands.

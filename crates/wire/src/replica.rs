@@ -374,6 +374,13 @@ pub enum Finding {
     },
     /// So does this, if there is no higher layer.
     NoneAbove,
+    /// As [`Finding::Blocks`], from a member that has given up every damaged one of them. From format 9 on.
+    GivenUp {
+        /// As there.
+        version: Position,
+        /// As there.
+        blocks: Blocks,
+    },
 }
 
 impl Body {
@@ -389,6 +396,7 @@ impl Body {
                 finding:
                     Finding::Blocks { blocks, .. }
                     | Finding::Unreadable { blocks, .. }
+                    | Finding::GivenUp { blocks, .. }
                     | Finding::Above { blocks, .. },
                 ..
             }) => Some(&mut blocks.data),

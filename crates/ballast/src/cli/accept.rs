@@ -26,6 +26,8 @@ pub struct AcceptOld {
 impl AcceptOld {
     pub fn run(self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let Self { name, offset, length, yes } = self;
+        // An order for a volume covers its snapshots, which `status` names too.
+        let name = name.split_once('@').map_or(&*name, |(volume, _)| volume).to_owned();
         let volume = client.get::<VolumeDetail>(&["volumes", &name])?;
         ensure!((1..=CHUNK_SIZE).contains(&length), "the length must be from 4K to 4M");
         ensure!(offset < volume.size, "{name} has only {} bytes", volume.size);
@@ -35,7 +37,8 @@ impl AcceptOld {
         );
         let risk = format!(
             "The bytes may be old: a lost block of {name} will read as something that it once held, \
-             without any later write or trim, and with no error. This cannot be undone."
+             without any later write or trim, and with no error. So it will for all that share it, \
+             if it comes from a snapshot. This cannot be undone."
         );
         confirm(yes, &risk, &name)?;
 

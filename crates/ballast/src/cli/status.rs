@@ -164,5 +164,10 @@ pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
         "the scrub has not finished: the copies on nodes that are down, sidelined or full have not \
          been verified. Each node does that when it is back; `ballast status` shows which are out"
     );
+    anyhow::ensure!(
+        status.scrub.repaired >= status.scrub.corrupt,
+        "the scrub has left some corrupt copies unrepaired. `ballast status` names the blocks that \
+         are lost, or the nodes that may have a good copy"
+    );
     Ok(())
 }

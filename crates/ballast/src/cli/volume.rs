@@ -234,7 +234,7 @@ impl Volume {
                     return order(&name, flatten, "is being flattened; see `ballast volume info`");
                 }
                 client.order(&["volumes", &name], &flatten)?;
-                wait::until_flat(&client, &name)?;
+                wait::until_flat(&client, &name, give_up_lost_blocks)?;
                 options.done(format!("{name} has no parent."))
             }
             Self::AcceptOld(accept) => accept.run(options, &client),

@@ -110,8 +110,9 @@ fn lost_blocks(status: &Status) -> Option<Finding> {
         status.lost_blocks.iter().map(|at| format!("{} at offset {}", at.volume, at.offset));
     Some(urgent(
         format!("No good copy is left of these blocks: {}.", list(places)?),
-        "Reading them gives an I/O error. Every other block is served.",
-        "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error. If there is \
+        "Reading them gives an I/O error. Blocks that are not lost are served.",
+        "Tell the volumes' owners. Writing a block anew, or trimming it, clears the error, and \
+         so does deleting a snapshot that is named. If there is \
          no backup, `ballast volume accept-old VOLUME OFFSET` looks for a copy that may be old.",
     ))
 }
@@ -323,9 +324,12 @@ fn is_sidelined(node: &NodeStatus) -> bool {
 }
 
 fn sidelined(status: &Status) -> Option<Finding> {
-    let lacks_space = |node: &NodeStatus| node.reason.as_deref() == Some(NodeStatus::LACKS_SPACE);
-    let advice = if status.nodes.iter().any(lacks_space) {
+    let is_any_out_as = |reason| status.nodes.iter().any(|it| it.reason.as_deref() == Some(reason));
+    let lacks_space = is_any_out_as(NodeStatus::LACKS_SPACE);
+    let advice = if lacks_space {
         "Free some space where the disk is held, enlarge it, or delete a volume. A disk that only lacks space is sound."
+    } else if is_any_out_as(NodeStatus::LACKED_SPACE) {
+        "See why with `ballast node explain`. A disk that has only lacked space is sound."
     } else {
         "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
     };
@@ -334,7 +338,11 @@ fn sidelined(status: &Status) -> Option<Finding> {
             "Sidelined: {}.",
             nodes_that(status, |it| is_sidelined(it) && !it.sidelined_by_operator && !it.replaced)?
         ),
-        "Tenants do not wait for it. It returns by itself once it is well.",
+        if lacks_space {
+            "Writes wait wherever two of a group's disks lack space. A node returns by itself once it has some."
+        } else {
+            "Tenants do not wait for it. It returns by itself once it is well."
+        },
         advice,
     ))
 }

@@ -49,6 +49,11 @@ pub fn claim(
     Claim::examine(disk, cluster, node, config, format)?.take(disk)
 }
 
+/// A node's own store cannot be opened until somebody makes room.
+#[derive(Debug, thiserror::Error)]
+#[error("the file system or pool that holds it is full. Free some space there, or delete a volume")]
+pub struct OutOfSpace;
+
 /// [`claim`] in two steps, of which the first writes nothing.
 pub struct Claim<'a> {
     /// Nothing if the disk is to be formatted.
@@ -100,7 +105,8 @@ impl<'a> Claim<'a> {
                 if found.lacks_records() && was_whole {
                     bail!(OpenError::Io(io::Error::other("its records can no longer be read")));
                 }
-                Ok(found.open(disk)?)
+                let opened = found.open(disk).map_err(anyhow::Error::from);
+                opened.map_err(|error| if lacks_space(&error) { OutOfSpace.into() } else { error })
             }
             outcome => outcome,
         }

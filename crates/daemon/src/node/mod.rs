@@ -23,7 +23,7 @@ use ballast_runtime::{
     now,
 };
 use ballast_store::Recovered;
-use ballast_store::device::Device;
+use ballast_store::device::{Device, IoOp};
 use ballast_wire::Machine;
 use ballast_wire::control::{MAX_MACHINE_ADDRESSES, Rejection};
 use nix::ifaddrs::getifaddrs;
@@ -343,7 +343,18 @@ impl NodeDaemon {
                 if !self.revival.has_the_disk() {
                     self.disk.push(now, io);
                     has_started = true;
+                } else if self.node.store().lacks_space() {
+                    match io.op {
+                        IoOp::Read { .. } => self.revival.hold(io),
+                        // Or it would keep its place in the disk's queue from the reads.
+                        _ => {
+                            self.node.handle_io(now, io.id, Err(io::ErrorKind::StorageFull.into()))
+                        }
+                    }
                 }
+            }
+            while let Some(io) = self.revival.poll_read() {
+                self.disk.push(now, io);
             }
             // What the disk finishes at once is answered in the same turn.
             if has_started {

@@ -2,8 +2,10 @@
 //!
 //! A failed write is never retried into a success. The store is instead recovered from what the
 //! disk really holds, exactly as after a crash. That is done on another thread, while the faulty
-//! node goes on telling the monitors why it is out.
+//! node goes on telling the monitors why it is out. One that only lacks space goes on answering reads
+//! too, so it is not replaced until its successor has the space to start.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::thread;
@@ -12,14 +14,17 @@ use std::time::Duration;
 use anyhow::ensure;
 use ballast_map::{Time, VolumeSet};
 use ballast_runtime::{Disk, Mailbox, Reactor, Sender};
+use ballast_store::device::Io;
 use ballast_store::{Config, Label, OpenError, Store};
 
-use super::claim::{Claim, MayFormat};
+use super::claim::{Claim, MayFormat, OutOfSpace};
 
 pub const LACKS_RECORDS: &str = "some of the store's records cannot be read. The disk is left as it is, \
     and read again, until other nodes are known to have good copies or this one is declared lost";
 
 const FIRST_WAIT: Duration = Duration::from_secs(5);
+/// A node needs some to record its start, and for its groups to peer.
+const MIN_FREE_BYTES: u64 = 2 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(600);
 /// A disk that has lasted this long starts again from the first wait.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
@@ -47,6 +52,9 @@ impl Backoff {
 pub fn persist<T>(mut claim: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let (mut outcome, mut backoff) = (claim(), Backoff::default());
     while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
+        if error.is::<OutOfSpace>() {
+            backoff = Backoff::default();
+        }
         thread::sleep(backoff.after(&format!("cannot open the store: {error:#}")));
         outcome = claim();
     }
@@ -56,7 +64,7 @@ pub fn persist<T>(mut claim: impl FnMut() -> anyhow::Result<T>) -> anyhow::Resul
 /// An operator's mistake will not.
 fn may_pass(error: &anyhow::Error) -> bool {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, StorageFull};
-    let Some(OpenError::Io(error)) = error.downcast_ref() else { return false };
+    let Some(OpenError::Io(error)) = error.downcast_ref() else { return error.is::<OutOfSpace>() };
     !matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | StorageFull)
 }
 
@@ -82,6 +90,9 @@ pub struct Revival {
     deleted: VolumeSet,
     /// It does so now.
     must_shed: bool,
+    /// It has given back all that it can, so only a deletion or free space is worth another try.
+    has_shed: bool,
+    held: VecDeque<Io>,
     sender: Sender<anyhow::Result<Store>>,
     recovered: Mailbox<anyhow::Result<Store>>,
 }
@@ -98,18 +109,31 @@ impl Revival {
             backoff: Backoff::default(),
             deleted: VolumeSet::default(),
             must_shed: false,
+            has_shed: false,
+            held: VecDeque::new(),
             sender,
             recovered,
         }
     }
 
-    /// From when this is first true, the old store must not touch the disk.
+    /// From when this is first true, the old store must not write to the disk.
     pub fn has_the_disk(&self) -> bool {
         !matches!(self.stage, Stage::Serving { .. })
     }
 
+    /// Keeps a read of a store that only lacks space.
+    pub fn hold(&mut self, read: Io) {
+        self.held.push_back(read);
+    }
+
+    /// Takes a read that has been held, unless the disk is being recovered.
+    pub fn poll_read(&mut self) -> Option<Io> {
+        self.held.pop_front_if(|_| matches!(self.stage, Stage::Resting { .. }))
+    }
+
     pub fn poll_timeout(&self) -> Time {
         match self.stage {
+            Stage::Resting { .. } if !self.held.is_empty() => Time(0),
             Stage::Resting { until } => until,
             _ => Time::NEVER,
         }
@@ -139,6 +163,11 @@ impl Revival {
                 self.rest(now, "the disk has failed");
             }
             Stage::Resting { until } if now < until => {}
+            Stage::Resting { .. }
+                if self.has_shed && self.disk.has_less_free_than(MIN_FREE_BYTES) =>
+            {
+                self.stage = Stage::Resting { until: now + FIRST_WAIT };
+            }
             Stage::Resting { .. } | Stage::Draining if is_disk_idle => {
                 self.recover(can_be_spared())
             }
@@ -147,6 +176,8 @@ impl Revival {
                 Ok(store) => {
                     tracing::info!("the disk has been recovered");
                     (self.stage, self.must_shed) = (Stage::Serving { since: now }, false);
+                    self.has_shed = false;
+                    self.held.clear();
                     return Some(store);
                 }
                 Err(error) => self.rest(now, &format!("cannot recover the disk: {error:#}")),
@@ -163,14 +194,18 @@ impl Revival {
         let (disk, sizes, sender) = (self.disk.clone(), self.sizes.clone(), self.sender.clone());
         let Label { cluster, node, .. } = self.label;
         let deleted = self.must_shed.then(|| self.deleted.clone());
+        self.has_shed = self.must_shed;
         let recover = move || {
             let (disk, format) = (&mut disk.try_clone()?, &MayFormat::Blank);
-            if let Some(deleted) = deleted
+            if let Some(deleted) = &deleted
                 && let Err(error) =
-                    Claim::examine(disk, cluster, node, &sizes, format)?.shed(disk, &deleted)
+                    Claim::examine(disk, cluster, node, &sizes, format)?.shed(disk, deleted)
             {
                 tracing::warn!(%error, "the disk gives no space back");
             }
+            let is_full =
+                |disk: &Disk| deleted.is_some() && disk.has_less_free_than(MIN_FREE_BYTES);
+            ensure!(!is_full(disk), OutOfSpace);
             let claim = Claim::examine(disk, cluster, node, &sizes, format)?;
             // It held the store a moment ago, so it may only be reading zeroes.
             ensure!(
@@ -178,7 +213,12 @@ impl Revival {
                 "it reads as blank; if it has been replaced, restart the node"
             );
             ensure!(can_be_spared || !claim.lacks_records(), LACKS_RECORDS);
-            claim.take(disk)
+            let mut store = claim.take(disk)?;
+            if deleted.is_some() {
+                store.checkpoint_now(disk)?;
+            }
+            ensure!(!is_full(disk), OutOfSpace);
+            Ok(store)
         };
         thread::spawn(move || drop(sender.send(recover())));
         self.stage = Stage::Recovering;

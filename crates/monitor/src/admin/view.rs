@@ -704,4 +704,6 @@ pub struct VolumeActivity {
 impl NodeStatus {
     /// The reason of a node whose sparse disk cannot be given the space that it was promised.
     pub const LACKS_SPACE: &str = "the file system or pool that holds its disk is full";
+    /// The same, while it serves its probation afterwards.
+    pub const LACKED_SPACE: &str = "the file system or pool that holds its disk has been full";
 }

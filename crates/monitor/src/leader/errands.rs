@@ -45,6 +45,12 @@ impl Errands {
         }
     }
 
+    pub fn hear_census(&mut self, node: NodeId, answer: ballast_wire::layers::CensusAnswer) {
+        if self.brief.censuses.len() < MAX_MESSAGES {
+            self.brief.censuses.push((node, answer));
+        }
+    }
+
     pub fn hear_traffic(&mut self, now: Time, gateway: GatewayId, traffic: Traffic) {
         if self.brief.traffic.len() < MAX_MESSAGES {
             self.brief.traffic.push((now, gateway, traffic));

@@ -77,6 +77,8 @@ struct Watch {
     /// When it was last heard while it was overdue.
     came_late: Option<Time>,
     is_faulty: bool,
+    /// Its disk takes no writes for that reason alone, and so it still answers reads.
+    lacks_space: bool,
     is_leaving: bool,
 }
 
@@ -160,8 +162,10 @@ impl Liveness {
             self.last_arrival = now;
         }
         (watch.link_closed, watch.is_faulty) = (None, watch.is_faulty || heartbeat.faulty);
+        watch.lacks_space |= heartbeat.lacks_space;
         let Some(inquiry) = watch.inquiry.take_if(|open| open.number == heartbeat.inquiry) else {
-            if !is_alive && !watch.is_faulty {
+            let is_out = || world.state.nodes.get(&node).is_none_or(|record| record.faulty);
+            if !is_alive && (!watch.is_faulty || watch.lacks_space && !is_out()) {
                 self.open_inquiry(world, node);
             }
             return false;
@@ -296,9 +300,16 @@ impl Liveness {
         let climate = self.climate(world, storm, lag);
         let mut doomed = BTreeMap::new();
         let acting = LazyCell::new(|| acting_nodes(world.state));
+        let faulty = self.watches.iter().filter(|(_, watch)| watch.is_faulty);
+        let faulty: Vec<_> = faulty.map(|(node, _)| *node).collect();
         for (&node, watch) in &mut self.watches {
             let Some(record) = nodes.get(&node) else { continue };
-            let news = watch.news(now, record, || acting.contains(&node));
+            let news = match watch.news(now, record, || acting.contains(&node)) {
+                Some(NodeCommand::Faulty) if watch.lacks_space => {
+                    out_of_space(world.state, node, &faulty)
+                }
+                news => news,
+            };
             commands.extend(news.map(|command| world.about(node, command)));
             if record.state().is_alive() {
                 // A sidelined node is known to be slow, and nobody waits for it.
@@ -392,6 +403,16 @@ struct Climate {
     awaits_many: bool,
     has_doubts: bool,
     hears_nobody: bool,
+}
+
+/// A node that only lacks space stays up for its reads, while some group could take no writes without it either.
+fn out_of_space(state: &State, node: NodeId, faulty: &[NodeId]) -> Option<NodeCommand> {
+    let can_write = |other: &&NodeId| state.map.is_alive(**other) && !faulty.contains(other);
+    let mut groups = state.groups_of(node).filter_map(|id| state.map.group(id));
+    let is_needed = groups
+        .any(|it| it.acting.contains(&node) && it.acting.iter().filter(can_write).count() < 2);
+    let verdict = if state.has_format_9() { NodeCommand::OutOfSpace } else { NodeCommand::Faulty };
+    (!is_needed).then_some(verdict)
 }
 
 impl Watch {

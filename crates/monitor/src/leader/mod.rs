@@ -375,10 +375,16 @@ impl Leader {
                 self.layers.hear_reclaimed(world.state, node, round, groups);
             }
             FromNode::Accepted(answer) => {
-                self.has_news |= self.acceptances.hear(world, node, answer)
+                self.has_news |= self.acceptances.hear(world, node, answer, 0)
+            }
+            FromNode::AcceptedForClone { answer, written } => {
+                self.has_news |= self.acceptances.hear(world, node, answer, written)
             }
             FromNode::Remnants { incarnation, remnants } => {
                 self.remnants.hear(world.state, (node, incarnation), remnants);
+            }
+            FromNode::Census(answer) if crate::planner::is_about_lost_blocks(&answer) => {
+                self.errands.hear_census(node, answer);
             }
             FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {

@@ -123,9 +123,9 @@ pub fn hold_back_drops(
 
 /// The live nodes that `command` takes out of their acting sets for long.
 fn dropped_by(state: &State, command: &Command) -> Vec<NodeId> {
-    use NodeCommand::{Faulty, Leaving, Sideline};
+    use NodeCommand::{Faulty, Leaving, OutOfSpace, Sideline};
     match command {
-        Command::Node(node, _, Leaving | Faulty | Sideline { .. }) => vec![*node],
+        Command::Node(node, _, Leaving | Faulty | OutOfSpace | Sideline { .. }) => vec![*node],
         Command::Order(_, Order::Node { name, order: NodeOrder::Sideline }, _) => {
             Vec::from_iter(state.find_node(name))
         }

@@ -7,6 +7,7 @@
 mod activity;
 mod groups;
 mod growth;
+mod lost;
 mod progress;
 mod queries;
 mod quotas;
@@ -17,9 +18,11 @@ use std::collections::BTreeMap;
 
 use ballast_map::{GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
 use ballast_wire::control::{FlattenObstacle, Heartbeat, ToNode};
+use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{Message, Outbox, Traffic};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::lost::is_about_lost_blocks;
 use crate::admin::{Answer, DiskFigures, GroupCounts, Key, MonitorStatus, Query, StaleGuest};
 use crate::reports::Heard;
 use crate::state::{Command, NodeCommand, State};
@@ -53,6 +56,7 @@ pub struct Brief {
     pub heartbeats: Vec<(Time, NodeId, Heartbeat)>,
     pub traffic: Vec<(Time, GatewayId, Traffic)>,
     pub reports: Vec<(GroupId, Heard)>,
+    pub censuses: Vec<(NodeId, CensusAnswer)>,
     pub last_boot: Time,
     pub obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     /// The state has all that the planner has proposed before.
@@ -99,6 +103,7 @@ pub struct Planner {
     remarks: Remarks,
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
+    lost: lost::Lost,
     progress: progress::Progress,
     quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
@@ -134,6 +139,9 @@ impl Planner {
             self.quotas.hear(world, node, &mut heartbeat);
             self.progress.hear(node, heartbeat);
         }
+        for (node, answer) in brief.censuses.drain(..) {
+            self.lost.hear(world.state, node, answer);
+        }
         for (came, gateway, traffic) in brief.traffic.drain(..) {
             self.tenants.hear(came, gateway, traffic);
         }
@@ -142,6 +150,7 @@ impl Planner {
     fn tick(&mut self, world: &mut World) {
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
+        self.lost.review(world, &self.progress);
         self.tenants.sample(world);
     }
 

@@ -8,10 +8,8 @@ use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Planner, World};
-use crate::admin::{DiskUse, GatewayStatus, LostBlock, NodeCondition, NodeStatus, Space, Status};
+use crate::admin::{DiskUse, GatewayStatus, NodeCondition, NodeStatus, Space, Status};
 use crate::state::{Node, Presence, State};
-
-const MAX_LOST_BLOCKS: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 struct Holdings {
@@ -66,9 +64,10 @@ impl Planner {
             salvageable: names(state, state.ranked_for_salvage()),
             narrow_paths: self.remarks.narrow_paths.clone(),
             stale_guests: self.remarks.stale_guests.clone(),
-            lost_blocks: self.lost_blocks(state),
+            lost_blocks: self.lost.blocks.clone(),
             warnings: (self.remarks.warnings.iter().cloned())
                 .chain(warnings(state))
+                .chain(self.lost.warning())
                 .chain(state.unheard_warnings())
                 .chain(state.domain_warnings())
                 .chain(reserve_warnings(state))
@@ -100,15 +99,15 @@ impl Planner {
         node: &Node,
         holdings: Holdings,
     ) -> NodeStatus {
+        let lacks_space = self.progress.heartbeat(world.state, id).is_some_and(|it| it.lacks_space);
         let state = match node.state() {
             _ if self.remarks.unheard.contains(&id) => NodeCondition::Down,
-            _ if node.faulty => NodeCondition::Sidelined,
+            _ if node.faulty || lacks_space && node.state().is_alive() => NodeCondition::Sidelined,
             NodeState::Up if world.state.map.is_lagging(id) => NodeCondition::Lagging,
             NodeState::Up => NodeCondition::Up,
             NodeState::Sidelined => NodeCondition::Sidelined,
             NodeState::Down | NodeState::Lost => NodeCondition::Down,
         };
-        let lacks_space = self.progress.heartbeat(world.state, id).is_some_and(|it| it.lacks_space);
         let reason = match node.presence {
             Presence::Lost => Some("an operator has declared it lost"),
             _ if lacks_space => Some(NodeStatus::LACKS_SPACE),
@@ -203,23 +202,6 @@ impl Planner {
             }
         }
         awaited
-    }
-
-    /// By the word of members alone, since the last heartbeat of a node that is down never changes.
-    fn lost_blocks(&self, state: &State) -> Vec<LostBlock> {
-        let reported = state.nodes.keys().flat_map(|node| {
-            let is_member = move |key| {
-                state.map.group(state.map.group_of(key)).is_some_and(|it| it.acting.contains(node))
-            };
-            let named =
-                self.progress.heartbeat(state, *node).into_iter().flat_map(|it| &it.lost_blocks);
-            named.filter(move |(key, _)| is_member(*key))
-        });
-        let blocks = reported.filter_map(|(key, block)| {
-            let volume = state.catalogue.get(key.volume)?.name.clone();
-            Some(LostBlock { volume, offset: key.offset_of(*block) })
-        });
-        blocks.collect::<BTreeSet<_>>().into_iter().take(MAX_LOST_BLOCKS).collect()
     }
 }
 

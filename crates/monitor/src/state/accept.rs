@@ -1,7 +1,7 @@
 //! The record of an order to accept old copies of lost blocks. The leader has it carried out.
 
 use ballast_cast::Cast;
-use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, ChunkKey, SEGMENT_SIZE, Span};
+use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, ChunkKey, LayerSet, SEGMENT_SIZE, Span, VolumeId};
 
 use super::State;
 use crate::admin::{ByteRange, Error, EventKind};
@@ -25,6 +25,18 @@ impl State {
         let span =
             Span { first: (offset % CHUNK_SIZE / block).exact(), count: (length / block).exact() };
         Ok((ChunkKey::at(id, offset), span))
+    }
+
+    /// For a clone: its own layers, and then those that it reads of each ancestor. Format 8 cannot ask for those.
+    pub fn levels_of_clone(&self, volume: VolumeId) -> Vec<(VolumeId, LayerSet)> {
+        let (trees, mut ancestors) = (&self.forest.trees, self.forest.ancestors(volume).peekable());
+        if ancestors.peek().is_none() || !self.has_format_9() {
+            return Vec::new();
+        }
+        let frozen =
+            ancestors.map(|it| (it.volume, &trees[&it.volume].snapshots[&it.snapshot].layers));
+        let all = trees[&volume].head.iter().map(|head| (volume, head)).chain(frozen);
+        all.map(|(volume, layers)| (volume, layers.clone())).collect()
     }
 
     pub(super) fn record_acceptance(&mut self, name: &str, range: ByteRange) -> Result<(), Error> {

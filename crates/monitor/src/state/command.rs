@@ -117,6 +117,8 @@ pub enum NodeCommand {
     Shareable(u32),
     /// What it holds of some groups that have no current copy. From format 9 on.
     Remnants(Vec<(GroupId, ballast_wire::old_disks::Remnant)>),
+    /// As `Faulty`, where the file system or pool beneath its disk is full. From format 9 on.
+    OutOfSpace,
 }
 
 /// What is worth keeping of a node's heartbeats.

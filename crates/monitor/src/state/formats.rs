@@ -44,6 +44,9 @@ impl State {
         self.presume_fences();
         self.doubt_taken_volumes();
         self.review_held_volumes();
+        for volume in Vec::from_iter(self.forest.trees.keys().copied()) {
+            self.note_if_headless(volume);
+        }
         self.step.nodes.extend(self.nodes.keys());
     }
 }

@@ -326,14 +326,17 @@ impl State {
                 node.presence = Presence::Leaving;
                 self.touch(id, EventKind::Leaving, "");
             }
-            NodeCommand::Faulty if !node.faulty => {
+            NodeCommand::Faulty | NodeCommand::OutOfSpace if !node.faulty => {
                 node.faulty = true;
 
                 if is_alive {
                     node.presence = Presence::Missing;
                 }
                 // The verdict outlasts a restart, so a disk that fails now and then serves a probation.
-                let reason = "its disk has failed";
+                let reason = match command {
+                    NodeCommand::OutOfSpace => crate::admin::NodeStatus::LACKED_SPACE,
+                    _ => "its disk has failed",
+                };
                 if node.sideline.is_some() {
                     return self.touch(id, EventKind::Down, reason);
                 }

@@ -108,6 +108,7 @@ impl State {
                     self.forest.plans.remove(&volume);
                     self.forest.unsettled.remove(&volume);
                     self.change(Change::DeleteVolume(volume));
+                    self.note_if_headless(volume);
                 }
                 Move::Unlink => self.unlink(volume),
                 Move::Forget(snapshot) => {

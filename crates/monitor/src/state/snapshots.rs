@@ -1,6 +1,6 @@
 //! Orders about snapshots and clones. Each only begins its change, which [`super::settle`] ends.
 
-use ballast_map::{Change, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
+use ballast_map::{CautionChange, Change, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
@@ -279,6 +279,15 @@ impl State {
         let tree = self.forest.tree_mut(id);
         (tree.head, tree.has_garbage) = (None, true);
         self.settle(id);
+        self.note_if_headless(id);
+    }
+
+    /// Nodes must not take the layers that a deleted volume gives up for merged ones.
+    pub(super) fn note_if_headless(&mut self, id: VolumeId) {
+        let is_headless = self.forest.trees.get(&id).is_some_and(|tree| tree.head.is_none());
+        if self.has_format_9() && is_headless != self.map.cautions.headless.contains(&id) {
+            self.change(Change::Caution(CautionChange::Headless(id, is_headless)));
+        }
     }
 
     /// The volume's snapshots open on the same gateways as it does.

@@ -103,15 +103,14 @@ impl State {
 
     /// What `status` says of them.
     pub fn unheard_warnings(&self) -> impl Iterator<Item = String> {
-        let is_any_left =
-            |volumes: &VolumeSet| volumes.runs().any(|run| !self.map.deleted.covers(&run));
-        let lanes = self.map.cautions.unheard.iter().filter(|(_, volumes)| is_any_left(volumes));
-        let names: BTreeSet<_> = lanes.map(|(lane, _)| self.name_of((*lane).into())).collect();
+        let lanes = self.map.awaited_lanes();
+        let names: BTreeSet<_> = lanes.map(|lane| self.name_of(lane.into())).collect();
         names.into_iter().take(MAX_WARNINGS).map(|name| {
             format!(
                 "other gateways' reads of the volumes that {name} has had are waiting for it. All the \
-                 nodes of some group have lost power, and only it can tell whether their disks kept its \
-                 last writes. Start or reconnect it, or if it is gone: `ballast gateway declare-lost {name}`"
+                 nodes of some group have lost power, or the monitors have been restored, and only it can \
+                 tell whether the disks kept its last writes. Start or reconnect it, or if it is gone: \
+                 `ballast gateway declare-lost {name}`"
             )
         })
     }

@@ -16,7 +16,7 @@ mod table;
 
 use ballast_cast::Cast;
 use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, VolumeId};
-use ballast_wire::accept::Accept;
+use ballast_wire::accept::{Accept, Sight};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
 use ballast_wire::layers::{Census, CensusTopic};
@@ -95,7 +95,7 @@ impl Group {
         if receipt.epoch < replica.interval || !replica.is_member(cx) {
             return cx.refuse_as_stale(receipt);
         }
-        if cx.store.is_faulty() {
+        if cx.store.is_faulty() && !(cx.store.lacks_space() && matches!(action, Action::Read(_))) {
             return cx.refuse(receipt, Refusal::Busy);
         }
         if replica.has_missed(cx, acknowledged) {
@@ -247,9 +247,9 @@ impl Group {
         }
     }
 
-    pub fn accept(&mut self, cx: &mut Context, order: Accept) {
+    pub fn accept(&mut self, cx: &mut Context, order: Accept, sight: Option<Sight>) {
         if let Role::Primary(primary) = &mut self.role {
-            primary.accept(cx, &mut self.replica, order);
+            primary.accept(cx, &mut self.replica, order, sight);
         }
     }
 

@@ -211,6 +211,10 @@ pub(super) fn finish(
     if !replica.is_complete(cx) || !replica.witness {
         return cx.refuse(receipt, Refusal::Busy);
     }
+    // An attempt to revive the disk may have moved what this store expects to find.
+    if cx.store.is_faulty() && blocks.is_damaged() {
+        return cx.refuse(receipt, Refusal::Busy);
+    }
     if absent.is_none() {
         blocks = replica.work.damage.withhold_disputed(key, blocks);
         replica.mend(cx, key, &blocks);

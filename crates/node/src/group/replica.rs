@@ -374,7 +374,7 @@ impl Replica {
         let restart = if is_proved { Restart::Proved } else { Restart::Unproved };
         for entry in log.tail.iter().take_while(|entry| entry.position.sequence <= sequence) {
             if let Some(gaps) = &mut gaps {
-                let since = cx.feed.map().cautions.waiting_since();
+                let since = cx.feed.map().waiting_since();
                 gaps.note_while_waiting(restart, previous, entry.position, since);
             }
             if entry.has_lost_bytes() {

@@ -59,6 +59,26 @@ impl Groups {
 
     /// The blocks that have been given up, where this node is a member.
     pub fn lost_blocks(&self, cx: &Context) -> impl Iterator<Item = (ChunkKey, u16)> {
+        self.lost_by_chunk(cx).flatten()
+    }
+
+    /// Up to `most` of them, shared out among the chunks, so that one volume's do not hide another's.
+    pub fn some_lost_blocks(&self, cx: &Context, most: usize) -> Vec<(ChunkKey, u16)> {
+        let mut chunks: std::collections::VecDeque<_> = self.lost_by_chunk(cx).collect();
+        let mut blocks = Vec::new();
+        while let Some(mut chunk) = chunks.pop_front().filter(|_| blocks.len() < most) {
+            if let Some(block) = chunk.next() {
+                blocks.push(block);
+                chunks.push_back(chunk);
+            }
+        }
+        blocks
+    }
+
+    fn lost_by_chunk(
+        &self,
+        cx: &Context,
+    ) -> impl Iterator<Item = impl Iterator<Item = (ChunkKey, u16)>> {
         let members = self.iter().map(|group| &group.replica).filter(|it| it.is_member(cx));
         members.flat_map(|replica| replica.work.damage.lost())
     }

@@ -134,6 +134,16 @@ impl Disk {
         }
     }
 
+    /// Whether the disk is a sparse file, and its file system is known to have under so many bytes free.
+    pub fn has_less_free_than(&self, bytes: u64) -> bool {
+        let is_short = |it: rustix::fs::StatVfs| {
+            it.f_blocks > 0 && it.f_bfree.saturating_mul(it.f_frsize) < bytes
+        };
+        self.is_sparse
+            && self.medium != Medium::BlockDevice
+            && rustix::fs::fstatvfs(&self.file).is_ok_and(is_short)
+    }
+
     /// What the memory of a write must be aligned to.
     pub(super) fn alignment(&self) -> usize {
         if self.is_direct { self.sector_size } else { 1 }

@@ -1010,3 +1010,52 @@ fn a_mark_of_damage_spares_a_guests_write_and_outlives_its_primary() {
         assert!(s.seen().lost_blocks.iter().all(|it| it.volume != "clone"));
     }
 }
+
+#[test]
+fn status_names_just_those_that_read_a_lost_block() {
+    let mut s = Script::exclusive();
+    let (parent, clone) = (s.guest, clone_with_rot_on(&mut s, 3));
+    let named = |s: &mut Script| {
+        s.run_for(seconds(5));
+        Vec::from_iter(s.seen().lost_blocks.into_iter().map(|it| it.volume))
+    };
+    s.order(Order::Scrub);
+    assert_eq!(named(&mut s), ["clone", "disk", "disk@one"]);
+    s.write(block(0, 1));
+    s.hang_up(parent);
+    assert_eq!(named(&mut s), ["clone", "disk@one"]);
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Delete });
+    assert_eq!(named(&mut s), ["clone"]);
+    s.perform(clone, Intent::Write, block(0, 1));
+    assert_eq!(named(&mut s), [""; 0]);
+}
+
+#[test]
+fn it_names_hundreds_and_says_when_there_are_more() {
+    for (lost, named) in [(40, 40), (300, 256)] {
+        let mut s = Script::exclusive();
+        (0..lost).for_each(|at| s.write(block(0, at)));
+        s.run_for(seconds(2));
+        for node in s.cast.into_iter().take(3) {
+            (1..=lost).for_each(|stamp| s.rot(node, stamp));
+        }
+        s.order(Order::Scrub);
+        s.run_for(seconds(10));
+        let status = s.seen();
+        let is_cut_short = status.warnings.iter().any(|it| it.contains("more blocks"));
+        assert_eq!((status.lost_blocks.len(), is_cut_short), (named, lost > 256));
+    }
+}
+
+#[test]
+fn a_lone_survivor_makes_its_second_copy_without_the_blocks_that_were_lost_before() {
+    let mut s = Script::exclusive().with_rot_on(3);
+    let [_, b, c, ..] = s.cast;
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    [b, c].into_iter().for_each(|node| s.kill(node));
+    let write = s.begin_write(block(0, 1));
+    s.await_answer(write);
+    s.run_for(seconds(5));
+    assert_eq!(s.stamp_of(0), None);
+}

@@ -15,10 +15,14 @@ use ballast_wire::{Blocks, Checksum};
 use crate::script::{Script, VOLUME, block};
 
 fn order_for(blocks: Range<u64>) -> Request {
+    order_on(VOLUME, blocks)
+}
+
+pub fn order_on(volume: &str, blocks: Range<u64>) -> Request {
     let [offset, length] =
         [blocks.start, blocks.end - blocks.start].map(|it| it * BLOCK_SIZE as u64);
     let order = VolumeOrder::AcceptOld(ByteRange { offset, length });
-    Request::Order(Order::Volume { name: VOLUME.into(), order })
+    Request::Order(Order::Volume { name: volume.into(), order })
 }
 
 pub fn outcome(accepted: u32, still_lost: u32) -> Answer {
@@ -289,4 +293,19 @@ fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
         assert_eq!(s.stamp_of(first + 63), Some(Stamp(stamp)), "{first}");
     }
     s.assert_whole();
+}
+
+#[test]
+fn an_order_for_a_clone_reaches_only_what_it_reads_of_its_parent() {
+    let mut s = after_its_return();
+    for order in [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["clone".into()])] {
+        s.order(Order::Snapshot { volume: VOLUME.into(), name: "one".into(), order });
+    }
+    let (parent, clone) = (s.guest, s.open(ballast_sim::world::gateway(0), "clone"));
+    s.guest = clone;
+    s.write(block(0, 1));
+    assert_eq!(s.ask(order_on("clone", 0..2)), outcome(1, 0));
+    assert_eq!(s.stamp_of(0), OLD[0]);
+    s.guest = parent;
+    assert_eq!(s.stamp_of(1), None);
 }

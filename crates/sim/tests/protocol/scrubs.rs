@@ -141,15 +141,32 @@ impl Script {
         chunks: u32,
         blocks: impl Fn(&ChecksumKey) -> Blocks,
     ) {
+        self.patch_keys(node, (0..chunks).map(|index| ChunkKey { index, ..first_chunk() }), blocks);
+    }
+
+    /// The same for one layer of the first chunk.
+    pub fn patch_layer(
+        &mut self,
+        node: NodeId,
+        layer: u32,
+        blocks: impl Fn(&ChecksumKey) -> Blocks,
+    ) {
+        self.patch_keys(node, [first_chunk().in_layer(layer)], blocks);
+    }
+
+    fn patch_keys(
+        &mut self,
+        node: NodeId,
+        keys: impl IntoIterator<Item = ChunkKey>,
+        blocks: impl Fn(&ChecksumKey) -> Blocks,
+    ) {
         self.kill(node);
         let config = ballast_store::Config::tiny();
         let disk = self.tamper(node);
         let mut store = Store::open(disk, &config).expect("the disk is sound");
         let blocks = blocks(store.checksum_key());
-        for index in 0..chunks {
-            store
-                .patch(ChunkKey { index, ..first_chunk() }, blocks.clone())
-                .expect("it takes no space");
+        for key in keys {
+            store.patch(key, blocks.clone()).expect("it takes no space");
         }
         store.sync();
         while let Some(io) = store.poll_io() {

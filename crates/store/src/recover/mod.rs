@@ -115,6 +115,15 @@ impl Recovered {
     /// The rest of [`Store::open`]. The disk must not have changed meanwhile.
     pub fn open(self, device: &mut dyn Device) -> Result<Store, OpenError> {
         let Self { mut store, root, copies, is_image_usable, findings, .. } = self;
+        let (used, size) = (store.core.layout.disk_bytes(), device.size());
+        if !root.shape.can_grow() && size.saturating_sub(used) > used / 64 {
+            tracing::warn!(
+                used,
+                size,
+                "the disk has been enlarged, but its store has grown as often as it can. To use the \
+                 new room, drain and remove the node, and join the disk anew"
+            );
+        }
         mend_roots(device, root, copies)?;
         store.settle(device, is_image_usable, findings)?;
         store.core.ops.stats = Stats::default();
@@ -270,6 +279,12 @@ impl Store {
         }
         let ticket = self.sync();
         self.run_until(device, |store| store.durable() >= ticket)
+    }
+
+    /// Writes all that was replayed to its place, and so finds out whether the device has space for it.
+    pub fn checkpoint_now(&mut self, device: &mut dyn Device) -> Result<(), OpenError> {
+        self.checkpoint();
+        self.run_until(device, |store| !store.checkpoints.is_asked(&store.core))
     }
 
     fn run_until(

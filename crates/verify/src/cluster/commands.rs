@@ -151,6 +151,12 @@ impl Cluster {
         self.json("scrub --wait")
     }
 
+    /// The same for one that may leave damage. Also says whether the command succeeded.
+    pub fn try_scrub(&self) -> Result<(Scrub, bool)> {
+        let output = self.command("scrub --wait --json").output()?;
+        Ok((serde_json::from_slice(&output.stdout)?, output.status.success()))
+    }
+
     /// Runs `ballast volume locate`.
     pub fn locate(&self, volume: &str, offset: u64) -> Result<Location> {
         self.json(&format!("volume locate {volume} {offset}"))

@@ -153,7 +153,8 @@ fn lost_block(trial: &Trial) -> Result {
     (0..3).try_for_each(|holder| cold.spoil(holder, |block| block == LOST))?;
     let failed = cold.read()?;
     require(failed == [LOST], format!("block {LOST} has no good copy, and {failed:?} gave EIO"))?;
-    let scrub = trial.cluster.scrub()?;
+    let (scrub, has_succeeded) = trial.cluster.try_scrub()?;
+    require(!has_succeeded, "a scrub that left damage succeeded")?;
     require((scrub.corrupt, scrub.repaired) == (3, 0), format!("scrub reported {scrub:?}"))?;
     let offset = LOST * BLOCK;
     let names_it = (0..50).any(|_| {

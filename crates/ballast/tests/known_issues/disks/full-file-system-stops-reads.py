@@ -1,5 +1,6 @@
 #!/usr/bin/python3 -B
-"""One volume fills the file system beneath three sparse disks. Another volume, which nobody writes, is then read.
+"""One volume fills the file system beneath three sparse disks. Another volume, which nobody writes, is then read
+for half a minute. Once the first has been deleted, `status` must not blame the disks.
 
 control   The first volume stops well short of filling it."""
 
@@ -17,20 +18,21 @@ def main():
     writer = spawn("fio", ["fio", "--thread", "--name=fill", "--ioengine=nbd", f"--uri={c.gateways[0].nbd}/big", "--rw=write", "--bs=1M"])
     if not until(lambda: writer.poll() is not None or "is full" in c.ask("status"), 60):
         raise Failed("the writer neither ended nor filled the file system")
-    sleep(2)
     began = now()
-    if read(quiet, 0, 8 * MIB, 60) == image:
-        return False, f"the read was answered in {now() - began:.1f} s"
+    while now() - began < 30:
+        sleep(2)
+        if read(quiet, 0, 8 * MIB, 60) != image:
+            say(c.ask("status"))
+            return True, "a read of another volume had no answer for 60 s"
     say(c.ask("status"))
     writer.kill()
-    until(lambda: c.ask("volume", "delete", "big", "--yes"), 40)
-    is_right = read(quiet, 0, 8 * MIB, 40) == image
-    after = c.ask("status")
-    say(after)
-    return True, (
-        f"a read of another volume had no answer for 60 s; after the deletion it read {'right' if is_right else 'nothing'}"
-        + ", and status said that the disks had failed" * ("its disk has failed" in after)
-    )
+    if not until(lambda: c.ask("volume", "delete", "big", "--yes"), 60):
+        raise Failed("the volume could not be deleted")
+    is_right = read(quiet, 0, 8 * MIB, 60) == image and until(lambda: "is full" not in c.ask("status"), 60)
+    say(after := c.ask("status"))
+    if not is_right or "its disk has failed" in after:
+        return True, "after the deletion the disks were still full, or were said to have failed"
+    return False, "every read was answered"
 
 
 play(main)

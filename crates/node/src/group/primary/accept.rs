@@ -9,7 +9,7 @@
 
 use ballast_map::{ChunkKey, Format, NodeId, NodeState, SEGMENT_BLOCKS, Span};
 use ballast_store::{Segment, Want};
-use ballast_wire::accept::{Accept, Accepted};
+use ballast_wire::accept::{Accept, Accepted, Sight};
 use ballast_wire::buffer::Buffer;
 use ballast_wire::control::FromNode;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
@@ -28,6 +28,9 @@ pub(in crate::group) struct Acceptances(Vec<Acceptance>);
 
 struct Acceptance {
     order: Accept,
+    sight: Option<Sight>,
+    /// The blocks of the segment that the layers in sight have, once our own copy has been read.
+    written: u64,
     stage: Stage,
     polls: Vec<Poll>,
     /// The blocks that our own copy could not read, and that have not been accepted.
@@ -59,7 +62,13 @@ struct Poll {
 }
 
 impl Primary {
-    pub fn accept(&mut self, cx: &mut Context, replica: &mut Replica, order: Accept) {
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        order: Accept,
+        sight: Option<Sight>,
+    ) {
         let is_valid = order.span.is_valid() && order.span.count <= MAX_BLOCKS;
         if !is_valid || !self.is_active(cx, replica) {
             return;
@@ -67,7 +76,7 @@ impl Primary {
         let orders = &mut self.acceptances.0;
         let mut acceptance = match orders.iter().position(|it| it.order == order) {
             Some(at) => orders.remove(at),
-            None => Acceptance::begin(cx, replica, order),
+            None => Acceptance::begin(cx, replica, order, sight),
         };
         if acceptance.polls.iter().all(|poll| poll.found.is_some() && poll.climbed.is_none()) {
             self.take_step(cx, replica, &mut acceptance);
@@ -101,11 +110,15 @@ impl Primary {
                 }
             }
             Stage::Committing { through } if replica.log(cx).commit.sequence >= through => {
-                cx.tell_monitor(FromNode::Accepted(Accepted {
+                let answer = Accepted {
                     token: acceptance.order.token,
                     accepted: acceptance.accepted,
                     still_lost: acceptance.damaged.len().try_into().unwrap_or(u32::MAX),
-                }));
+                };
+                cx.tell_monitor(match acceptance.sight {
+                    Some(_) => FromNode::AcceptedForClone { answer, written: acceptance.written },
+                    None => FromNode::Accepted(answer),
+                });
             }
             Stage::Committing { .. } => {}
         }
@@ -113,9 +126,10 @@ impl Primary {
 }
 
 impl Acceptance {
-    fn begin(cx: &mut Context, replica: &Replica, order: Accept) -> Self {
+    fn begin(cx: &mut Context, replica: &Replica, order: Accept, sight: Option<Sight>) -> Self {
         let (polls, damaged) = Default::default();
-        let mut acceptance = Self { order, stage: Stage::Reading, polls, damaged, accepted: 0 };
+        let mut acceptance =
+            Self { order, sight, written: 0, stage: Stage::Reading, polls, damaged, accepted: 0 };
         for layer in cx.store.layers(order.key).collect::<Vec<_>>() {
             acceptance.poll(cx, replica, cx.id, layer.key, Want::Data);
         }
@@ -137,8 +151,27 @@ impl Acceptance {
         }
     }
 
+    /// Goes down the layers that a clone reads. What it does not read of an ancestor belongs to others.
+    fn keep_to_sight(&mut self) {
+        let Some(Sight { layers, hidden }) = &self.sight else { return };
+        let (segment, _) = self.order.span.segments().next().expect("a span has a block");
+        self.written = 0;
+        for Poll { key, found, .. } in self.polls.iter().rev() {
+            let is_read = layers.contains(key.layer);
+            if let Some(hidden) = hidden {
+                let unread = if is_read { hidden | self.written } else { u64::MAX };
+                let is_read = |block| unread & Span::block(block).mask_in(segment) == 0;
+                self.damaged.retain(|(other, block)| other != key || is_read(*block));
+            }
+            if let Some((_, blocks)) = found.as_ref().filter(|_| is_read) {
+                self.written |= blocks.written_in(segment);
+            }
+        }
+    }
+
     /// A holder that is down may have the current copy, or a later one than any other.
     fn begin_asking(&mut self, cx: &mut Context, replica: &Replica) {
+        self.keep_to_sight();
         let damage = &replica.work.damage;
         if self.damaged.iter().any(|&(key, block)| damage.is_sought(key, block)) {
             return;
@@ -286,7 +319,7 @@ impl Poll {
         if !blocks.verify(cx.store.checksum_key(), self.key) {
             return;
         }
-        if cx.map().rewrites.may_have_abandoned(self.key.in_layer(layer), version.interval) {
+        if !cx.map().reads_both(self.key, layer, version.interval) {
             return self.climbed = Some(layer);
         }
         let between: Vec<_> = cx

@@ -52,11 +52,15 @@ impl Counts {
 
     pub fn handle_read(&mut self, reader: u64, index: u32, blocks: &Blocks) {
         let Some(count) = self.0.iter_mut().find(|count| count.reader == reader) else { return };
+        count.reading -= 1;
+        if let CensusTopic::Written { .. } = count.topic {
+            let segments = blocks.span().segments();
+            return count.found.extend(segments.map(|(at, _)| (at.into(), blocks.written_in(at))));
+        }
         let grain_blocks = usize::try_from(CHANGE_GRAIN).expect("it is small") / BLOCK_SIZE;
         let grains = blocks.sums.chunks(grain_blocks).enumerate();
         let changed = grains.filter(|(_, sums)| sums.iter().any(|sum| *sum != Checksum::HOLE));
         count.found.push((index, changed.fold(0, |bits, (grain, _)| bits | 1 << grain)));
-        count.reading -= 1;
     }
 
     /// For an active group.
@@ -83,7 +87,12 @@ impl Count {
             let keys = cx.store.chunks_from(replica.id, ChunkKey::new(volume, first));
             keys.map(|(key, _)| key).take_while(|key| key.volume == volume)
         };
-        let CensusTopic::Changes { ref layers, first, last } = self.topic else {
+        let range = match &self.topic {
+            CensusTopic::Changes { layers, first, last } => Some((layers, *first, *last)),
+            CensusTopic::Written { layers, index } => Some((layers, *index, *index)),
+            CensusTopic::Usage => None,
+        };
+        let Some((layers, first, last)) = range else {
             let mut bytes = BTreeMap::new();
             // A chunk that only masks costs nothing until chunks are what fills the disk.
             let least = usize::from(cx.store.taken_segments() > cx.store.used_segments());
@@ -103,7 +112,9 @@ impl Count {
             touched.dedup();
             touched.reverse();
             // The next page need not begin before the first change that some group has in it.
-            self.found.extend(changed.next().map(|index| (index, 0)));
+            if let CensusTopic::Changes { .. } = self.topic {
+                self.found.extend(changed.next().map(|index| (index, 0)));
+            }
             (Arc::new(Stack { layers: layers.clone(), ..Stack::default() }), touched, cx.now)
         });
         let most = |cx: &Context| if cx.reads.len() < FEW_READS { MAX_READING } else { 1 };

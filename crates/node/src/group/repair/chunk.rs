@@ -102,6 +102,8 @@ pub(super) struct ChunkRepair {
     is_unsure: bool,
     /// Its disk, or ours, fails or garbles every read.
     pub is_unread: bool,
+    /// The blocks that a source has sought in vain from every holder, while none was down.
+    pub given_up: BlockSet,
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
     search: Search,
@@ -158,6 +160,7 @@ impl ChunkRepair {
             lacks: Vec::new(),
             is_unsure: false,
             is_unread: false,
+            given_up: BlockSet::default(),
             stuck: None,
             search: Search::default(),
             unkept: BlockSet::default(),
@@ -410,7 +413,9 @@ impl ChunkRepair {
         if !nowhere.is_empty() && self.purpose == Purpose::CatchUp {
             let mut consulted = self.opinions.iter().map(|it| it.from);
             let member = consulted.find(|it| sources.contains(it)).unwrap_or(sources[0]);
-            if self.searches_own_layers(cx, member, nowhere) || self.awaits_absent(cx, members) {
+            if self.searches_own_layers(cx, member, nowhere)
+                || self.awaits_absent(cx, members, nowhere)
+            {
                 return None;
             }
         }
@@ -435,7 +440,10 @@ impl ChunkRepair {
 
     /// When no live member can supply some block, a catch-up waits for any that is down. The group
     /// may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
-    fn awaits_absent(&mut self, cx: &Context, members: &Members) -> bool {
+    fn awaits_absent(&mut self, cx: &Context, members: &Members, missing: BlockSet) -> bool {
+        if missing.without(self.given_up).is_empty() {
+            return false;
+        }
         let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
         let must_wait = members.iter().any(is_down);
         if must_wait {

@@ -46,6 +46,8 @@ struct Damaged {
     has_missed: bool,
     /// The last that failed did not hear from every holder.
     is_in_doubt: bool,
+    /// In the last that did, some holder's disk could read nothing.
+    was_unread: bool,
     pause: Duration,
     /// Nothing while a mend is under way.
     due: Option<Time>,
@@ -87,6 +89,11 @@ impl Damage {
 
     pub(super) fn has_missed(&self, key: ChunkKey) -> bool {
         self.chunks.get(&key).is_some_and(|chunk| chunk.has_missed)
+    }
+
+    /// Whether the chunk's lost blocks may be on a disk that could read nothing when it was last asked.
+    pub(super) fn was_unread(&self, key: ChunkKey) -> bool {
+        self.chunks.get(&key).is_some_and(|chunk| chunk.was_unread)
     }
 
     pub(super) fn disputes(&self) -> impl Iterator<Item = (ChunkKey, Span)> {
@@ -224,9 +231,10 @@ impl Damage {
         damaged.peek().is_some() && damaged.all(|chunk| chunk.lost.contains(block))
     }
 
-    pub fn lost(&self) -> impl Iterator<Item = (ChunkKey, u16)> {
+    /// Chunk by chunk.
+    pub fn lost(&self) -> impl Iterator<Item = impl Iterator<Item = (ChunkKey, u16)>> {
         let chunks = self.chunks.iter();
-        chunks.flat_map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
+        chunks.map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
     }
 
     pub(super) fn lost_of(&self, key: ChunkKey) -> BlockSet {
@@ -263,6 +271,7 @@ impl Damaged {
         if is_nowhere {
             let (misses, first, last) = self.misses.unwrap_or((0, now, now));
             self.misses = Some((misses.saturating_add(1), first, now));
+            self.was_unread = is_unread;
             if !is_unread {
                 self.sought += (now - last).min(PAUSE_ON_PROBATION);
             }

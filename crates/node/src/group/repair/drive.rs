@@ -300,6 +300,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
         return;
     }
     let (work, is_unread) = (&mut replica.work, matches!(finding, Finding::Unreadable { .. }));
+    let is_given_up = matches!(finding, Finding::GivenUp { .. });
     match finding {
         Finding::Above { .. } | Finding::NoneAbove => {}
         Finding::Chunks { versions, more } => {
@@ -308,12 +309,17 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
             let Some(survey) = work.survey.as_mut().filter(asked) else { return };
             survey.compare(cx, replica.id, versions, more);
         }
-        Finding::Blocks { version, blocks } | Finding::Unreadable { version, blocks } => {
+        Finding::Blocks { version, blocks }
+        | Finding::Unreadable { version, blocks }
+        | Finding::GivenUp { version, blocks } => {
             let Some(chunk) = work.chunks.iter_mut().find(|chunk| chunk.awaits(token)) else {
                 return;
             };
             let spent = Duration::from_micros(spent_us.into());
             chunk.is_unread |= is_unread;
+            if is_given_up && blocks.span().is_valid() {
+                chunk.given_up = chunk.given_up.with(BlockSet::damaged_in(&blocks));
+            }
             chunk.handle_answer(cx, token, spent, (commit, version, blocks));
             work.slow_source.take_if(|slow| *slow == from);
         }

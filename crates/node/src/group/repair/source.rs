@@ -1,11 +1,12 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
 use ballast_cast::Cast;
-use ballast_map::{NodeId, Peer, Span, Time};
+use ballast_map::{Format, NodeId, Peer, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Message, Position};
 
+use super::block_set::BlockSet;
 use crate::context::Context;
 use crate::group::{Groups, Replica};
 use crate::reads::Reader;
@@ -183,8 +184,20 @@ impl SourceRead {
         } else {
             replica.mend(cx, self.key, &blocks);
         }
+        let damaged = BlockSet::damaged_in(&blocks);
+        let is_given_up = cx.map().settings.format >= Format::NINE
+            && self.want == Want::Data
+            && !damaged.is_empty()
+            && damaged.without(replica.work.damage.lost_of(self.key)).is_empty()
+            && !replica.work.damage.was_unread(self.key);
+        let finding = match found(cx, version, blocks) {
+            Finding::Blocks { version, blocks } if is_given_up => {
+                Finding::GivenUp { version, blocks }
+            }
+            finding => finding,
+        };
         // A complete copy is right as of its commit point, whether or not the group is active.
-        self.asker.answer(cx, replica, replica.log(cx).commit, found(cx, version, blocks));
+        self.asker.answer(cx, replica, replica.log(cx).commit, finding);
     }
 }
 

@@ -5,7 +5,7 @@
 //! own higher layers of the chunk, which are not touched until it has ended. A checksum leaves out the
 //! layer, so one that matches proves the bytes. Where no member has the checksum, the copy does to that
 //! block what the merge did, and the result is what it keeps for an operator to accept. A layer
-//! that a rollback has left behind is gone from the members too, but was never merged.
+//! of another branch, or of a deleted volume, may be gone from the members too, but was never merged.
 //!
 //! A holder that has been replaced never catches up, so a mend goes through its higher layers for it.
 
@@ -137,7 +137,8 @@ impl ChunkRepair {
         self.search.tried = self.search.tried.with(blocks.span().into());
         self.search.has_failed |= blocks.is_damaged();
         self.take_proved(cx, &blocks);
-        if cx.map().rewrites.may_have_abandoned(key, cx.store.version(key).interval) {
+        let epoch = self.version.interval.min(cx.store.version(key).interval);
+        if !cx.map().reads_both(self.key, key.layer, epoch) {
             return;
         }
 
