@@ -1,6 +1,6 @@
 # The operator's tools, a second time
 
-This was an independent check of 26b0c632, on the unchanged programs. The scripts are in `rescue/`, and use that folder's `rig.py`. Each control passes. Paths of code are under `crates/`.
+This was an independent check of 26b0c632, on the unchanged programs. The scripts are in `rescue/`, but for one in `attach/`, and use their folders' rigs unchanged. Besides the runs that are counted below, each ran once more from its folder, and failed while its control passed. Paths of code are under `crates/`. Every find needs a restore of the monitors.
 
 ## tools2-1: a restore serves a copy that its own backup knows to be stale
 
@@ -82,3 +82,55 @@ This was an independent check of 26b0c632, on the unchanged programs. The script
 - **Cause:** `follow_map` (`node/src/membership.rs`) journals rewrites at once, while a serving node calls `use_format` only at its next heartbeat (`node/src/session.rs`), and does not wait for it. Only a booting node keeps the rule that "an older program must refuse the disk before it holds anything of the new format".
 - **A fix to try:** Have a restore enter format 9 if any inventory has a rewrite of that format, which ends this path. To mend the cause, list no such rewrite until the live nodes' disks have the format, and have `upgrade finish` wait for that too.
 - **Script:** `release-0.3-ruins-disks-after-an-undone-finish.py`, which needs release 0.3 in `OLD_BALLAST`.
+
+## tools2-10: one node's receipt confirms a rollback, which a restore then half undoes
+
+- **Class:** wrong answer, and then lost data. **It takes** a rollback while only one node is up, and a restore with `--forget-missing` for that node, which the runbook calls safe. The loss takes that node's return and a second restore.
+- **Promises:** P68, P79 and N75.
+- **What showed:** After the first restore 4,096 of 8,192 blocks were not rolled back, and the rest were. The volume was then overwritten, and the second restore lost all 8,192 of those writes. That was so in 3 runs of 3. Release 0.3 has it too.
+- **Cause:** `Layers::is_known` (`monitor/src/leader/layers.rs`) is content with any one node. The mixture probably comes of that node's unfinished entries which free the old layer, since in one run where it returned later the rollback was simply undone. Its disk keeps the rewrite, and `lacked_by` takes it for part of the history that went on.
+- **A fix to try:** Ask for receipts from two failure domains, as vouching does. In a restore, drop a rewrite from before a `Restored` if another inventory has that `Restored` without it.
+- **Script:** `one-nodes-receipt-confirms-a-rollback.py`
+
+## The procedures
+
+Each was followed once unless a count is given, most of them under checked load.
+
+| procedure | how it went |
+| --- | --- |
+| Slow disk: explain, drain, remove, join, sideline, readmit | It went as written. A slow path and a starved host were not tried. |
+| Long packets are dropped | `status` named the host, and all groups stayed clean. Its going away was not watched. |
+| Dead node, and a dead host | They went as written. The drain was rightly refused until a replacement had joined. |
+| Dead gateway, and a stale VM | The takeover took 5.0 s, `status` named the VM, and `forget-guests` lifted the bar. |
+| Stalled groups: one copy, no live copy, an only good copy, a salvage | They went as written. |
+| Power cut, with all three kinds of `declare-lost`, and with `trust-disks` | They went as written, on disks that dropped unsynced sectors. |
+| Lost blocks, a drained holder, and `accept-old` | They went as written. The drained holder kept its copy through a restore too. |
+| Full cluster, with a restore and two joins | It went as written. A full file system was not tried. |
+| Lost quorum, with `--outdated`, a rename, an unfinished increment, a suspended target, `--forget-missing` and `--give-up-lost-groups` | The steps work, but for the finds above. The last option was followed only until `status` asked for a salvage. `--forget-snapshots` and the limits of 2,048 and 4,096 were not tried. |
+| Replace a monitor, all three in turn, then down to one and back to three | It went as written, with the revocation left out. |
+| Upgrade from 0.3, going back, and `finish --without` | It went as written, and no connection broke in the roll or on the way back. A reload to 0.3 after `finish` was refused, and kept its guests. |
+| The step from 0.2, with an early host and absent members | It went as written. |
+| Reinstalled machine, and Credentials | They were left out, since they are about credentials. |
+
+## What held
+
+- 28 random runs against a byte model checked 20.5 million blocks and 364,552 requests, and all were right. Every scrub was clean, and no volume or snapshot was missing or revived.
+  - 15 began on 0.3, and changed a daemon's release 575 times in both directions, some by a kill. 5 began on 0.2. All 20 finished the upgrade.
+  - They had 104 restores, 63 replaced nodes, 64 replaced monitors, 63 crashes of everything, and 185 kills, pauses and blank disks.
+  - Beside those ran 2,817 snapshots, 1,186 rollbacks, 578 clones, 3,124 orders to flatten, 1,082 whole and 535 incremental copies, and 1,794 attachments, some for migrations.
+  - Two more runs stopped early. One met rescue-3 in release 0.3's own restore, and the other is the first lead below.
+- 64 restores after a crash under load had one more fault each: a node that was absent, forgotten, blank, old, rotten or dying, or a gateway that outlived the restore. All 773,360 requests were right.
+- A real vhost guest had writes in flight through 16 kills of its gateway, each followed by the other release. It saw no error, and every write read back.
+- A libvirt domain that ran through a restore could then migrate twice, and be saved and restored.
+- Four upgrades with 16 power cuts that dropped unsynced sectors lost no write.
+- Two flattenings and four exports were exact on disks that failed 5% of requests. An export fails while reads wait for a gateway's proofs.
+
+## Leads
+
+- After a restore from a backup of 0.2, a rightful client got `EPERM` once, and was told to run `forget-guests`. The doubt probably goes by the backup's latest gateway.
+- If one node fails just after a restore, some groups need a salvage though two current copies remain, because the restore calls a copy stale for lacking an unacknowledged entry. Eight such salvages lost nothing.
+- The restore of 0.3 accepts inventories of format 9, and says "Restored". The cluster then did not come up under this release, in 2 runs of 2.
+- `status` briefly names a gateway that is up as unheard after a restore, and speaks of lost power.
+- By reading, a bar that a restore recalls lacks its domain's name, so another domain's start there may lift it.
+- By reading, about 90 restores of one backup can use up a volume's layer numbers, and `adopt_layers_past` then does nothing in silence.
+- NVMe hosts and Cinder were not taken through a restore or an upgrade.
