@@ -14,4 +14,8 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends5](mends5.md) | the fixes of salvage, and the monitors' shortages |
 | [mends6](mends6.md) | the fixes of saved images and bars |
 | [tools2](tools2.md) | the operator's tools, at 26b0c632 |
+| [core2](core2.md), with its [verdict on each promise](core2-verdicts.md) | replication, the store and the monitors, at 26b0c632 |
+| [fronts2](fronts2.md) | the fronts and libvirt, at 26b0c632 |
+| [mends7](mends7.md) | the fixes of keys, orders and restores |
+| [mends8](mends8.md) | the fixes of markers, trims, rebuilds and salvage |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |

@@ -1,6 +1,6 @@
 # Verdicts on commit 26b0c632
 
-Of P1 to P136 and N1 to N94, 16 were broken, 131 held, and 83 were not checked. The finds are in [REPORT.md](REPORT.md).
+Of P1 to P136 and N1 to N94, 16 were broken, 131 held, and 83 were not checked. The finds are in [REPORT.md](core2.md).
 "Held" means only that these runs did not break the promise. The scripts of the known issues were not run again, so a row that held may still have an open bug.
 
 | verdict | rows | evidence |

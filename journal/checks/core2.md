@@ -1,6 +1,6 @@
 # The core: replication, the store, snapshots, clones and monitors
 
-This was an independent check of 26b0c632, on the unchanged program. Paths of code are under `crates/`. Each cause was found by reading, and no fix was tried. The verdict on each promise is in [VERDICTS.md](VERDICTS.md).
+This was an independent check of 26b0c632, on the unchanged program. Paths of code are under `crates/`. Each cause was found by reading, and no fix was tried. The verdict on each promise is in [VERDICTS.md](core2-verdicts.md).
 
 ## core2-1: a zeroed block gets its old bytes back
 
