@@ -18,11 +18,33 @@ An identity may refuse a client, and never admits one. The monitors already hear
 | **There, only a gateway whose clients are all newcomers does** | Chosen. A successor beside an older peer on one gateway is missed. |
 | Raise the revision when a lost client returns | Rejected. A vhost guest whose keeper was killed is vouched for by that revision. |
 
+## Clients on TCP
+
+We first believed that nothing tells one TCP client from another, since they send the same bytes. But the kernel knows more than the bytes.
+
+| option | outcome |
+| --- | --- |
+| Refuse every bare name on TCP after a loss | Not built. No guest would outlive a restart of its gateway, against P116. |
+| Admit one writer for each lost connection | Not built. The old client can still take that place, and every later boot would need `forget-guests`. |
+| `/proc/net/tcp` | Not built. It lists every socket, and lacks the control group. |
+| **Know a client by its address, or on loopback by its user, control group and process** | Built, in `peer.rs`. `sock_diag` gives the first two to any user, so the packaged gateway has them. The process is seen only by root or the same user. Its one request is written by hand, to spare the gateway a netlink library. |
+
+Such a *peer* may be a tunnel or a machine with several clients. So its return does not undo its loss, as a process's on a Unix socket does: the loss becomes anonymous, and still bars the gateway. Nothing is admitted that was refused before.
+
+For [guests-8b](bugs/guests-8b-a-proxy-hides-a-death.md) we built two defaults that refuse.
+
+| an older connection on loopback is closed when it overwrites | outcome |
+| --- | --- |
+| any newer one's bytes ([the patch](patches/every-tcp-connection-yields.patch), for a4c1ec84) | `qemu-img convert` and nbdcopy worked. Three of four fio jobs on one volume died with `ENOTCONN`, and two of three fault scenarios failed on a broken connection. That is P29 gone, so it was not kept. |
+| **those of a newer one from another user, control group or machine** | Kept. fio's jobs share all three, and a tunnel's daemon seldom shares them with a successor. |
+
 ## What cannot be mended
 
-On TCP, a lost client and a new one send the same bytes from the same place. P116 promises to serve the first while the volume is unchanged, so the second is served, and may write. When the first then connects, it is exactly the second reconnecting, which must be served.
-Only refusing every bare name on TCP after each restart of a gateway would be safe, and then no such guest would survive one. A forking proxy or a client that forks defeats a process's identity in the same way. Attachments cover all of these.
+In each of these, the gateway sees just what it would in a case that it has promised to serve. Each has a test that is expected to fail, and attachments cover both.
 
-guests-8b is the same within one life of a gateway. The peer's process does not help there, since one tunnel carries both clients. The only refusal is to close any older connection on loopback that overwrites a newer one's bytes, which P29 promises not to do. It was not built.
+- **k-61: the old client and its successor are one peer.** The gateway restarts, the successor writes, the gateway restarts again, and the old client connects. That is also one guest that outlives two restarts, which P116 serves.
+- **guests-8b: both come through one tunnel on loopback.** That is also one program with two connections, which P29 serves.
+
+On a shared volume, a successor beside an older client of its gateway replaces nobody, since a door cannot say which of them writes. A door for each origin would mend that, and was not tried.
 
 After a restore of the monitors, [the gateways' registers](register.md) stand in for what those have forgotten.

@@ -252,6 +252,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md): a mirror wiped a shared volume before `upgrade finish`
 - [k-60](k-60-a-shut-down-source-freed-its-target.md): a failed migration's target wrote once its source was shut down
 - [fronts2-7](fronts2-7-a-reload-made-zeroing-look-like-a-copy.md): after a reload, a guest that zeroed its disk's start could never write again
+- [k-61](k-61-a-replaced-client-on-tcp.md): a replaced client on TCP overwrote its successor
+- [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md): a migrated guest with no attachment never wrote
+- [fronts2-1](fronts2-1-a-newcomer-during-a-reload-barred-a-sharer.md): a newcomer during a reload barred a shared volume's client
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
 - [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself

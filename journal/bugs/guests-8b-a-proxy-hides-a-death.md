@@ -35,3 +35,5 @@ A host that never sends one is in the position of an NBD client.
 **Attacked.** The proof was checked independently, and holds. We looked for anything that a server can make an NBD client send, in the protocol and in TLS, and for an answer that suits both worlds.
 Acknowledging the old write and dropping it is a wrong answer in the first. Failing it, or closing its connection, is safe but breaks P29. So what is proved is that no default keeps both P28 and P29.
 The NVMe fix missed a host whose first request for an event was still in the proxy, which is [gateway4-4](gateway4-fixes-that-cost-too-much.md).
+
+**On loopback,** an older connection now yields to a newer one from another user, control group or machine, which `a_tunnel_on_loopback_lands_no_dead_clients_write…` shows. [replaced-clients](../replaced-clients.md#clients-on-tcp) has the stricter default that we built and did not keep. The bug stays open where both clients come through one tunnel.

@@ -12,4 +12,4 @@
 
 **Cost.** A rightful sharer that is disconnected while a new one begins to write needs `volume forget-guests`. Attachments avoid that.
 
-**Still open** if the old client's gateway is dead when the newcomer arrives, as in the first script. That client counts as present until the arrival has ended its gateway, which is after the newcomer's report. The fix to try is to send that report only once the other lanes have made way.
+**The first fix missed** a client whose gateway was dead when the newcomer arrived (mends6-1). That client counted as present until the arrival had ended its gateway, which was after the newcomer's report. The report now waits for the arrival, which costs a shared volume's opening one more round trip. `a_sharer_is_replaced_by_a_newcomer_that_comes_while_its_gateway_is_dead` shows it.

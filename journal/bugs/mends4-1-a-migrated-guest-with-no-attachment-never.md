@@ -1,7 +1,11 @@
-# mends4-1: a migrated guest with no attachment never writes
+# mends4-1: a migrated guest with no attachment never wrote
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check [mends4](../checks/mends4.md).
 
-(`a-migrated-guest-without-an-attachment-never-writes.py`, also with `replug`). A libvirt domain started on a shared volume, which was then unshared.
-Or its disk was unplugged, released as libvirt.md says, and plugged in again. After `virsh migrate` its write still waited 15 s later.
-The hook's note makes the departure say `was_attached`, and `release_domain` takes a domain with no attachment for a replaced one. The monitors should decide that from their own record of evictions and bars.
+**How it showed.** A domain's volume was unshared, or plugged in again, while it ran. After `virsh migrate` its write waited for `volume confirm`.
+
+**Cause.** A departing domain that had once been attached, and was no longer, was taken for a replaced one.
+
+**Fix.** In format 9 the monitors go by their own record of evictions, which `volume forget-guests` clears. They add to it each departure that they reject, so that its repetition is rejected too.
+
+**Test.** `a_domain_with_no_attachment_frees_its_target_by_departing_unless_it_has_been_replaced`.

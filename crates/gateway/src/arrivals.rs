@@ -10,7 +10,7 @@ use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{Arrival, AttachError, FromGateway, Grant, split_token};
 
 use crate::Gateway;
-use crate::guest::{Event, Opener};
+use crate::guest::{ClientId, Event, Opener};
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
 use crate::volume::{Opening, Volume};
@@ -51,6 +51,12 @@ impl Volume {
             self.grant().is_some_and(|grant| !grant.exclusive) && !self.layers.is_read_only();
         let is_clear = opening.client.0 < self.arrivals.clear_below && self.offered.is_none();
         opening.opener == Opener::Newcomer && has_other_writers && !is_clear
+    }
+
+    /// Those for whom the other holders have yet to make way.
+    pub fn unannounced(&self) -> Vec<ClientId> {
+        let held = self.opening.iter().filter(|it| self.holds_back(it)).map(|it| it.client);
+        held.filter(|it| it.0 >= self.arrivals.clear_below).collect()
     }
 }
 

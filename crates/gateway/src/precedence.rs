@@ -5,6 +5,9 @@
 //! connection *yields*: it is closed where its write could undo a successor's. Its writes that are under
 //! way are guarded (`drain`), so a newer connection's cannot overtake them either.
 //!
+//! On loopback, one service's connections may overwrite each other, as a benchmark's do. They yield once a
+//! client of another service has come, since they may be a tunnel's.
+//!
 //! A connection that has had the bare name beside an attachment's writer never writes, since what it has
 //! read may be out of date. That lasts beyond the attachment.
 
@@ -47,6 +50,9 @@ pub struct Rank {
     /// Its next write is its first. The same.
     #[serde(default)]
     is_unwritten: bool,
+    /// It is on loopback, and a client of another service has come since.
+    #[serde(default)]
+    may_be_tunnel: bool,
 }
 
 #[derive(Default)]
@@ -89,8 +95,19 @@ impl Precedence {
         let rank = kept.unwrap_or(Rank { number: self.last_number + 1, ..Rank::default() });
         self.readers.extend(rank.is_reader.then_some(client));
         self.last_number = self.last_number.max(rank.number);
-        self.ranks.insert(client, (rank, yields));
+        self.ranks
+            .insert(client, (rank, if rank.may_be_tunnel { Yields::OnOverlap } else { yields }));
         self.review();
+    }
+
+    /// These yield to every later connection. They get one number, so that they do not to each other.
+    fn doubt(&mut self, clients: &[ClientId]) {
+        for client in clients {
+            if let Some((rank, yields @ Yields::Never)) = self.ranks.get_mut(client) {
+                (rank.number, rank.may_be_tunnel) = (self.last_number, true);
+                *yields = Yields::OnOverlap;
+            }
+        }
     }
 
     fn review(&mut self) {
@@ -203,7 +220,11 @@ impl Gateway {
             own.entry.last_write = own.entry.last_write.max(1);
         }
         let slot = own.volume;
-        let precedence = &mut self.lane.volumes[slot].precedence;
+        let volume = &mut self.lane.volumes[slot];
+        if kept.is_none() && volume.grant().is_some_and(|it| it.exclusive) {
+            volume.precedence.doubt(&volume.presence.foreign_to(client));
+        }
+        let precedence = &mut volume.precedence;
         precedence.tokens.extend(split_token(export).1.map(|token| (client, token.to_owned())));
         precedence.add(client, yields, kept);
         self.commands.guard_writes(&mut self.lane, slot);
@@ -214,11 +235,11 @@ impl Gateway {
         let own = self.lane.volumes.clients.get(&client)?;
         let volume = &self.lane.volumes[own.volume];
         let Precedence { ranks, written, readers, .. } = &volume.precedence;
-        let &(Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
+        let &(rank @ Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
         let is_overtaken = is_overtaken || written.newest(&(0..u64::MAX)) > number;
         let is_reader = readers.contains(&client)
             || volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
-        Some(Rank { number, is_overtaken, is_reader, is_unwritten: !own.entry.has_written() })
+        Some(Rank { is_overtaken, is_reader, is_unwritten: !own.entry.has_written(), ..rank })
     }
 
     /// This client of a bare name is no domain. If that has led it to one's private volume, it only reads.

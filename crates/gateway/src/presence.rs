@@ -83,9 +83,21 @@ impl Presence {
         self.origins.insert(client, if is_full { origin.anonymous() } else { origin });
     }
 
+    /// The older clients on loopback that belong to another service than this one.
+    pub fn foreign_to(&self, client: ClientId) -> Vec<ClientId> {
+        let Some(own) = self.origins.get(&client).and_then(|it| it.service()) else {
+            return Vec::new();
+        };
+        let is_foreign =
+            |it: &Origin| it.boot.is_some() && it.service().is_some_and(|it| it != own);
+        self.origins.range(..client).filter(|it| is_foreign(it.1)).map(|it| *it.0).collect()
+    }
+
     /// If the bare name does not open here, nobody is present, and whoever was is lost.
-    fn next_report(&mut self, has_door: bool) -> Option<ClientReport> {
-        let mut present: Origins = self.origins.values().copied().collect();
+    fn next_report(&mut self, has_door: bool, early: &[ClientId]) -> Option<ClientReport> {
+        let due =
+            self.origins.iter().filter(|it| self.known.contains(it.1) || !early.contains(it.0));
+        let mut present: Origins = due.map(|it| *it.1).collect();
         if !has_door {
             mem::take(&mut present).into_iter().for_each(|origin| self.lose(origin));
         }
@@ -106,6 +118,13 @@ impl Volume {
             && self.offered.as_ref().is_some_and(|it| !is_open(it));
         self.presence.covers(client)
             && !(is_shutting && self.presence.origins.contains_key(&client))
+    }
+
+    /// Whether this client of a shared volume has come through a reload, and so only seemed to be lost.
+    fn has_kept_sharer(&self, origin: &Origin) -> bool {
+        let mut resumed = self.opening.iter().filter(|it| matches!(it.opener, Opener::Resumed(_)));
+        self.grant().is_some_and(|it| !it.exclusive)
+            && resumed.any(|it| self.presence.origins.get(&it.client) == Some(origin))
     }
 
     /// Whether an NVMe host may only read. Nothing here says which host a new queue belongs to.
@@ -206,7 +225,7 @@ impl Gateway {
         volume.is_some_and(|it| it.presence.kept_from.is_some() || it.presence.under_way.is_some())
     }
 
-    /// Tells the monitors that these lost clients of a barred name have ended for good.
+    /// Tells the monitors that these clients of a name are not lost: they have ended for good, or never left.
     /// [`Event::Described`](crate::Event::Described) answers.
     pub fn report_ended(&mut self, now: Time, name: String, ended: Origins) -> Ticket {
         let ticket = Ticket(self.lane.next_number());
@@ -232,13 +251,20 @@ impl Gateway {
     }
 
     pub(crate) fn report_clients(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
-        let volume = &mut self.lane.volumes[slot];
+        let volume = &mut self.lane.volumes.all[slot.0];
         volume.note_lost_clients();
         let held = volume.grant().filter(|_| !volume.is_deserted);
         let Some(id) = held.map(|grant| grant.volume) else { return };
         let has_door = volume.door_for(None).is_some();
+        let early = if self.lane.feed.map().settings.format >= Format::NINE {
+            // An arrival ends the gateways that are dead, and only then are their clients lost.
+            volume.unannounced()
+        } else {
+            volume.presence.origins.values_mut().for_each(|it| *it = it.without_peer());
+            Vec::new()
+        };
         if volume.presence.under_way.is_none()
-            && let Some(report) = volume.presence.next_report(has_door)
+            && let Some(report) = volume.presence.next_report(has_door, &early)
         {
             let token = self.lane.next_number();
             self.lane.volumes[slot].presence.under_way = Some(UnderWay { token, report, due: now });
@@ -275,7 +301,7 @@ impl Gateway {
         now: Time,
         token: u64,
         grant: Grant,
-        refused: Origins,
+        mut refused: Origins,
         readers: &Origins,
     ) {
         let awaits =
@@ -293,8 +319,14 @@ impl Gateway {
             .readers
             .extend(volume.opening.iter().map(|it| it.client).filter(is_reader));
         volume.presence.known.retain(|it| !refused.contains(it));
+        // The next report has these again, and the monitors take it once they have heard this.
+        let kept = Origins::from_iter(refused.extract_if(.., |it| volume.has_kept_sharer(it)));
         let replaced = volume.presence.origins.extract_if(.., |_, it| refused.contains(it));
-        for (client, origin) in Vec::from_iter(replaced) {
+        let (replaced, name) = (Vec::from_iter(replaced), volume.name.clone());
+        if !kept.is_empty() {
+            self.report_ended(now, name, kept);
+        }
+        for (client, origin) in replaced {
             let event = match self.lane.volumes.clients.contains_key(&client) {
                 true => Event::Dropped { client },
                 false => {

@@ -28,6 +28,13 @@ pub enum Identity {
     },
     /// An NVMe host, by a hash of its name. It has one controller for a volume.
     NvmeHost(u64),
+    /// The far end of an NBD connection on TCP, which may stand for several clients. Format 9 only.
+    Peer {
+        /// A hash of its address, or on loopback of its user and control group.
+        service: u64,
+        /// Its process, or zero if that cannot be seen.
+        pid: u32,
+    },
 }
 
 /// Some clients, as far as they can be told apart.
@@ -38,6 +45,18 @@ impl Origin {
     #[must_use]
     pub fn anonymous(self) -> Self {
         Self { identity: None, ..self }
+    }
+
+    /// That of an [`Identity::Peer`].
+    pub fn service(self) -> Option<u64> {
+        let Identity::Peer { service, .. } = self.identity? else { return None };
+        Some(service)
+    }
+
+    /// Keeps only an identity that stands for one client, as all those of format 8 do.
+    #[must_use]
+    pub fn without_peer(self) -> Self {
+        if self.service().is_some() { self.anonymous() } else { self }
     }
 }
 

@@ -122,7 +122,11 @@ fn so_is_one_behind_a_declared_proxy_unless_it_is_ballasts_own() {
 /// A process that has the volume open through the Unix socket, and is idle.
 fn idle_process(cluster: &Cluster) -> Child {
     let socket = path_of(cluster, "gateway-0", "nbd_socket");
-    let disk = format!("driver=nbd,path={socket},export=disk,reconnect-delay=5");
+    idle_process_at(&format!("path={socket}"))
+}
+
+fn idle_process_at(server: &str) -> Child {
+    let disk = format!("driver=nbd,{server},export=disk,reconnect-delay=5");
     let mut command = Command::new("qemu-io");
     command.args(["--image-opts", &disk]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut process = command.spawn().unwrap();
@@ -282,6 +286,12 @@ impl Sleeper {
         sleeper
     }
 
+    fn on_tcp(cluster: &Cluster) -> Self {
+        let uri = cluster.uri(0, "disk");
+        let port = uri.split([':', '/']).nth(4).unwrap();
+        Self(idle_process_at(&format!("host=127.0.0.1,port={port}")))
+    }
+
     /// Returns whether its write was served.
     fn wake(mut self) -> bool {
         writeln!(self.0.stdin.take().unwrap(), "write -P 88 0 4k").unwrap();
@@ -345,4 +355,93 @@ fn a_process_that_has_read_beside_a_holder_does_not_write_by_connecting_again() 
     assert!(!reader.wake());
     open(&cluster).assert_holds(0, b"new");
     assert!(Sleeper(idle_process(&cluster)).wake());
+}
+
+#[test]
+fn a_lost_process_on_tcp_is_refused_too_once_another_has_written_through_its_gateway() {
+    let cluster = with_volume();
+    for is_replaced in [false, true] {
+        let old = Sleeper::on_tcp(&cluster);
+        restart(&cluster, Cluster::kill);
+        let mut other = open(&cluster);
+        assert!(!is_replaced || other.write(0, b"new") == 0);
+        assert_eq!(old.wake(), !is_replaced);
+    }
+    open(&cluster).assert_holds(0, b"new");
+    assert!(Sleeper::on_tcp(&cluster).wake(), "any other process is served");
+}
+
+#[test]
+fn so_is_another_machine_until_its_guests_are_forgotten() {
+    let cluster = with_volume();
+    let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
+    let _old = from_afar().unwrap();
+    restart(&cluster, Cluster::kill);
+    assert_eq!(open(&cluster).write(0, b"new"), 0);
+    assert!(from_afar().is_err());
+    cluster.run("volume forget-guests disk").unwrap();
+    from_afar().unwrap().assert_holds(0, b"new");
+}
+
+/// That is just how a guest looks that outlives two restarts of its gateway.
+#[test]
+#[should_panic = "known issue k-61"]
+fn and_a_client_on_the_same_machine_as_its_successor() {
+    let cluster = with_volume();
+    let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
+    let _old = from_afar().unwrap();
+    restart(&cluster, Cluster::kill);
+    let mut successor = from_afar().unwrap();
+    assert_eq!(successor.write(0, b"new"), 0);
+    restart(&cluster, Cluster::kill);
+    assert!(from_afar().is_err(), "known issue k-61: the old client is served");
+}
+
+#[test]
+fn a_process_on_tcp_gains_nothing_by_a_holders_detach_or_a_domains_start() {
+    let cluster = with_volume();
+    let export = cluster.run("volume attach disk --holder one").unwrap();
+    let reader = Sleeper::on_tcp(&cluster);
+    assert_eq!(Raw::open(&cluster.uri(0, export.trim())).unwrap().write(0, b"new"), 0);
+    cluster.run("volume detach disk --holder one").unwrap();
+    let old = Sleeper::on_tcp(&cluster);
+    restart(&cluster, Cluster::terminate);
+    assert!(!reader.wake());
+
+    roll_back(&cluster);
+    let disk = example("protocol='nbd'").replace("vm1", "disk");
+    sh(
+        &cluster,
+        &format!("{} <xml", hook_without_libvirt(&cluster, "gateway-0", &disk)("prepare")),
+    );
+    assert!(!old.wake());
+}
+
+#[test]
+fn a_sharer_is_replaced_by_a_newcomer_that_comes_while_its_gateway_is_dead() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    let old = [Sleeper(idle_process(&cluster)), Sleeper::on_tcp(&cluster)];
+    // This process moves to the other gateway and back, and does not replace itself.
+    let _own = open(&cluster);
+    cluster.kill("gateway-0").unwrap();
+    let mut other = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    assert_eq!(other.write(0, b"new"), 0);
+    restart(&cluster, |_, _| Ok(()));
+    assert_eq!(old.map(Sleeper::wake), [false; 2]);
+    open(&cluster).assert_holds(0, b"new");
+}
+
+#[test]
+#[should_panic = "known issue k-7"]
+fn and_by_one_that_comes_beside_an_older_sharer() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    let socket = path_of(&cluster, "gateway-1", "nbd_socket");
+    let _peer = Raw::open(&cluster.uri(1, "disk")).unwrap();
+    let old = Sleeper::lost(&cluster);
+    assert!(Sleeper(idle_process_at(&format!("path={socket}"))).wake());
+    assert!(!old.wake(), "known issue k-7: the old client has written");
 }

@@ -360,3 +360,26 @@ fn a_first_write_closes_the_older_connections_of_its_token_and_a_look_does_not()
         old.assert_closed();
     }
 }
+
+#[test]
+fn a_tunnel_on_loopback_lands_no_dead_clients_write_on_that_of_a_successor_from_elsewhere() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    let from_afar = || assert_eq!(Raw::open_from_afar(&uri).unwrap().write(0, b"NNN"), 0);
+    let write = format!("setpriv --reuid 65534 qemu-io -f raw -c 'write -P 78 0 4k' {uri}");
+    let as_another_user = || _ = sh(&cluster, &write);
+    let successors: [&dyn Fn(); 2] = [&as_another_user, &from_afar];
+    let has_one_user = sh(&cluster, "setpriv --reuid 65534 true || echo no").contains("no");
+    for successor in &successors[usize::from(has_one_user)..] {
+        let [mut first, mut second] = [(); 2].map(|()| Raw::open(&uri).unwrap());
+        successor();
+        // One program's connections still overwrite each other.
+        assert_eq!((second.write(MIB, b"one"), first.write(MIB, b"two")), (0, 0));
+        for mut tunnel in [first, second] {
+            tunnel.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+            assert!(tunnel.receive(16).is_err());
+            reload(&cluster);
+        }
+        Raw::open(&uri).unwrap().assert_holds(0, b"NNN");
+    }
+}

@@ -274,7 +274,8 @@ impl Lanes {
         let Opened { size, tenure } = answered(opened).await?;
         // Behind a proxy all clients look alike.
         let notes = self.vhost.as_ref().filter(|_| self.route == Route::Direct);
-        let relation = notes.and_then(|it| clients::meet(it, &name, origin));
+        let relation =
+            notes.and_then(|it| clients::meet(it, &name, origin.map(Origin::without_peer)));
         // A guest that has come through a reload has the rights that it had.
         if let Some(client) = place.client.filter(|_| !matches!(opener, Opener::Resumed(_))) {
             place.lane_handle.tell(move |lane, _| match relation {

@@ -12,7 +12,6 @@ use anyhow::{Context, bail, ensure};
 use ballast_gateway::Yields;
 use ballast_nbd::{Handshake, Refusal, Session, Step, Tls};
 use ballast_wire::control::{AttachError, split_token};
-use ballast_wire::origin::Origin;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -30,10 +29,11 @@ use super::gate::Pass;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::{Connection, Manner};
 use super::nvme::Target;
+use super::peer::Caller;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
-use super::{Start, export_description, origin};
+use super::{Start, export_description};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -241,8 +241,8 @@ async fn admit(
     let detach = |socket: &dyn AsFd| socket.as_fd().try_clone_to_owned().map(OwnedFd::into);
     let tls = if acceptor.is_some() { Tls::Required } else { Tls::Unavailable };
     let (mut handshake, first) = Handshake::start(tls);
-    let origin = origin::of(&socket, lanes.route);
-    match (negotiate(&mut socket, &mut handshake, first, origin, lanes).await?, acceptor) {
+    let caller = Caller::at(&socket, lanes.route);
+    match (negotiate(&mut socket, &mut handshake, first, caller, lanes).await?, acceptor) {
         (Outcome::Opened(claim, session, manner), _) => {
             claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session, manner));
         }
@@ -257,7 +257,7 @@ async fn admit(
                 }
             };
             let next = handshake.handle_tls_started();
-            let outcome = negotiate(&mut secure, &mut handshake, next, origin, lanes).await?;
+            let outcome = negotiate(&mut secure, &mut handshake, next, caller, lanes).await?;
             if let Outcome::Opened(claim, session, manner) = outcome {
                 let (socket, tls) = secure.into_inner();
                 let stream = Stream::Tls(Box::new(StreamOwned::new(tls, detach(&socket)?)));
@@ -279,10 +279,10 @@ async fn negotiate(
     socket: &mut impl Socket,
     handshake: &mut Handshake,
     mut step: Step,
-    origin: Origin,
+    caller: Caller,
     lanes: &Lanes,
 ) -> anyhow::Result<Outcome> {
-    let (mut claim, mut listing, mut manner) = (None, None, Manner::of("", origin));
+    let (mut claim, mut listing, mut manner) = (None, None, Manner::of("", caller.origin));
     loop {
         timeout(STEP_LIMIT, socket.write_all(&handshake.take_output())).await??;
         timeout(STEP_LIMIT, socket.flush()).await??;
@@ -290,7 +290,7 @@ async fn negotiate(
         if let Step::Describe(name) | Step::Open(name) = &step {
             // Only a snapshot's name has one.
             handshake.set_read_only(name.contains('@'));
-            manner = Manner::of(name, origin);
+            manner = Manner::of(name, caller.origin);
             handshake.set_one_writer(manner.yields != Yields::Never);
         }
         step = match step {
@@ -310,6 +310,8 @@ async fn negotiate(
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
+                let is_bare = split_token(&name).1.is_none() && !name.contains('@');
+                let origin = if is_bare { caller.identify().await } else { caller.origin };
                 let opened = lanes.open(name.clone(), origin).await;
                 let size = opened.map(|it| claim.insert(it).size);
                 let mut size = size.map_err(|error| refusal(split_token(&name).0, error));

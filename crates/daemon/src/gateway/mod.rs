@@ -27,6 +27,7 @@ mod nbd;
 pub mod notes;
 mod nvme;
 mod origin;
+mod peer;
 mod probe;
 mod register;
 mod reload;

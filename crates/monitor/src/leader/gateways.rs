@@ -211,7 +211,7 @@ impl Gateways {
                 ToGateway::Described { token, result }
             }
             FromGateway::ClientsEnded { name, ended, .. }
-                if state.has_lost_any(&name, gateway.number, &ended) =>
+                if state.would_forget_any(&name, gateway.number, &ended) =>
             {
                 if ended.len() <= 2 * MAX_IDENTIFIED {
                     self.ended_clients.insert((name, gateway.number), ended);

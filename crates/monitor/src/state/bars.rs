@@ -67,6 +67,16 @@ impl Lost {
         let origin = if is_full { origin.anonymous() } else { origin };
         self.origins.entry(origin).and_modify(|only_with| *only_with = None).or_insert(with);
     }
+
+    /// One that can be recognised has returned. A peer on TCP may have had another client, which is still lost.
+    fn note_returns(&mut self, present: &Origins) {
+        for origin in present.iter().filter(|it| it.identity.is_some()) {
+            if let (Some(with), Some(_)) = (self.origins.remove(origin), origin.service()) {
+                let known = self.origins.entry(origin.anonymous()).or_insert(with);
+                *known = with.filter(|_| *known == with);
+            }
+        }
+    }
 }
 
 impl Bars {
@@ -275,7 +285,13 @@ impl State {
     }
 
     /// Whether [`State::note_ended_clients`] would do anything.
-    pub fn has_lost_any(&self, name: &str, gateway: u32, origins: &Origins) -> bool {
+    pub fn would_forget_any(&self, name: &str, gateway: u32, origins: &Origins) -> bool {
+        let is_shared = self.catalogue.find(name).is_ok_and(|(_, volume)| volume.is_shared());
+        self.has_lost_any(name, gateway, origins)
+            || is_shared && !self.replaced_on(name, gateway).is_disjoint(origins)
+    }
+
+    pub(super) fn has_lost_any(&self, name: &str, gateway: u32, origins: &Origins) -> bool {
         let lost = self.bars.lost.get(name).and_then(|it| it.get(&self.name_of_gateway(gateway)));
         lost.is_some_and(|lost| lost.origins.keys().any(|it| origins.contains(it)))
     }
@@ -283,6 +299,9 @@ impl State {
     pub(super) fn note_ended_clients(&mut self, name: &str, gateway: u32, ended: &Origins) {
         let gateway = self.name_of_gateway(gateway);
         self.bars.edit(name, &gateway, |lost| lost.origins.retain(|it, _| !ended.contains(it)));
+        if self.catalogue.find(name).is_ok_and(|(_, volume)| volume.is_shared()) {
+            self.tail.replaced.take_back(name, &gateway, ended);
+        }
     }
 
     /// The volume need not exist.
@@ -295,6 +314,7 @@ impl State {
         if self.bars.doubted.get(volume).is_some_and(|doubt| doubt.has_changed) {
             self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(volume)));
         }
+        found.iter().for_each(|id| self.tail.evicted.forget(*id));
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
         let mut has_forgotten = self.tail.lost_names.forget(volume);
         for name in &names {
@@ -344,8 +364,7 @@ impl State {
             }
             lost.into_iter().for_each(|origin| record.add(origin, None));
             if !record.is_barred {
-                // One that can be recognised has returned.
-                record.origins.retain(|it, _| it.identity.is_none() || !present.contains(it));
+                record.note_returns(&present);
             }
         });
         self.bars.present.insert((volume, id), (token, present));

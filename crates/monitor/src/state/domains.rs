@@ -131,6 +131,8 @@ impl State {
             self.lift_bar_for_domain(id, gateway, has_been_here);
         }
         match (step, own) {
+            // The bar is gone, and the step may be repeated.
+            (DomainStep::Depart { .. }, None) if was_barred => self.note_evicted(id, &holder),
             (_, None) if step.is_end() && was_barred => {}
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step, is_latest),
             (DomainStep::Arrive, _) if is_shared => self.hold_sharer(id, gateway, &holder),
@@ -158,6 +160,12 @@ impl State {
         is_latest: bool,
     ) {
         let ended = own.and_then(|number| self.end_attachment(id, number));
+        if matches!(step, DomainStep::Depart { .. })
+            && ended.as_ref().is_some_and(|it| !it.is_owner())
+        {
+            self.note_evicted(id, &holder);
+        }
+        let may_be_replaced = self.may_have_evicted(id, &holder);
         let was_owner = ended.as_ref().is_some_and(Attachment::is_owner);
         let volume = self.volume_mut(id);
         let is_free = volume.attachments.owner().is_none() && !volume.is_shared();
@@ -190,7 +198,9 @@ impl State {
                     self.end_targets(id);
                 }
             }
-            DomainStep::Depart { was_attached } if was_the_writer(was_attached) => {
+            DomainStep::Depart { was_attached }
+                if was_the_writer(was_attached && may_be_replaced) =>
+            {
                 let targets = volume.attachments.standing.values_mut();
                 targets.filter(|it| it.is_held_by(&holder)).for_each(|it| it.may_be_stale = false);
                 if self.has_format_9() {

@@ -108,6 +108,12 @@ impl State {
         }
     }
 
+    /// A domain also lacks an attachment if it has started on a shared volume, or has had its disk plugged in again.
+    pub(super) fn may_have_evicted(&mut self, id: VolumeId, holder: &str) -> bool {
+        let is_full = self.tail.evicted.0.get(&id).is_some_and(|all| all.len() >= MAX_EVICTED);
+        !self.has_format_9() || is_full || self.tail.evicted.find(id, holder).is_some()
+    }
+
     /// A migration ends with the detach of its source. Unless that is known to have had the volume when
     /// the target was attached, the target's guest may be a VM that has been replaced.
     fn doubt_targets_if_replaced(&mut self, id: VolumeId, holder: &str) {

@@ -39,6 +39,15 @@ impl Replaced {
         all.insert((gateway, origin));
     }
 
+    /// These sharers were replaced while their gateway was reloaded, and had never lost their connections.
+    pub(super) fn take_back(&mut self, name: &str, gateway: &str, kept: &Origins) {
+        let Some(all) = self.clients.get_mut(name) else { return };
+        all.retain(|it| it.0 != gateway || !kept.contains(&it.1));
+        if all.is_empty() {
+            self.clients.remove(name);
+        }
+    }
+
     /// The lane has no clients left.
     pub(super) fn forget_lane(&mut self, id: VolumeId, lane: GatewayId) {
         self.preceding.remove(&(id, lane));
@@ -125,12 +134,16 @@ impl State {
         let volume = self.catalogue.get(id).expect("it is held");
         let (replaced, is_shared) =
             (self.replaced_on(&volume.name, lane.number), volume.is_shared());
-        (report.present, report.lost) = (&report.present - &replaced, &report.lost - &replaced);
+        for origins in [&mut report.present, &mut report.lost] {
+            origins.retain(|it| !replaced.contains(it) && !replaced.contains(&it.without_peer()));
+        }
         let gateway = self.name_of_gateway(lane.number);
         let has_returned = |it: &Loser| it.0 == gateway && report.present.contains(&it.1);
         let are_all_new = self.bars.present_on(id, lane.number).next().is_none()
             && !self.has_lost_any(&volume.name, lane.number, &report.present);
-        let lost = BTreeSet::from_iter(self.bars.recognisable(&volume.name));
+        let mut lost = BTreeSet::from_iter(self.bars.recognisable(&volume.name));
+        // A client on TCP can go to another gateway, and does not replace itself by that.
+        lost.retain(|(_, it)| it.service().is_none() || !report.present.contains(it));
         let preceding = &mut self.tail.replaced.preceding;
         if is_shared && are_all_new {
             preceding.insert((id, lane), lost);
@@ -151,7 +164,10 @@ impl State {
             if volume.is_shared() && self.check_unbarred(&name, gateway).is_ok() {
                 return;
             }
-            let mut lost = self.bars.lost_on(&name, &place);
+            let lost = self.bars.lost_on(&name, &place).into_iter();
+            let mut lost = Vec::from_iter(
+                lost.map(|it| if it.boot.is_none() { it.without_peer() } else { it }),
+            );
             lost.retain(|it| it.identity.is_some() || it.boot.is_none() && !has_been_here);
             lost.into_iter().for_each(|it| self.tail.replaced.add(&name, (place.clone(), it)));
         }

@@ -186,3 +186,21 @@ fn domains_that_only_read_a_volume_migrate_beside_its_holder_and_never_write() {
     target.write(quorum, 4, &grant, Writer::Unknown);
     assert!(is_attached(target.outcome(quorum, 4)));
 }
+
+#[test]
+fn a_domain_with_no_attachment_frees_its_target_by_departing_unless_it_has_been_replaced() {
+    for is_forgotten in [true, false] {
+        let quorum = &mut cluster();
+        let (source, _, grant) = migration(quorum);
+        source.detach(quorum, 3, grant.volume);
+        detach(quorum, "vm").unwrap();
+        if is_forgotten {
+            order(quorum, VolumeOrder::ForgetGuests).unwrap();
+        }
+        Gateway::boot(quorum, 3).step(quorum, 1, DomainStep::Arrive);
+        // Two hooks on a machine repeat the step.
+        (4..6)
+            .for_each(|it| _ = source.step(quorum, it, DomainStep::Depart { was_attached: true }));
+        assert_eq!(attachments(quorum), [if is_forgotten { "g3 Writer" } else { "g3 Migrating" }]);
+    }
+}

@@ -292,7 +292,10 @@ impl Lane {
             None => self.gateway.open_for(now, &volume, opener),
         };
         if let Some(origin) = origin.filter(|_| split_token(&volume).1.is_none()) {
-            self.gateway.recall_clients(&volume, self.register.begin(client, &volume, origin));
+            self.gateway.recall_clients(
+                &volume,
+                self.register.begin(client, &volume, origin.without_peer()),
+            );
         }
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
         let reservation =
@@ -321,7 +324,7 @@ impl Lane {
         &mut self,
         now: Time,
         client: ClientId,
-        standing: Standing,
+        mut standing: Standing,
         mut guest: Box<dyn Guest>,
     ) {
         let Some(Reservation { volume, is_resumed, is_in_doubt, .. }) =
@@ -341,6 +344,10 @@ impl Lane {
         }
         if is_in_doubt {
             guest.handle_arrival(self.route);
+        }
+        // A reload may go back to release 0.3.
+        if self.gateway.map().settings.format < ballast_map::Format::NINE {
+            standing.origin = standing.origin.map(Origin::without_peer);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");
