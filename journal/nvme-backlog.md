@@ -42,3 +42,12 @@ There are two new constants: the 2 s of quiet, and the instalment.
 
 **An independent attempt** used Linux 6.1 without multipath, a timeout of 3 s, and 24 writes of 1 MiB at 1 MiB/s, once each. A limit that was raised during the hold freed the host in 2 s. A kill during the hold failed no write.
 Three reloads, 6 s apart, failed one write of the 24. That is not mended.
+
+## A host that is too slow to be counted
+
+The test of 48 writes failed once on a crowded machine. With ten copies on four cores it failed 20 times of 20, with 22 to 25 writes lost to errors in the ten that we counted. A trace showed two causes.
+
+- The limits had caught up by the time that the slow host had closed its queues, so the gateway saw no backlog. A half-sent command on a limited volume now counts as one.
+- The host sent only 4 to 27 MiB in each timeout, so counts were cut short, and each was thrown away with one of its retries. Now three times such a count is saved up, what is not spent outlasts the next timeout, and only the rest is counted.
+
+Ten of ten copies then passed. Such a host may be held up to three times as long as its backlog needs.

@@ -84,6 +84,11 @@ impl Gateway {
         Some((owed, paid_until - now + others))
     }
 
+    /// What `client` has left of those that it was [granted](Self::grant_savings).
+    pub fn savings_of(&self, client: ClientId) -> Cost {
+        self.lane.volumes.clients.get(&client).map(|it| it.savings).unwrap_or_default()
+    }
+
     /// The next commands of `client` pass the limits at once, as far as `saved` covers them.
     /// [`Self::save_up`] has been paid that.
     pub fn grant_savings(&mut self, client: ClientId, saved: Cost) {

@@ -71,8 +71,10 @@ pub struct Connection {
     is_counting: bool,
     /// The cost of those that have been.
     counted: Cost,
-    /// Its volume's limits were holding commands back when it was closed.
-    was_throttled: bool,
+    /// How it stood with its volume's limits when it was closed.
+    throttle: Throttle,
+    /// What was left of its savings after its last turn.
+    unspent: Cost,
 }
 
 impl Connection {
@@ -89,10 +91,11 @@ impl Connection {
         channel.unfinished = queue.held();
         Self {
             savings: ties.terms.take_savings(connect.queue),
-            countable: if matches!(*ties.terms, Terms::Count(_)) { connect.entries } else { 0 },
+            countable: if ties.terms.counts() { connect.entries } else { 0 },
             is_counting: false,
             counted: Cost::default(),
-            was_throttled: false,
+            throttle: Throttle::Unlimited,
+            unspent: Cost::default(),
             channel,
             tether,
             connect,
@@ -187,11 +190,14 @@ impl Connection {
 
     /// What its host will send again, if that has been waiting for the limits.
     fn left(&self) -> Option<Left> {
-        if !self.was_throttled && self.counted.is_nothing() {
-            return None;
+        let Self { throttle, counted, unspent, .. } = *self;
+        // The limits may have caught up while the host was giving up.
+        let is_limited = throttle != Throttle::Unlimited || !(counted + unspent).is_nothing();
+        if is_limited && (self.is_blocked || self.channel.arriving.is_some()) {
+            return Some(Left::Unread { counted, unspent });
         }
-        if self.is_blocked || self.channel.arriving.is_some() {
-            return Some(Left::Unread);
+        if throttle != Throttle::Waiting && counted.is_nothing() {
+            return None;
         }
         let cost = self.pending.iter().fold(self.counted, |sum, (_, it)| sum + it.price);
         (!cost.is_nothing()).then_some(Left::Counted(cost))
@@ -210,7 +216,7 @@ impl Guest for Connection {
     }
 
     fn handle_closing(&mut self, throttle: Throttle) {
-        self.was_throttled = throttle == Throttle::Waiting;
+        self.throttle = throttle;
     }
 
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
@@ -237,6 +243,7 @@ impl Guest for Connection {
             })
         };
         let pulled = Channel::pull(self, |it| &mut it.channel, take)?;
+        self.unspent = intake.gateway.savings_of(intake.client);
         self.is_blocked = pulled == Pulled::Blocked;
         self.report_waiting();
         Ok(pulled)

@@ -120,7 +120,7 @@ impl Stalls {
             () = hung_up(socket) => false,
         };
         if is_ready {
-            let Some(stall) = self.all().remove(&names) else { return Ok(Terms::Usual) };
+            let Some(stall) = self.all().remove(&names) else { return Ok(Terms::default()) };
             self.save();
             return Ok(stall.backlog.into_terms());
         }
