@@ -69,8 +69,9 @@ impl Backlog {
     /// The next command that may go. Failing that, when one may if nothing is answered.
     pub fn next(&mut self, now: Time) -> Result<Next, Time> {
         self.next_in_line(now).or_else(|due| {
-            if !self.window.has_set_aside() {
-                return Err(due);
+            let from = self.window.trials_from().unwrap_or(Time::NEVER);
+            if now < from {
+                return Err(due.min(from));
             }
             // The guest may send nothing more until those that are set aside have been answered.
             let trial = self.window.has_room(now).then(|| self.window.next_trial()).flatten();

@@ -115,8 +115,9 @@ impl Window {
         set_aside.push(command);
     }
 
-    pub fn has_set_aside(&self) -> bool {
-        !self.stalled.is_empty()
+    /// From when commands that are set aside are tried, if there are any and the volume gets no answer at all.
+    pub fn trials_from(&self) -> Option<Time> {
+        (!self.stalled.is_empty()).then(|| self.heard + PATIENCE.1)
     }
 
     /// Takes a command that was set aside, if its group is due another trial.
