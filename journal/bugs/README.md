@@ -71,13 +71,17 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mons-2](mons-2-a-removal-and-a-revocation-that-come.md): a removal and a revocation that come together end the quorum for good
 - [guards-13](guards-13-a-slow-clock-stops-recover-admin.md): a slow clock stops `recover-admin`
 - [guards-14](guards-14-a-revoked-new-node-is-told-that.md): a revoked new node is told that it was removed
-- [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
+- [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md), which is partly open: a revoked admin could have a monitor declared lost
 - [k-105](k-105-nodes-could-keep-gateways-from-the-map.md): three nodes could keep every gateway from its map
+- [mends7-2](mends7-2-a-stale-first-monitor-undid-finish.md): a stale first monitor undid `finish`
+- [k-66](k-66-a-node-can-make-passes.md), which is open: a node can make any gateway's passes
+- [k-67](k-67-a-local-user-opens-any-volume.md), which is open: whoever reaches a gateway's NBD socket or port opens its volumes
+- [k-68](k-68-an-nvme-host-is-who-it-says.md), which is open: on loopback an NVMe host is whoever it says it is
+- [k-69](k-69-two-keys-cannot-be-replaced.md), which is open: the keys for passes and for the map cannot be replaced
+- [k-70](k-70-a-revocation-left-descendants.md), which is partly open: a revocation left what had come of the credential
+- [k-72](k-72-many-addresses-kept-commands-out.md), which is partly open: strangers with many addresses kept commands out
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
-- [guards-13](guards-13-a-slow-clock-stops-recover-admin.md), which is open: a slow clock stops `recover-admin`
-- [guards-14](guards-14-a-revoked-new-node-is-told-that.md), which is open: a revoked new node is told that it was removed
-- [mons-3](mons-3-one-credential-issue-is-carried-out-three.md), which is open: one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md): a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
 - [busy-3](busy-3-with-one-node-dead-short-lags-set.md): with one node dead, short lags set off needless rescues

@@ -16,3 +16,5 @@ The independent check of credentials and guards at 62589170 found it. Paths are 
 **Test.** Its two scripts, which failed before the fix. `a_daemon_that_dies_as_it_moves…` in `operators/keys.rs` was written after it.
 
 **Cost.** A daemon that cannot write beside its renewed credential asks for none.
+
+**Repeated.** After the fix, its script passed in 10 runs of 10, and so did its control in one.

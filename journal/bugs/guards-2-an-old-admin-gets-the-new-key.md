@@ -12,3 +12,5 @@ The independent check of credentials and guards at 62589170 found it. Paths are 
 **Fix.** A request reads the file once, and signs with the authority that its caller was checked against. See [the design](../signing-keys.md).
 
 **Test.** Its script, which failed before the fix and is now an ordinary test.
+
+**Repeated.** After the fix, its script passed in 10 runs of 10, and so did its control in one.

@@ -11,4 +11,5 @@ The leader is now asked about the caller of every question too.
 
 **Cost.** A colleague whose directory lacks `authority.pem` cannot give these two orders. Each question takes one more round of the quorum.
 
-**Left.** A daemon that has just started serves its metrics to a revoked credential until it has the map.
+**Still open.** A daemon that has just started serves its metrics to a revoked credential until it has the map. To refuse every scrape until then would silence the alerts just when there is no quorum.
+Each daemon could keep the revoked numbers in a file instead. `revoked-reader-scrapes-a-new-daemon.py` is expected to fail.

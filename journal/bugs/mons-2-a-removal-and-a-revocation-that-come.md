@@ -15,3 +15,5 @@ The independent check of the monitors at 62589170 found it. Paths are under `cra
 **Fix.** Removals, additions, revocations and maintenance go one to an entry, and one guard judges them all. See [the design](../revocations.md).
 
 **Test.** `of_a_removal_and_a_revocation…` in the monitor's `quorum/guards.rs`, which failed before the fix, and its script.
+
+**Repeated.** After the fix, its script passed in 10 runs of 10, and so did its control in one.

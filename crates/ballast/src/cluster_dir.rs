@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use ballast_daemon::api::Client;
@@ -10,7 +11,7 @@ use ballast_daemon::files;
 use ballast_map::ClusterId;
 use ballast_monitor::admin::{FIRST_ADMIN, first_serial};
 use ballast_runtime::Keyring;
-use ballast_runtime::trust::{Authority, Credential, Identity, Role};
+use ballast_runtime::trust::{Authority, Credential, Identity, KEY_HOLDER, Role};
 use serde::{Deserialize, Serialize};
 
 pub struct ClusterDir(PathBuf);
@@ -118,6 +119,12 @@ impl ClusterDir {
     pub fn admin(&self) -> anyhow::Result<Credential> {
         self.monitors()?;
         Ok(Credential::load(self.credential_path("admin"))?)
+    }
+
+    /// A client whose credential is signed here, and is on no record. Its key never leaves this process,
+    /// so it need not end, which would depend on the clock.
+    pub fn key_holder(&self, authority: &Authority) -> anyhow::Result<Client> {
+        self.client(authority.issue(Role::Admin, KEY_HOLDER, FIRST_ADMIN, Duration::MAX)?)
     }
 
     pub fn client(&self, credential: Credential) -> anyhow::Result<Client> {

@@ -236,6 +236,19 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic = "known issue k-72"]
+    async fn strangers_with_many_addresses_hold_up_no_caller_from_a_new_one() {
+        let place = |host| Place {
+            since: Instant::now() + 100 * TENURE,
+            source: IpAddr::from([10, 0, 0, host]),
+            is_admin: Arc::default(),
+            task: tokio::spawn(async {}),
+        };
+        let mut places = Places { open: (0..=u8::MAX).map(place).collect(), ..Places::default() };
+        assert!(places.make_room_for([10, 0, 1, 0].into()), "known issue k-72: it waits in line");
+    }
+
+    #[tokio::test]
     async fn a_flood_gives_way_at_once_but_not_admins_or_a_crowd_of_hosts() {
         let place = |host: u8, is_admin: bool| Place {
             since: Instant::now() + 100 * TENURE,

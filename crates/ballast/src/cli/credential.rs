@@ -11,7 +11,7 @@ use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
 use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, TokenSummary};
-use ballast_runtime::trust::{self, Authority, KEY_HOLDER, Role};
+use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Options;
@@ -117,7 +117,7 @@ impl Credential {
                 options.done(replace_authority(&cluster, &options.credential()?, step)?)
             }
             Self::RecoverAdmin => {
-                let client = stopgap_client(&cluster, &own_authority(&cluster)?)?;
+                let client = cluster.key_holder(&own_authority(&cluster)?)?;
                 let admin = obtain(&client, &["credentials"], Role::Admin, "admin")?;
                 save(options, &admin, &cluster.credential_path("admin"))
             }
@@ -129,17 +129,11 @@ fn own_authority(cluster: &ClusterDir) -> anyhow::Result<Authority> {
     Ok(Authority::from_pem(&files::read(&cluster.authority_path())?)?)
 }
 
-/// Its credential is on no record. The key never leaves this process, so it need not end, which would
-/// depend on the clock.
-fn stopgap_client(cluster: &ClusterDir, authority: &Authority) -> anyhow::Result<Client> {
-    cluster.client(authority.issue(Role::Admin, KEY_HOLDER, "admin", Duration::MAX)?)
-}
-
 /// For the orders that take the signing key. Without it, the monitors say where to find it.
 pub fn key_holder(options: &Options) -> anyhow::Result<Client> {
     let cluster = ClusterDir::new(options.cluster()?);
     if options.credential()?.identity().role == Role::Admin && cluster.authority_path().exists() {
-        return stopgap_client(&cluster, &own_authority(&cluster)?);
+        return cluster.key_holder(&own_authority(&cluster)?);
     }
     options.client()
 }
@@ -153,7 +147,7 @@ fn sponsor(options: &Options) -> anyhow::Result<Client> {
                 && new.is_one_of_two()
                 && !own.is_signed_by(&new) =>
         {
-            stopgap_client(&cluster, &new)
+            cluster.key_holder(&new)
         }
         _ => options.client(),
     }

@@ -67,6 +67,10 @@ pub fn replace_authority(
     if !matches!(step, Step::Begin) {
         check_daemons(&cluster.client(admin.clone())?, authorities_digest(&sample))?;
     }
+    if let Step::Finish = step {
+        // Before the file changes, since a step that has changed it is not given again.
+        cluster.key_holder(&authority)?.order(&["authority", "finish"], &())?;
+    }
     let (secret_path, mut copies) = (SwitchSecret::path_beside(&path), String::new());
     if let Step::Switch = step {
         SwitchSecret::of(&authority).save(&secret_path)?;

@@ -521,3 +521,10 @@ fn a_discard_with_one_range_past_the_end_changes_nothing() {
     assert_eq!(queue.ask(discard, &ranges), Err(0x4080));
     assert_holds(&mut queue, 0, &noise(1, 4096));
 }
+
+#[test]
+#[should_panic = "known issue k-68"]
+fn on_loopback_too_a_host_must_prove_who_it_is() {
+    let cluster = start();
+    assert!(export(&cluster, SIZE).open().is_err(), "known issue k-68: a host's name is enough");
+}

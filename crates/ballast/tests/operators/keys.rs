@@ -3,8 +3,9 @@
 use std::fs;
 
 use ballast_daemon::SwitchSecret;
+use ballast_monitor::check_replacement;
 use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest};
-use ballast_verify::cluster::Cluster;
+use ballast_verify::cluster::{Cluster, output_of};
 use serde_json::{Value, json};
 
 use crate::{PROGRAM, command, curl, eventually, refused, sh, start};
@@ -81,4 +82,68 @@ fn a_revoked_admin_cannot_have_monitors_that_missed_the_revocation_give_up_the_o
     };
     refused(&mut run("monitor declare-lost monitor-1 --yes"), "takes the signing key");
     refused(&mut run("monitor found --yes"), "takes the signing key");
+}
+
+#[test]
+fn a_revocation_by_name_covers_what_a_restore_has_forgotten() {
+    let cluster = start();
+    let run = |line: &str| command(&cluster, &format!("{PROGRAM} --cluster cluster {line}"));
+    let succeed = |line: &str| output_of(&mut run(line)).unwrap();
+    succeed("credential issue admin renewed -o renewed.pem");
+    succeed("monitor backup backup");
+    succeed("credential renew renewed.pem");
+    succeed("credential issue admin later -o later.pem");
+    succeed("credential renew-daemons");
+    cluster.down().unwrap();
+    for node in cluster.everyone().iter().filter(|name| name.starts_with("node")) {
+        succeed(&format!("node inventory cluster/config/{node}.toml > {node}"));
+    }
+    sh(&cluster, "rm cluster/monitor-?/*");
+    succeed("monitor restore cluster/config/monitor-0.toml backup node-?");
+    cluster.up().unwrap();
+
+    for name in ["renewed", "later"] {
+        succeed(&format!("--credential {name}.pem token list"));
+        succeed(&format!("credential revoke {name} --role admin"));
+        refused(&mut run(&format!("--credential {name}.pem token list")), "revoked");
+        succeed(&format!("credential issue admin {name} -o new-{name}.pem"));
+        succeed(&format!("--credential new-{name}.pem token list"));
+        refused(&mut run(&format!("--credential {name}.pem token list")), "revoked");
+    }
+    let gateway = Credential::load(cluster.dir().join("credentials/gateway-0.pem")).unwrap();
+    let serial = gateway.identity().serial.to_string();
+    eventually("its report", || succeed("credential list").contains(&serial).then_some(()));
+}
+
+#[test]
+#[should_panic = "known issue k-69"]
+fn a_new_signing_key_comes_with_a_new_key_for_passes() {
+    let cluster = start();
+    let back_up = |name| {
+        cluster.run(&format!("monitor backup {}", cluster.scratch(name).display())).unwrap();
+        fs::read(cluster.scratch(name)).unwrap()
+    };
+    let (stolen, admin) = (back_up("before"), cluster.dir().join("credentials/admin.pem"));
+    for step in ["begin", "switch", "finish"] {
+        cluster.run(&format!("credential replace-authority {step}")).unwrap();
+        cluster.run(&format!("credential renew {}", admin.display())).unwrap();
+        cluster.run("credential renew-daemons").unwrap();
+    }
+    // One backup is foreign to another if their keys for passes differ.
+    let verdict = check_replacement(&stolen, &back_up("after"));
+    let is_foreign = verdict.is_err_and(|it| it.to_string().contains("another cluster"));
+    assert!(is_foreign, "known issue k-69: an old backup still has the key for passes");
+}
+
+#[test]
+#[should_panic = "known issue k-70"]
+fn a_revoked_admin_keeps_no_credential_under_another_name() {
+    let cluster = start();
+    let run =
+        |line| output_of(&mut command(&cluster, &format!("{PROGRAM} --cluster cluster {line}")));
+    run("credential issue admin leaver -o leaver.pem").unwrap();
+    run("--credential leaver.pem credential issue admin alias -o alias.pem").unwrap();
+    run("credential revoke leaver").unwrap();
+    assert!(run("events --by leaver").unwrap().contains("alias"));
+    assert!(run("--credential alias.pem token list").is_err(), "known issue k-70: its alias works");
 }

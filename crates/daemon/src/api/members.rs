@@ -12,7 +12,7 @@ use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
 };
-use ballast_runtime::trust::{Anchor, Authority, Identity, Role, random_serial};
+use ballast_runtime::trust::{Anchor, Authority, Demotion, Identity, Role, random_serial};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -39,6 +39,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(is_removed))
         .routes(routes!(renew, note_use))
         .routes(routes!(renew_all))
+        .routes(routes!(retire_authority))
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
@@ -331,6 +332,20 @@ async fn ask_in_turn(api: Arc<Api>, request: Request) -> Result<Reply, ApiError>
 #[utoipa::path(post, path = "/v1/renewal/all", responses((status = OK)))]
 async fn renew_all(session: Session) -> Answer {
     session.order(Order::RenewAll).await
+}
+
+/// Have no daemon trust the old key again
+///
+/// Only for an admin whose certificate has the number 1, which takes the new signing key to make.
+#[utoipa::path(post, path = "/v1/authority/finish", responses((status = OK)))]
+async fn retire_authority(session: Session) -> Answer {
+    session.as_key_holder()?;
+    match session.replaced_authority()? {
+        Some(old) => {
+            session.order(Order::Revoke { serial: old.serial_for(Demotion::Retired) }).await
+        }
+        None => Ok(respond(Reply::Done)),
+    }
 }
 
 fn member_role(role: Role) -> Option<admin::Role> {

@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::{self, Key, Order, Query, Reply, Request, Status};
-use ballast_runtime::trust::{self, Demotion, Identity, Role};
+use ballast_runtime::trust::{self, Anchor, Demotion, Identity, Role};
 use rustls::pki_types::CertificateDer;
 use serde_json::json;
 use tokio::sync::OnceCell;
@@ -113,8 +113,8 @@ impl Session {
     /// This monitor may have been away during a revocation, so the leader is asked too.
     async fn check_standing(&self) -> Result<(), ApiError> {
         let check = || async {
-            for serial in self.serials()? {
-                if self.pass_on(Query::IsRevoked { serial }).await? != Reply::IsRevoked(false) {
+            for doubt in self.doubts()? {
+                if self.pass_on(doubt).await? != Reply::IsRevoked(false) {
                     return Err(ApiError::Unidentified("this credential has been revoked".into()));
                 }
             }
@@ -123,20 +123,38 @@ impl Session {
         self.standing.get_or_try_init(check).await.copied()
     }
 
-    /// Those whose revocation would end the caller's credential. A connection can outlast the trust in
-    /// its signer, and the certificate itself.
-    fn serials(&self) -> Result<Vec<u64>, ApiError> {
+    /// What the leader must deny for the caller's credential to hold.
+    fn doubts(&self) -> Result<Vec<Query>, ApiError> {
         let Some((identity, certificate)) = self.identity.as_ref().zip(self.certificate.as_ref())
         else {
             return Ok(Vec::new());
         };
-        let trusted: Vec<_> = self.api.keyring.credential().anchors().collect();
-        let signer = trusted.iter().find(|it| it.has_signed(certificate)).ok_or_else(|| {
+        let signer = self.signer_of(certificate)?;
+        let is_old = self.api.keyring.credential().anchors().any(|other| signer.precedes(&other));
+        let retirement =
+            is_old.then(|| Query::IsRevoked { serial: signer.serial_for(Demotion::Retired) });
+        let Identity { serial, role, name, number, .. } = identity.clone();
+        let own = if self.api.has_format_9() && number != trust::KEY_HOLDER {
+            Query::IsPersonRevoked { serial, role: role.to_string(), name }
+        } else {
+            Query::IsRevoked { serial }
+        };
+        Ok([own].into_iter().chain(retirement).collect())
+    }
+
+    /// A connection can outlast the trust in its certificate's signer, and the certificate itself.
+    fn signer_of(&self, certificate: &CertificateDer) -> Result<Anchor, ApiError> {
+        let signer = self.api.keyring.credential().anchors().find(|it| it.has_signed(certificate));
+        signer.ok_or_else(|| {
             ApiError::Unidentified("this credential has ended, or its signing key has".into())
-        })?;
-        let is_old = trusted.iter().any(|other| signer.precedes(other));
-        let retirement = is_old.then(|| signer.serial_for(Demotion::Retired));
-        Ok([identity.serial].into_iter().chain(retirement).collect())
+        })
+    }
+
+    /// The authority that the caller's own is replacing. Whoever has only the old key finds none.
+    pub(super) fn replaced_authority(&self) -> Result<Option<Anchor>, ApiError> {
+        let Some(certificate) = &self.certificate else { return Ok(None) };
+        let signer = self.signer_of(certificate)?;
+        Ok(self.api.keyring.credential().anchors().find(|it| it.precedes(&signer)))
     }
 
     async fn pass_on(&self, query: Query) -> admin::Answer {
@@ -155,6 +173,10 @@ impl Session {
     /// The key to sign with, for an admin who may let others in, which one of the old authority may not.
     pub(super) async fn signer(&self) -> Result<trust::Authority, ApiError> {
         let present = self.as_admin().await?.signer().await?;
+        if self.replaced_authority()?.is_some_and(|old| old == *present.anchor()) {
+            let why = "its `authority` is from before `switch`. Give each monitor the latest";
+            return Err(ApiError::NoAuthority(anyhow::anyhow!(why)));
+        }
         if self.predates(&present) {
             let why = "your credential is not signed by this monitor's present key, so it admits nobody. \
                 Give each monitor the new `authority`, and renew your credential where that file is";
@@ -172,15 +194,15 @@ impl Session {
         self.signer().await.map(drop)
     }
 
-    /// For an order that needs no leader, so that nobody can say whether an admin has been revoked.
+    /// For an order about the signing key, or one that needs no leader, who alone knows every revocation.
     pub(super) fn as_key_holder(&self) -> Result<(), ApiError> {
         match &self.identity {
             Some(Identity { role: Role::Admin, number: trust::KEY_HOLDER, .. }) => {
-                self.serials().map(drop)
+                self.doubts().map(drop)
             }
             Some(Identity { role: Role::Admin, .. }) => {
-                let why = "without a quorum the monitors cannot tell whether an admin has been revoked, \
-                    so this takes the signing key. Run `ballast` with the cluster's own directory, or \
+                let why = "an admin's credential is not enough for this, which \
+                    takes the signing key. Run `ballast` with the cluster's own directory, or \
                     copy a monitor's `authority.pem` into your directory's `credentials/`";
                 Err(admin::Error::Refused(why.into()).into())
             }

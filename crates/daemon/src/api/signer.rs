@@ -1,8 +1,8 @@
 //! Whether this monitor may sign with the key in its file.
 //!
 //! Each monitor has a copy of that file, which may be stale, half written or another cluster's. So the
-//! monitors' state says which keys count. The first monitor to use the file of `switch` or `finish`
-//! records the old key's demotion there, and from then on none signs from an earlier file.
+//! monitors' state says which keys count. The first monitor to use the file of `switch` records there
+//! that the old key is displaced, and `finish` that it is retired. No monitor then signs from an earlier file.
 
 use std::path::Path;
 
@@ -21,9 +21,8 @@ impl Api {
     pub(super) async fn signer(&self) -> Result<Authority, ApiError> {
         let own = self.keyring.credential();
         let authority = read(self.authority.as_deref(), &own).map_err(ApiError::NoAuthority)?;
-        let (signer, listed) = (authority.anchor(), authority.anchors());
-        let mut is_stale = self.has_demoted(signer, Demotion::Displaced).await?;
-        for other in &listed[1..] {
+        let mut is_stale = self.has_demoted(authority.anchor(), Demotion::Displaced).await?;
+        for other in &authority.anchors()[1..] {
             is_stale |= self.has_demoted(other, Demotion::Retired).await?;
         }
         if is_stale {
@@ -33,11 +32,10 @@ impl Api {
                 own.identity().name
             )));
         }
-        for old in own.anchors().filter(|it| it.precedes(signer)) {
-            let demotion =
-                if listed.contains(&old) { Demotion::Displaced } else { Demotion::Retired };
-            if !self.has_demoted(&old, demotion).await? {
-                let order = Order::Revoke { serial: old.serial_for(demotion) };
+        // Not until a monitor has the new key, or the loss of the operator's copy would leave none to sign with.
+        for old in own.anchors().filter(|it| it.precedes(authority.anchor())) {
+            if !self.has_demoted(&old, Demotion::Displaced).await? {
+                let order = Order::Revoke { serial: old.serial_for(Demotion::Displaced) };
                 (self.ask)(super::new_key(), Request::Order(order)).await?;
             }
         }
@@ -45,7 +43,7 @@ impl Api {
     }
 
     /// By the leader's word.
-    pub(super) async fn has_demoted(&self, key: &Anchor, how: Demotion) -> Result<bool, ApiError> {
+    async fn has_demoted(&self, key: &Anchor, how: Demotion) -> Result<bool, ApiError> {
         let query = Query::IsRevoked { serial: key.serial_for(how) };
         Ok((self.ask)(super::new_key(), Request::Query(query)).await? != Reply::IsRevoked(false))
     }

@@ -172,6 +172,15 @@ pub enum Query {
         /// The hash of a token, from a machine that is joining.
         token: [u8; 32],
     },
+    /// As [`Query::IsRevoked`], for a person's certificate that may be on no record. Only from format 9 on.
+    IsPersonRevoked {
+        /// Its serial number.
+        serial: u64,
+        /// The role in it.
+        role: String,
+        /// The name in it.
+        name: String,
+    },
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.

@@ -51,6 +51,9 @@ impl Leader {
                 state.check_token(world.unix_ms, token)?;
                 Reply::IsRevoked(state.is_shut_out(name, token))
             }
+            Query::IsPersonRevoked { serial, role, name } => {
+                Reply::IsRevoked(state.is_person_revoked(*serial, role, name))
+            }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup { .. } => Reply::BackupDue { index: world.consensus.applied() },
             _ => return self.errands.ask(key, query).transpose(),

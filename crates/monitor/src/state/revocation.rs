@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::admin::{Certificate, Error, EventKind, Order, first_serial};
 
+const PEOPLES_ROLES: [&str; 2] = ["admin", "read-only"];
+
 /// What format 9 knows of certificates, by their serial numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pedigree {
@@ -14,6 +16,8 @@ pub struct Pedigree {
     parents: BTreeMap<u64, u64>,
     /// Those that were good until their holder was last revoked by name.
     pub(super) fenced: BTreeSet<u64>,
+    /// The people who have ever been revoked by name, each with its role first.
+    people: BTreeSet<(String, String)>,
 }
 
 /// Of one holder's certificates, the last that it is known to have used, and all later ones.
@@ -48,12 +52,26 @@ impl State {
             .to_vec()
     }
 
+    /// Once a person has been revoked by name, a certificate that a restore has forgotten goes too.
+    pub fn is_person_revoked(&self, serial: u64, role: &str, name: &str) -> bool {
+        self.is_revoked(serial)
+            || self.tail.pedigree.people.contains(&(role.into(), name.into()))
+                && self.certificates_of(name).iter().all(|it| it.serial != serial)
+    }
+
     /// The serial numbers that `order` would revoke.
     pub fn revoked_by(&self, order: &Order) -> Result<BTreeSet<u64>, Error> {
         match order {
             Order::Revoke { serial } => self.line_of(*serial, &[]),
             Order::RevokeExcept { serial, kept } => self.line_of(*serial, kept),
             Order::RevokeHolder { name } => self.serials_of(name, None),
+            // After a restore, a person may have a credential of which nothing is on record.
+            Order::RevokeAs { name, role }
+                if PEOPLES_ROLES.contains(&role.as_str())
+                    && self.answers.last_restore().is_some() =>
+            {
+                Ok(self.serials_of(name, Some(role)).unwrap_or_default())
+            }
             Order::RevokeAs { name, role } => self.serials_of(name, Some(role)),
             _ => Ok(BTreeSet::new()),
         }
@@ -102,6 +120,9 @@ impl State {
     /// Whether every token must go with `order`. A token does not say who made it, and would let a
     /// revoked admin back in as a member.
     pub fn revokes_an_admin(&self, order: &Order) -> bool {
+        if let Order::RevokeAs { role, .. } = order {
+            return role == "admin";
+        }
         let serials = self.revoked_by(order).unwrap_or_default();
         !serials.is_empty()
             && self
@@ -114,6 +135,13 @@ impl State {
     pub(super) fn revoke(&mut self, order: &Order) -> Result<(), Error> {
         let serials = self.revoked_by(order)?;
         if let Order::RevokeHolder { name } | Order::RevokeAs { name, .. } = order {
+            let role = match order {
+                Order::RevokeAs { role, .. } => role.clone(),
+                _ => self.certificates_held_by(name, None)?.swap_remove(0).role,
+            };
+            if PEOPLES_ROLES.contains(&role.as_str()) {
+                self.tail.pedigree.people.insert((role, name.clone()));
+            }
             let good = &serials - &self.map.settings.revoked;
             if !good.is_empty() {
                 self.revoke_for_good(&serials);

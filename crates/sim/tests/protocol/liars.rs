@@ -451,3 +451,21 @@ fn a_gateway_that_never_settles_its_writes_fills_no_disk_with_their_ids() {
     }
     assert!(s.perform(honest, Intent::Write, block(0, 0)).done().is_some());
 }
+
+#[test]
+#[should_panic = "known issue k-66"]
+fn a_node_cannot_make_a_gateways_pass() {
+    let mut s = Script::exclusive();
+    let ([.., liar], tap) = (s.cast, Tap::new(&mut s));
+    s.restart(liar);
+    s.run_for(seconds(2));
+    s.write(block(0, 0));
+    let key = tap.last(|_, message| match message {
+        Message::ToNode(ballast_wire::control::ToNode::Welcome { key, .. }) => Some(key),
+        _ => None,
+    });
+    let model = tap.last_write();
+    let pass = key.unwrap().pass(gateway(0).number, model.incarnation, model.key.volume);
+    let outcome = tap.trim(&mut s, Request { pass, ..model }).unwrap();
+    assert!(outcome == Outcome::Refused(Refusal::Denied), "known issue k-66: {outcome:?}");
+}
