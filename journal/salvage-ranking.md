@@ -16,6 +16,7 @@ A salvage is refused where a better holder is away, where the node has nothing, 
 **Three wrong guesses.** The first version left the groups with a longer log elsewhere for a second salvage. But even images from one orderly stop differ in their last entries, so `node salvage --wait` never ended.
 The second took each such group from that other node, and put the logs before a node that had just been dropped. [Both lost data](bugs/mends5-1-flaws-in-the-ranking.md).
 All three took a log's last entry for its last write. Holders now report both, so a salvage leaves just the groups in which another has later writes ([mends5-3](bugs/mends5-3-an-older-image-was-listed-first.md)).
+At first it also left a group to an old copy whose last write merely differed, and the script of mends5-1 lost one write of 16. Now the named node must have nothing that the other lacks.
 To rank by the last write alone was not built: a trim can free the chunk that shows it. Nor was refusing every node but the best, since its disk may be damaged.
 
 **The seeded test.** `state/restore/tests/histories.rs` plays 500 histories of 149 steps on the real state: orders, writes, backups, forks, restores and salvages. It checks every volume's and snapshot's bytes after each step, and sizes, names, sharing, grants, tokens and revocations after each restore.

@@ -23,6 +23,22 @@ And a node that an earlier restore went on without may hold a rollback which tha
 In another, `replaced_vms_that_keep_trying_never_write_whatever_fails`, the shifted timing of an election exposed a mistake of the checker. A migration's target began to open at 2.60 s, its source hung up with two writes in flight at 3.00 s,
 and the target's answer arrived at 3.31 s. The checker expected those writes to be fenced from the target, which no protocol can do, since the answer may be delayed for any time. Shared volumes were already judged from the moment of asking, and that case now is too.
 
-**What it does not cover.** Nodes of two failure domains that are blank, or as old as the monitors, vouch for a fork until a better one is heard.
-
 **Cost.** After an election, opening a volume waits until two nodes have checked in, and for one more try of 100 ms if it came first. That was not measured apart. With fewer nodes up, commands about volumes and ordinary backups are refused after 3 s.
+
+## Nodes that are blank, or as old
+
+Two such nodes still [vouched for a fork](bugs/vouching-1-blank-or-old-nodes-vouched.md). Monitors can have gone back only if their disks are unproved, so only then need a leader ask for more.
+
+| option | verdict |
+| --- | --- |
+| Have every new leader wait for all but one domain. | Not built. Two deaths and an election would stop every open. |
+| Wait for every node, or for all but one domain if the others' disks are proved. | Built, and it failed five stories. A lone member that had been rebooted in good order no longer served reads, and nodes that had kept running waited for three that had not. |
+| **Wait for all but one domain, or for two whose disks are proved and which the state has as up.** | Chosen. Those stories pass unchanged. |
+
+A node that has been rebuilt elsewhere is not waited for, so no rebuild may begin meanwhile: that would let a timer end the wait.
+
+## What cannot be told
+
+Take a cluster that is shut down in good order, and of which only two domains start again. P42 promises that it serves. Now let the whole cluster run on in between, and put those two and the monitors back to their images.
+Every process that is up has the same bits in both stories. The same holds for a power cut after which one domain stays away, though there the groups that it shared wait for it, so only commands can be stale.
+Monitors that are founded afresh among blank nodes are likewise a new cluster in every bit. The old nodes keep their disks closed to those, so no data is harmed.

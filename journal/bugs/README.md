@@ -93,6 +93,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md), which is open: on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
+- [mends8-1](mends8-1-rebuilt-data-counted-twice.md): data that had been rebuilt counted twice, and held up the next rebuild
 - [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md): a dead host's rebuild fills the cluster, though `health` said that it would be held back
 - [mends4-2](mends4-2-a-retried-migration-under-cinder-never-wrote.md): a retried migration under Cinder never wrote
 - [k-24](k-24-stalled-volumes-keep-large-requests-out.md): stalled volumes kept large requests out
@@ -153,6 +154,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends1-4](mends1-4-a-reload-blamed-the-quorum.md): a reload was refused for want of a quorum that was there
 - [mends5-1 to mends5-4](mends5-1-flaws-in-the-ranking.md): four flaws in the new ranking of old copies
 - [mends5-3](mends5-3-an-older-image-was-listed-first.md): after a restore an older image was listed first, and a salvage took groups of which another node had more
+- [k-64, tools2-4, tools2-10](k-64-an-order-was-confirmed-before-a-node-could-prove-it.md): an order was confirmed before any node could prove it
+- [tools2-1](tools2-1-a-restore-served-a-dropped-copy.md): a restore served a copy that its own backup knew to be stale
+- [core2-2](core2-2-a-new-leader-got-no-proofs.md): a gateway that restarted under a new leader left no proof with the monitors
+- [vouching-1](vouching-1-blank-or-old-nodes-vouched.md): blank or old nodes vouched for monitors that had gone back
+- [vouching-2](vouching-2-a-step-hid-a-forgotten-history.md): one step of the map hid a gateway's forgotten history
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that had served under an outdated restore stopped the true state
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

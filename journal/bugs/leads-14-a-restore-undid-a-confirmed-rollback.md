@@ -12,4 +12,4 @@ Found by the independent check of earlier leads at 62589170.
 
 **Cost.** Those orders take one or two more round trips to a node, and need one to be up.
 
-**What is left.** A node reports a map before its disk has it, so all nodes losing power within that one write, and the monitors their state, still undoes the order. The creation of a volume or a snapshot does not wait, since P39's tests make volumes that no node hears of. Nothing has been written since, if monitors that go back forget one unnoticed.
+A node reported a map before its disk had it, and other orders did not wait. [Receipts](k-64-an-order-was-confirmed-before-a-node-could-prove-it.md) have since replaced this fix.

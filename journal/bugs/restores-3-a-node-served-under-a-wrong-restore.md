@@ -6,8 +6,9 @@ Found by an independent attempt to break the fix of [tools-3](tools-3-inventorie
 
 **Cause.** That node held the signature of a state that the true one never had, which is just how monitors that have gone back are caught.
 
-**Fix.** Restored monitors boot no first node until nodes of two failure domains have [vouched](../vouching.md) for them. To wait for every node of the inventories would let one dead disk hold up the whole restore, and was not built.
+**Fix.** Restored monitors boot no first node until those of all but one failure domain have [vouched](../vouching.md) for them. Any write since the inventories has reached two. The first fix waited for only two domains, which might both have been down all along.
+To wait for every node would let one dead disk hold up the whole restore, and was not built.
 
-**Test.** `the_true_state_can_be_put_back_though_a_node_has_reached_an_outdated_restore`, which was expected to fail before.
+**Test.** `the_true_state_can_be_put_back_though_a_node_has_reached_an_outdated_restore`, which was expected to fail before, and `or_though_nodes_of_two_failure_domains_have`, which was not run without the fix.
 
-**What is left.** It still happens if nodes of two failure domains were both down all along, and come first. Give those blank disks before the true state is put back.
+**Cost.** If nodes of two domains die after their inventories were taken, they must be declared lost, or left out of another restore.

@@ -7,8 +7,8 @@ A model that had changed none of them compared 62589170 with eb88b0eb, by readin
 | The guarantee against replaced VMs | **It is weaker in three places.** It now assumes an attachment for NBD on TCP to a shared volume, even through two gateways. It assumes that no other image of a domain is written during a save. Without libvirt's hook, it requires that a failed migration's target be detached before its source stops. | Refuse the write in each case. Until then each is an open bug. The known issues list all three, and argue that none can be told from rightful use. None has a test that is expected to fail. |
 | P120, the first guarantee and two tests in `identity` | They promise less service. A group that is left on one machine takes no writes, and the tests demand that wait. | Nothing should, since the old demand broke P14. |
 | X36, `a_guest_migrates_away_from_a_dead_gateway…` and the other tests of a hand-over | They promise less service. A target writes only after its source has let go or an operator has acted, so leaving a dead gateway needs `volume confirm`. Five tests in the quorum's `attachments` changed to match. | Only another way to report the source's departure would. The changelog records the cost. |
-| `the_true_state_can_be_put_back…` and `it_can_once_that_node_has_a_blank_disk` | **They are weaker.** They sleep for 5 s where they waited for the node to serve, and do not check whether it did. The second now passes without its wipe, so it no longer tests that remedy. | Assert that the lone node did not serve. Test the wipe with early nodes of two failure domains. That case of restores-3 is still open, and has no test that is expected to fail. |
 | The migration back in Cinder's `moves.py` | It was weaker. The source was detached before the target wrote, so the refusal of its late write tested only the detach. | That has been done: the NVMe target's write begins first, and must not land before the detach. |
+| `the_true_state_can_be_put_back…` and `it_can_once_that_node_has_a_blank_disk` | **They are weaker.** They sleep for 5 s where they waited for the node to serve, and do not check whether it did. The second now passes without its wipe, so it no longer tests that remedy. | This has been done. They assert that no early node has served, and the wipe is tested on two that an operator has let in. |
 | The sabotage `mirror-is-refused.patch` | **It is weaker.** It also pretends that the source has closed, which is easier to notice. The seeds need not notice a mirror that is held and never refused. | Add a patch that removes only the refusal, and name a scenario that fails with it. |
 | The simulator's history checker | **It is slightly weaker.** It excuses a late write from a migration's other side that was fenced between the asking and the answer of an open. The opener's own gateway is checked as before. | Have the open wait for those writes too, and remove `raced`. |
 | `a_disk_that_garbles_every_page_under_load…` | **Its fault is milder.** The label now reads right, so this load no longer meets a disk that garbles everything. | Little is missing. The new `no_page_is_given_up_while_the_label_is_wrong_too` plays that case and demands the data, but lets the store become faulty. |

@@ -20,6 +20,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::group::{Groups, remnant_of};
 use crate::news::News;
+use crate::notary::Notary;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Statuses are sent as they change. This mends the loss of one.
@@ -35,6 +36,7 @@ pub(crate) struct Session {
     leaving: bool,
     rejection: Option<Rejection>,
     inquiry: u64,
+    notary: Notary,
     /// The leader's term, and whether the disk was faulty, at the last heartbeat.
     last_told: (Option<u64>, bool),
     next_heartbeat: Time,
@@ -69,6 +71,7 @@ impl Session {
             leaving: false,
             rejection: None,
             inquiry: 0,
+            notary: Notary::default(),
             last_told: (None, false),
             next_heartbeat: Time(0),
             next_report: Time(0),
@@ -174,6 +177,7 @@ impl Session {
                 cx.tell_monitor(FromNode::Remnants { incarnation, remnants });
             }
             ToNode::AskRemnants(_) => {}
+            ToNode::AskReceipt(epoch) => self.notary.handle_question(epoch),
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {
                 cx.feed.want(cx.now, census.epoch, cx.feed.monitor());
@@ -241,6 +245,7 @@ impl Session {
                 (self.stage, self.next_heartbeat) = (Stage::Serving, cx.now);
                 return true;
             }
+            Stage::Serving => self.notary.advance(cx),
             _ => {}
         }
         false

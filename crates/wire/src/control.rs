@@ -104,6 +104,8 @@ pub enum FromNode {
         /// A bit for each block of the segment that those layers have.
         written: u64,
     },
+    /// Answers [`ToNode::AskReceipt`]: its disk has the signature of this epoch.
+    Receipt(Epoch),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.
@@ -438,6 +440,8 @@ pub enum ToNode {
     AskRemnants(Vec<GroupId>),
     /// As [`ToNode::Accept`], for a clone. From format 9 on.
     AcceptForClone(Accept, crate::accept::Sight),
+    /// An order waits until the node's disk has the signature of a map as late as this. From format 9 on.
+    AskReceipt(Epoch),
 }
 
 /// Why the cluster will not have a node's process.
@@ -809,7 +813,7 @@ pub enum ToGateway {
     Rejected(UnknownFormat),
     /// Some groups' members have all gone silent. Repeated until [`FromGateway::Deposit`].
     AskDeposit {
-        /// Echoed in the answer.
+        /// Echoed in the answer. A lane whose boot must wait is told its latest incarnation instead.
         round: u64,
         /// The group that the page begins with.
         first: GroupId,

@@ -6,26 +6,23 @@ use crate::raw::Raw;
 use crate::reload::reload;
 use crate::{MIB, eventually, noise, options};
 
-/// The `bystanders` have no copy of the write's group, and come back before its members do.
+/// The `bystanders` have no copy of the write's group, and keep their power.
 fn forget_a_write_and(replace_gateway: fn(&Cluster), bystanders: usize) {
     let cluster = Options { nodes: 3 + bystanders, ..options() }.start().unwrap();
     let mut client = Raw::open(&cluster.create_volume("disk", MIB).unwrap()).unwrap();
     assert_eq!(client.write(0, &noise(1, 4096)), 0);
-    let (monitors, nodes) = (cluster.names("monitor"), cluster.names("node"));
-    let acting = cluster.acting("disk", 0).unwrap();
-    let (members, others): (Vec<_>, Vec<_>) = nodes.iter().partition(|it| acting.contains(it));
+    let (monitors, members) = (cluster.names("monitor"), cluster.acting("disk", 0).unwrap());
     // So that no heartbeat tells of the write.
     monitors.iter().for_each(|name| cluster.power_off(name).unwrap());
-    nodes.iter().for_each(|name| cluster.pause(name).unwrap());
-    let disks: Vec<_> = nodes.iter().map(|name| cluster.back_up(name).unwrap()).collect();
-    nodes.iter().for_each(|name| cluster.resume(name).unwrap());
+    members.iter().for_each(|name| cluster.pause(name).unwrap());
+    let disks: Vec<_> = members.iter().map(|name| cluster.back_up(name).unwrap()).collect();
+    members.iter().for_each(|name| cluster.resume(name).unwrap());
     assert_eq!(client.write(0, &noise(2, 4096)), 0);
-    nodes.iter().for_each(|name| cluster.power_off(name).unwrap());
+    members.iter().for_each(|name| cluster.power_off(name).unwrap());
     disks.iter().for_each(|disk| disk.restore().unwrap());
 
     drop(client);
     monitors.iter().for_each(|name| cluster.restart(name).unwrap());
-    others.iter().for_each(|name| cluster.restart(name).unwrap());
     eventually("a quorum", || cluster.status().ok());
     replace_gateway(&cluster);
     members.iter().for_each(|name| cluster.restart(name).unwrap());

@@ -434,10 +434,10 @@ fn a_restore_does_not_go_on_from_a_copy_that_an_old_disk_shows_to_be_behind() {
     io(&uri, "read -P 2 0 4k");
 }
 
-/// Node 3 is down while the others run on. It then reaches monitors that have been restored from the
-/// inventories of before, and after that the true state is put back. Says whether that state stops.
-fn true_state_stops_after_an_outdated_restore(is_wiped: bool) -> bool {
-    let cluster = Options { nodes: 4, ..options() }.start().unwrap();
+/// Some `early` nodes are down while three others run on. They then reach monitors that have been restored
+/// from the inventories of before, and after that the true state is put back. Says whether that state stops.
+fn true_state_stops_after_an_outdated_restore(early: usize, is_let_in_and_wiped: bool) -> bool {
+    let cluster = Options { nodes: 3 + early, ..options() }.start().unwrap();
     cluster.wait_healthy(LIMIT).unwrap();
     cluster.run(&format!("monitor backup {}", cluster.scratch("backup").display())).unwrap();
     let (nodes, monitors) = (cluster.names("node"), cluster.names("monitor"));
@@ -456,31 +456,43 @@ fn true_state_stops_after_an_outdated_restore(is_wiped: bool) -> bool {
     };
     stop();
     let inventory = format!("{PROGRAM} node inventory cluster/config/node-$n.toml > old-$n");
-    sh(&cluster, &format!("for n in 0 1 2 3; do {inventory}; done"));
+    sh(&cluster, &format!("for n in $(seq 0 {}); do {inventory}; done", 2 + early));
     assert!(!start(&nodes[..3]));
     stop();
     let line = format!("{PROGRAM} monitor restore cluster/config/monitor-1.toml backup old-?");
     sh(&cluster, &format!("mkdir true; mv cluster/monitor-? true; {line}"));
+    let early_boots = || nodes[3..].iter().map(served).sum::<usize>();
+    let before = early_boots();
     monitors.iter().chain(&nodes[3..]).for_each(|name| cluster.restart(name).unwrap());
     eventually("a quorum", || cluster.status().ok());
     // Far longer than a node takes to boot, if it is let.
     std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(early_boots(), before, "a node has served under the outdated restore");
+    if is_let_in_and_wiped {
+        eventually("a loss", || cluster.run("node declare-lost node-0 node-1 --yes").ok());
+        eventually("their boots", || (early_boots() == before + nodes[3..].len()).then_some(()));
+    }
     stop();
     sh(&cluster, "rm -r cluster/monitor-?; mv true/* cluster");
-    if is_wiped {
-        cluster.wipe("node-3").unwrap();
+    if is_let_in_and_wiped {
+        nodes[3..].iter().for_each(|name| cluster.wipe(name).unwrap());
     }
     start(&nodes)
 }
 
 #[test]
 fn the_true_state_can_be_put_back_though_a_node_has_reached_an_outdated_restore() {
-    assert!(!true_state_stops_after_an_outdated_restore(false));
+    assert!(!true_state_stops_after_an_outdated_restore(1, false));
 }
 
 #[test]
-fn it_can_once_that_node_has_a_blank_disk() {
-    assert!(!true_state_stops_after_an_outdated_restore(true));
+fn or_though_nodes_of_two_failure_domains_have() {
+    assert!(!true_state_stops_after_an_outdated_restore(2, false));
+}
+
+#[test]
+fn if_an_operator_has_let_those_serve_it_can_once_they_have_blank_disks() {
+    assert!(!true_state_stops_after_an_outdated_restore(2, true));
 }
 
 /// What `init` has made in `c`, for one monitor, and a `copy` that was taken at once.

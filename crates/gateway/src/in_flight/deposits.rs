@@ -1,13 +1,14 @@
 //! Leaving proofs with the monitors, where they outlive this lane and its host.
 //!
 //! The leader asks for those of groups whose members have all gone silent. A lane that reaches only
-//! other monitors is asked nothing and gets no map, so it offers them all, again and again.
+//! other monitors is asked nothing and gets no map, so it offers them all, again and again. One whose
+//! boot must wait for the nodes passes on its predecessor's, as they are.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{GroupId, NodeId, Time};
+use ballast_map::{GroupId, Incarnation, NodeId, Time};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::Deposit;
 
@@ -23,6 +24,8 @@ const MIN_MEMBERS: usize = 2;
 pub struct Offers {
     /// When the next page is sent, and the group that it begins with. Nothing while a leader answers.
     next: Option<(Time, GroupId)>,
+    /// How many pages of its predecessor's proofs it has sent.
+    passed_on: usize,
 }
 
 impl Offers {
@@ -44,7 +47,13 @@ impl Offers {
 
 impl InFlight {
     /// A lane that has yet to take over its predecessor's proofs is asked again.
-    pub fn deposit(&self, lane: &mut Lane, round: u64, first: GroupId, silent: &BTreeSet<NodeId>) {
+    pub fn deposit(
+        &mut self,
+        lane: &mut Lane,
+        round: u64,
+        first: GroupId,
+        silent: &BTreeSet<NodeId>,
+    ) {
         let may_be_silent = |group| {
             let nodes = lane.feed.map().group(group).into_iter().flat_map(|it| it.informed());
             nodes.filter(|it| silent.contains(it)).collect::<BTreeSet<_>>().len() >= MIN_MEMBERS
@@ -52,6 +61,17 @@ impl InFlight {
         if self.reminders.has_inherited() {
             let page = page(lane, &self.groups, first, may_be_silent);
             lane.tell_monitor(FromGateway::Deposit(Deposit { round: Some(round), ..page }));
+        } else {
+            self.pass_on(lane, Incarnation(round));
+        }
+    }
+
+    fn pass_on(&mut self, lane: &mut Lane, latest: Incarnation) {
+        let mut pages = self.reminders.left_by(latest).chunks(Deposit::MAX_PROOFS);
+        if let Some(page) = pages.nth(self.offers.passed_on % pages.len().max(1)) {
+            self.offers.passed_on += 1;
+            let deposit = Deposit { round: None, proofs: page.into(), next: None };
+            lane.tell_monitor(FromGateway::Deposit(deposit));
         }
     }
 }

@@ -156,6 +156,11 @@ impl Reminders {
         self.left.is_none()
     }
 
+    /// What the process before has left, unless the cluster has been put back to before that one's start.
+    pub fn left_by(&self, latest: Incarnation) -> &[KeptProof] {
+        self.left.as_ref().filter(|it| it.incarnation <= latest).map_or(&[], |it| &it.proofs)
+    }
+
     fn hurry(&mut self) {
         self.due = (!self.owed.is_empty()).then_some((Time(0), REPEAT.0));
     }

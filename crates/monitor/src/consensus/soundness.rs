@@ -61,7 +61,7 @@ impl Consensus {
 
     /// Whether this monitor leads on the word of disks that may all be old.
     pub fn leads_unproved(&self) -> bool {
-        self.elected_unproved == self.raft.raft.term
+        self.elected_unproved == self.raft.raft.term || !self.is_sound()
     }
 
     /// Whether `id` is a voter, or a monitor whose address is known.

@@ -67,6 +67,14 @@ impl Deposits {
         }
     }
 
+    /// The lane's boot must wait for the nodes, which is just when its predecessor's proofs are needed.
+    pub fn ask_heir(&self, world: &mut World, lane: GatewayId) {
+        if let Some(gateway) = world.state.gateways.get(&lane).filter(|_| !self.silent.is_empty()) {
+            let (round, first, silent) = (gateway.latest.0, GroupId(0), Arc::default());
+            world.tell_gateway(lane, ToGateway::AskDeposit { round, first, silent });
+        }
+    }
+
     fn review(&mut self, world: &World, liveness: &Liveness) {
         let (now, state) = (world.now, world.state);
         let is_unheard = |node: &NodeId| liveness.silence(now, *node) >= SILENCE;

@@ -169,6 +169,7 @@ impl Leader {
                 .chain(self.waiting_writes(world))
                 .chain(self.gateways.shortages(now))
                 .chain(self.boots.twins.warnings(world))
+                .chain(self.vouching.warning(state))
                 .chain(self.damaged.warnings(world))
                 .collect(),
         }

@@ -237,8 +237,12 @@ impl Leader {
         match (from, message) {
             _ if self.evidence.outdated_by().is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost, seen })) => {
-                self.hear_signature(world.state, from, &seen);
+                self.hear_signature(world, from, &seen);
                 let epoch = self.publisher.subscribe(world.real_now, from, have, lost);
+                // The next step would make its map pass for one of this history.
+                if matches!(from, Peer::Gateway(lane) if self.evidence.is_astray(lane)) {
+                    self.publisher.unsubscribe(from);
+                }
                 let leading = MapMessage::Leading { term: self.term, epoch };
                 world.outbox.push_back((from, Message::Map(leading)));
             }
@@ -301,19 +305,22 @@ impl Leader {
         }
     }
 
-    fn hear_signature(&mut self, state: &State, from: Peer, seen: &Signature) {
+    fn hear_signature(&mut self, world: &World, from: Peer, seen: &Signature) {
+        let state = world.state;
         match from {
             Peer::Node(node) => {
                 self.vouching.hear(state, node, seen);
-                self.review_vouching(state);
+                if !self.vouching.awaits_all() {
+                    self.review_vouching(world);
+                }
             }
             Peer::Gateway(gateway) => self.evidence.hear_gateway(state, gateway, seen),
             Peer::Monitor(_) => {}
         }
     }
 
-    fn review_vouching(&mut self, state: &State) {
-        if self.vouching.review(state) {
+    fn review_vouching(&mut self, world: &World) {
+        if self.vouching.review(world) {
             let lanes = self.subscribers().filter(|peer| matches!(peer, Peer::Gateway(_)));
             Vec::from_iter(lanes).into_iter().for_each(|lane| self.publisher.hurry(lane));
             self.has_news = true;
@@ -334,7 +341,9 @@ impl Leader {
                     self.barrier.defer(Deferred::Opening(node, nonce), true);
                 }
             }
-            FromNode::Boot(boot) if self.vouching.delays_boot(world.state, node, &boot) => {}
+            FromNode::Boot(boot) if self.vouching.delays_boot(world.state, node, &boot) => {
+                self.vouching.hear_delayed_boot(world.state, node, &boot);
+            }
             FromNode::Boot(boot) => {
                 self.boots.hear(world, &mut self.liveness, node, boot);
             }
@@ -353,9 +362,12 @@ impl Leader {
                     self.has_news |= self.liveness.is_calling_roll(world.now);
                 }
                 self.boots.twins.hear_heartbeat(world, node, heartbeat.inquiry);
+                self.vouching.hear_heartbeat(node);
                 self.layers.hear_epoch(node, heartbeat.epoch);
                 self.marks.hear(world.now, node, &heartbeat);
-                self.has_news |= self.receipts.hear(node, heartbeat.inquiry);
+                if !world.state.has_format_9() {
+                    self.has_news |= self.receipts.hear_in_format_8(world.state, node, &heartbeat);
+                }
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
@@ -385,6 +397,9 @@ impl Leader {
             }
             FromNode::Census(answer) if crate::planner::is_about_lost_blocks(&answer) => {
                 self.errands.hear_census(node, answer);
+            }
+            FromNode::Receipt(epoch) => {
+                self.has_news |= self.receipts.hear(world.state, node, epoch)
             }
             FromNode::Census(answer) => self.has_news |= self.censuses.hear(world, node, answer),
             FromNode::Promote(promotions) => {
@@ -461,7 +476,12 @@ impl Leader {
                 Deferred::Gateway(..) | Deferred::Opening(..)
                     if self.evidence.outdated_by().is_some() => {}
                 Deferred::Gateway(gateway, request)
-                    if self.vouching.withholds(world, gateway, &request) => {}
+                    if self.vouching.withholds(world, gateway, &request) =>
+                {
+                    if matches!(request, FromGateway::Boot { .. }) {
+                        self.deposits.ask_heir(world, gateway);
+                    }
+                }
                 Deferred::Gateway(gateway, request) if self.evidence.is_astray(gateway) => {
                     // Until the nodes have vouched, it may be the gateway that is right.
                     if let FromGateway::Renew { incarnation, .. } = request
@@ -574,7 +594,7 @@ impl Leader {
             return self.turn_operator_away(world, node);
         }
         self.log_events(world.state);
-        self.review_vouching(world.state);
+        self.review_vouching(world);
         self.boots.welcome(world, &mut self.liveness, &mut self.publisher.transfers);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
@@ -602,6 +622,7 @@ impl Leader {
         self.unheard.remark(world.state, &mut commands);
         self.censuses.advance(world);
         self.acceptances.advance(world);
+        self.vouching.decide(world.state, &mut commands);
         self.overrule.decide(world.state, &mut commands);
         self.steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));

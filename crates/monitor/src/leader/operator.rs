@@ -8,7 +8,7 @@ use postcard::experimental::serialized_size;
 
 use super::holders_in_format_8::{check_in_format_8, obstacles_in_format_8, sequel_in_format_8};
 use super::layers::{MAX_SNAPSHOT_WAIT, MAY_HAVE_HOLES, UNSPREAD};
-use super::receipts::{NO_NODE, RECEIPT_WAIT, UNHEARD, needs_receipt};
+use super::receipts::TOO_FEW_NODES;
 use super::vouching::VOUCHING_WAIT;
 use super::{Leader, World, outdated, quorum, remnants};
 use crate::admin::{
@@ -241,11 +241,8 @@ impl Leader {
             {
                 return None;
             }
-            if answer.is_ok()
-                && needs_receipt(order)
-                && let Some(waited) = self.await_receipt(world, key)
-            {
-                return (waited >= RECEIPT_WAIT).then(|| Err(Error::Refused(UNHEARD.into())));
+            if answer.is_ok() {
+                return Some(self.await_receipts(world, (key, order), commands)?.and(*answer));
             }
             return Some(*answer);
         }
@@ -303,13 +300,12 @@ impl Leader {
                 && quorum::awaits_change_over(state);
             return (!may_pass_soon).then_some(Err(error));
         }
-        // Nodes on a full file system may be unable to start until a volume has been deleted.
-        let is_deletion = matches!(order, Order::Volume { order: VolumeOrder::Delete, .. });
-        if needs_receipt(order) && !is_deletion && !self.can_get_receipt(world) {
-            return fail_if_overdue(NO_NODE);
+        if self.lacks_nodes_for(world, order) {
+            return fail_if_overdue(TOO_FEW_NODES);
         }
         if self.operator.order_bytes < MAX_ORDER_BYTES {
             self.operator.order_bytes += serialized_size(order).expect("orders serialize");
+            commands.extend(self.vouching.prelude_to(world, order));
             commands.push(Command::Order(key, given.clone(), self.operator.giver.clone()));
             commands.extend(sequel_in_format_8(state, order));
             if state.revokes_an_admin(order) {

@@ -1,85 +1,183 @@
-//! An order that a restore must make again is confirmed only once a node has heard of it.
+//! An order is confirmed only once nodes can prove it.
 //!
 //! Until then only the monitors know of it, and a restore, or their going back, would undo it unnoticed.
+//! A *receipt* is a node's word that its disk has the signature of a map that follows the order, and with
+//! it all that a restore must make again. Two failure domains give one, since a restore may do without any one.
+//!
+//! Format 8 has no such message, so a heartbeat that names the map stands in for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{Epoch, NodeId, Time};
+use ballast_wire::control::{Heartbeat, ToNode};
 
 use super::{Leader, World};
-use crate::admin::{Key, Order, SnapshotOrder, VolumeOrder};
+use crate::admin::{Error, Key, Order, SnapshotOrder, VolumeOrder};
+use crate::state::{Command, HistoryCommand, State};
 
-/// How many times in a row a node is asked for an early heartbeat about one epoch.
-const MAX_PROMPTS: u8 = 3;
-pub const RECEIPT_WAIT: Duration = Duration::from_secs(5);
+/// How long an order waits that must have a receipt, and one that has all that it must.
+const RECEIPT_WAIT: Duration = Duration::from_secs(5);
+const SPARE_WAIT: Duration = Duration::from_secs(1);
+/// Nodes of so many domains are asked at a time, and others after so long.
+const ASKED_AT_ONCE: usize = 3;
+const ASK_OTHERS_AFTER: Duration = Duration::from_millis(50);
+const WANTED_DOMAINS: usize = 2;
 
-pub const NO_NODE: &str = "no node is in touch with the monitors, so a restore of them would undo \
-    this order. Start the nodes, and try again";
-pub const UNHEARD: &str = "the order has been carried out, but no node has heard of it yet, so a \
+pub const TOO_FEW_NODES: &str = "fewer than two failure domains are in touch with the monitors, so a restore \
+    of them could undo this order. Start the nodes, and try again";
+const UNHEARD: &str = "the order has been carried out, but no node has heard of it yet, so a \
     restore of the monitors may undo it. Start the nodes. There is no need to give the same order again";
+const HEARD_BY_ONE: &str = "the order has been carried out, but only one failure domain has heard \
+    of it, so a restore of the monitors may undo it. There is no need to give the same order again";
+
+/// What becomes of an order while too few nodes can give a receipt.
+#[derive(Clone, Copy, PartialEq)]
+enum WithoutNodes {
+    Refused,
+    /// It takes something away, which must not wait. Nodes on a full file system may even need that to start.
+    Unconfirmed,
+    /// It may take this order to bring a node up.
+    Confirmed,
+}
+
+impl WithoutNodes {
+    /// Nothing for the orders that daemons give, which wait for no receipt.
+    fn of(state: &State, order: &Order) -> Option<Self> {
+        Some(match order {
+            _ if state.map.groups.is_empty() => return None,
+            Order::Enrol(_) | Order::Renew(_) | Order::NoteUse { .. } => return None,
+            Order::NameMonitor { .. } | Order::MoveMonitor { .. } => return None,
+            Order::Volume { order: VolumeOrder::Delete | VolumeOrder::Detach(_), .. }
+            | Order::Snapshot { order: SnapshotOrder::Delete, .. }
+            | Order::Revoke { .. }
+            | Order::RevokeHolder { .. }
+            | Order::WithdrawTokens => Self::Unconfirmed,
+            Order::CreateVolumes(_)
+            | Order::Volume { .. }
+            | Order::Snapshot { .. }
+            | Order::Import { .. } => Self::Refused,
+            _ => Self::Confirmed,
+        })
+    }
+}
 
 #[derive(Default)]
 pub struct Receipts {
     /// The epoch that each order which has been carried out waits for, and since when.
     awaited: BTreeMap<Key, (Epoch, Time)>,
-    /// The sender of the last heartbeat, and the inquiry that it echoed.
-    last_heard: Option<(NodeId, u64)>,
-    /// The node that owes an early heartbeat.
-    prompted: Option<NodeId>,
-    /// The last epoch for which nodes were prompted, and how often.
-    prompts: (Epoch, u8),
+    /// Each node's latest, for as long as any order waits.
+    given: BTreeMap<NodeId, Epoch>,
+    /// The last epoch that nodes were asked for, when, and the last of them.
+    asked: (Epoch, Time, NodeId),
+    /// The inquiry that each node last echoed, by which it is asked for a heartbeat in format 8.
+    echoes: BTreeMap<NodeId, u64>,
 }
 
 impl Receipts {
-    /// Says whether an order may have been waiting for this heartbeat.
-    pub fn hear(&mut self, node: NodeId, inquiry: u64) -> bool {
-        self.last_heard = Some((node, inquiry));
-        self.prompted.take_if(|prompted| *prompted == node).is_some()
+    /// Says whether an order may have been waiting for it.
+    pub fn hear(&mut self, state: &State, node: NodeId, epoch: Epoch) -> bool {
+        let counts = !self.awaited.is_empty() && epoch <= state.map.epoch;
+        if counts {
+            let given = self.given.entry(node).or_default();
+            *given = epoch.max(*given);
+        }
+        counts
+    }
+
+    pub fn hear_in_format_8(&mut self, state: &State, node: NodeId, heartbeat: &Heartbeat) -> bool {
+        self.echoes.insert(node, heartbeat.inquiry);
+        self.hear(state, node, heartbeat.epoch)
     }
 
     pub fn retain(&mut self, is_waiting: impl Fn(Key) -> bool) {
         self.awaited.retain(|key, _| is_waiting(*key));
+        if self.awaited.is_empty() {
+            self.given.clear();
+        }
     }
 }
 
-/// Whether `order` may leave a [`Rewrite`](ballast_map::Rewrite). Attachments wait in [`super::doors`].
-pub fn needs_receipt(order: &Order) -> bool {
-    use VolumeOrder::{Delete, DisallowHost, Grant, Rename, Resize, Share};
-    match order {
-        Order::Volume { order, .. } => {
-            matches!(order, Delete | Resize(_) | Rename(_) | Share(_) | Grant(_) | DisallowHost(_))
-        }
-        Order::Snapshot { order, .. } => *order == SnapshotOrder::Rollback,
-        _ => matches!(order, Order::Import { .. }),
-    }
+/// The first of these `nodes` in each failure domain, up to `most`.
+fn one_of_each_domain(
+    state: &State,
+    nodes: impl Iterator<Item = NodeId>,
+    most: usize,
+) -> Vec<NodeId> {
+    let mut domains = BTreeSet::new();
+    let is_first =
+        |id: &NodeId| state.nodes.get(id).is_some_and(|node| domains.insert(state.domain_of(node)));
+    nodes.filter(is_first).take(most).collect()
 }
 
 impl Leader {
-    /// Whether some node would hear of a change now, or no data is stored at all.
-    pub(super) fn can_get_receipt(&self, world: &World) -> bool {
-        world.state.map.groups.is_empty() || self.liveness.heard_lately(world.now).next().is_some()
+    /// Whether `order` must not be carried out just now, since no node would hear of it.
+    pub(super) fn lacks_nodes_for(&self, world: &World, order: &Order) -> bool {
+        WithoutNodes::of(world.state, order) == Some(WithoutNodes::Refused)
+            && self.domains_in_touch(world) < WANTED_DOMAINS
     }
 
-    /// How long the order with this key has waited, unless a node has its rewrites. One is sent the map,
-    /// and asked for a heartbeat at once.
-    pub(super) fn await_receipt(&mut self, world: &mut World, key: Key) -> Option<Duration> {
-        let Receipts { awaited, last_heard, prompted, prompts } = &mut self.receipts;
-        let (epoch, since) =
-            *awaited.entry(key).or_insert((world.state.map.rewrites.latest(), world.now));
-        if self.layers.is_known(world.state, epoch) {
-            return None;
+    fn domains_in_touch(&self, world: &World) -> usize {
+        one_of_each_domain(world.state, self.nodes_in_touch(world), WANTED_DOMAINS).len()
+    }
+
+    fn nodes_in_touch(&self, world: &World) -> impl Iterator<Item = NodeId> {
+        self.liveness.heard_lately(world.now).filter(|node| world.state.map.is_alive(*node))
+    }
+
+    /// Whether an order that has been carried out may be confirmed. Nothing while it waits.
+    pub(super) fn await_receipts(
+        &mut self,
+        world: &mut World,
+        (key, order): (Key, &Order),
+        commands: &mut Vec<Command>,
+    ) -> Option<Result<(), Error>> {
+        let state = world.state;
+        let Some(without_nodes) = WithoutNodes::of(state, order).filter(|_| !self.is_stopped())
+        else {
+            return Some(Ok(()));
+        };
+        let covering = if state.has_format_9() { state.covering_epoch() } else { state.map.epoch };
+        let (epoch, since) = *self.receipts.awaited.entry(key).or_insert((covering, world.now));
+        let wanted = self.domains_in_touch(world);
+        let givers = self.receipts.given.iter().filter(|(_, given)| **given >= epoch);
+        let count = one_of_each_domain(state, givers.map(|(node, _)| *node), WANTED_DOMAINS).len();
+        let suffices = match without_nodes {
+            WithoutNodes::Confirmed => true,
+            // Every disk has failed, as on a full file system, so a node's memory is all that there is.
+            WithoutNodes::Unconfirmed if wanted == 0 => {
+                count > 0 || self.layers.is_known(state, epoch)
+            }
+            WithoutNodes::Unconfirmed => count > 0,
+            WithoutNodes::Refused => count == WANTED_DOMAINS,
+        };
+        let waited = world.now - since;
+        if suffices && (count >= wanted || waited >= SPARE_WAIT) {
+            return Some(Ok(()));
         }
-        if prompts.0 < epoch {
-            (*prompted, *prompts) = (None, (epoch, 0));
+        self.ask_for_receipts(world, epoch, commands);
+        let why = if count == 0 { UNHEARD } else { HEARD_BY_ONE };
+        (waited >= RECEIPT_WAIT).then(|| Err(Error::Refused(why.into())))
+    }
+
+    /// The nodes take turns, so that none whose disk hangs is asked for long.
+    fn ask_for_receipts(&mut self, world: &mut World, epoch: Epoch, commands: &mut Vec<Command>) {
+        const STAMP: Command = Command::History(HistoryCommand::Stamp);
+        let (latest, (asked, at, last)) = (world.state.map.epoch, self.receipts.asked);
+        if epoch > latest {
+            commands.extend((!commands.contains(&STAMP)).then_some(STAMP));
+        } else if asked < epoch || world.now - at >= ASK_OTHERS_AFTER {
+            let later = self.nodes_in_touch(world).filter(|node| *node > last);
+            let in_turn = later.chain(self.nodes_in_touch(world));
+            for node in one_of_each_domain(world.state, in_turn, ASKED_AT_ONCE) {
+                self.publisher.hurry(node.into());
+                if world.state.has_format_9() {
+                    world.tell_node(node, ToNode::AskReceipt(latest));
+                } else if let Some(echoes) = self.receipts.echoes.get(&node) {
+                    self.liveness.prompt(world, node, *echoes);
+                }
+                self.receipts.asked = (latest, world.now, node);
+            }
         }
-        if let Some((node, echoes)) =
-            last_heard.filter(|_| prompted.is_none() && prompts.1 < MAX_PROMPTS)
-        {
-            (*prompted, prompts.1) = (Some(node), prompts.1 + 1);
-            self.publisher.hurry(node.into());
-            self.liveness.prompt(world, node, echoes);
-        }
-        Some(world.now - since)
     }
 }

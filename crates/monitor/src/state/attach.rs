@@ -25,7 +25,7 @@ pub struct Gateway {
     pub nonce: u64,
     pub version: Version,
     /// Its latest life, even if that has ended, and the one before.
-    pub(super) latest: Incarnation,
+    pub latest: Incarnation,
     pub(super) previous: Incarnation,
     pub volumes: BTreeSet<VolumeId>,
     pub(super) given_back: GivenBack,

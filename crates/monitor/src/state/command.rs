@@ -80,6 +80,8 @@ pub enum Command {
     StaleGuest(StaleGuest),
     /// Only from format 9 on.
     Writers(super::WriterCommand),
+    /// Only from format 9 on.
+    History(super::HistoryCommand),
 }
 
 /// About snapshots and clones.

@@ -50,6 +50,7 @@ impl KeptFleet {
             | Command::Group(..)
             | Command::Deposit(_)
             | Command::Writers(_)
+            | Command::History(_)
             | Command::BootGateway { .. }
             | Command::Gateway(..)
             | Command::Doors(..)

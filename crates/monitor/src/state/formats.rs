@@ -20,6 +20,7 @@ pub struct Tail {
     pub lost_names: super::bars::LostNames,
     pub(super) evicted: super::handover::Evicted,
     pub(super) readers: super::readers::Readers,
+    pub unvouched: Option<super::Takeover>,
     pub salvage: super::salvage::Salvage,
     pub(super) replaced: super::replaced::Replaced,
 }

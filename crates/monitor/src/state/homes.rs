@@ -1,10 +1,10 @@
 //! Keeps the groups' homes in line with the nodes that take data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
 use ballast_map::placement::{self, Site};
-use ballast_map::{Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
+use ballast_map::{COPIES, Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
 
 use super::{Doubts, Node, State};
 use crate::admin::EventKind;
@@ -83,10 +83,10 @@ impl State {
     fn check_fit(&self, sites: &[Site]) -> Result<(), String> {
         let groups = self.map.groups.len().max(1);
         let shares = placement::shares(groups, sites).map_err(|error| error.to_string())?;
-        let used: u64 = self.nodes.iter().map(|(id, node)| self.data_of(*id, node)).sum();
+        let used = self.segments_once_rebuilt();
         for (site, share) in sites.iter().zip(shares) {
             let node = &self.nodes[&site.node];
-            let segments = used * share.div_ceil(1 << 16) / (groups * ballast_map::COPIES) as u64;
+            let segments = used * share.div_ceil(1 << 16) / (groups * COPIES) as u64;
             let grows = segments > u64::from(node.progress.used_segments);
             if grows && segments * 100 > u64::from(node.capacity_segments) * FULLEST {
                 let mib = |segments: u64| (segments * SEGMENT_SIZE) >> 20;
@@ -101,19 +101,21 @@ impl State {
         Ok(())
     }
 
-    /// In segments, less what has been rebuilt elsewhere. Format 8 takes that to be done at once.
-    fn data_of(&self, id: NodeId, node: &Node) -> u64 {
-        let used = u64::from(node.progress.used_segments);
-        if !node.out || node.state().is_alive() {
-            return used;
-        }
-        let is_unfinished = |group: &&Group| {
-            group.informs(id)
-                || !group.acting.is_full() && group.learners.iter().any(|it| it.wanted)
+    /// What the nodes hold, and the copies that rebuilds have yet to make. Format 8 forgets those.
+    fn segments_once_rebuilt(&self) -> u64 {
+        let is_gone = |node: &Node| node.out && !node.state().is_alive();
+        let (gone, holders): (Vec<_>, Vec<_>) = self.nodes.values().partition(|it| is_gone(it));
+        let used: u64 = holders.iter().map(|node| u64::from(node.progress.used_segments)).sum();
+        let copies_missing = |id: &GroupId| {
+            let (group, doubts) = (&self.map.groups[id.0 as usize], &self.doubts[id.0 as usize]);
+            let dropped = group.out().or(doubts.former.map(|former| former.node));
+            let all = group.acting.iter().chain(&dropped).filter_map(|id| self.nodes.get(id));
+            COPIES.saturating_sub(all.filter(|node| !is_gone(node)).count())
         };
-        let groups = node.vacated.iter().filter_map(|id| self.map.group(*id));
-        let unfinished = if self.has_format_9() { groups.filter(is_unfinished).count() } else { 0 };
-        used * unfinished as u64 / node.vacated.len().max(1) as u64
+        let vacated = BTreeSet::from_iter(gone.iter().flat_map(|node| &node.vacated));
+        let missing: usize = vacated.into_iter().map(copies_missing).sum();
+        let held = (self.map.groups.len() * COPIES - missing).max(1);
+        if self.has_format_9() { used + used * missing as u64 / held as u64 } else { used }
     }
 
     pub fn groups_wanted(&self) -> usize {

@@ -21,6 +21,7 @@ mod fleet;
 mod formats;
 mod groups;
 mod handover;
+mod history;
 mod homes;
 mod hosts;
 mod imports;
@@ -91,6 +92,7 @@ pub use command::{
 pub use convert::by_name;
 pub use convert::convert;
 pub use doors::DoorCommand;
+pub use history::{HistoryCommand, Takeover};
 pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;
@@ -301,6 +303,7 @@ impl State {
             Command::Order(key, order, giver) => {
                 self.audit(&order, giver, |state| state.take_order(key, &order))
             }
+            Command::History(command) => self.command_history(command),
             Command::Writers(command) => self.command_writers(command),
             Command::Deposit(proofs) => self.deposit(proofs),
         }

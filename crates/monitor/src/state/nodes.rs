@@ -176,6 +176,11 @@ impl Node {
         self.state() != NodeState::Up && self.takes_data() && !self.in_maintenance
     }
 
+    /// Whether `boot` is on another disk than its last, or on an older one.
+    pub fn has_lost_its_disk(&self, boot: &Boot) -> bool {
+        boot.disk != self.disk || boot.mark < self.progress.mark
+    }
+
     /// A restore has found its disk, as of the life `found`, in a group with no current copy. What the
     /// backup says of it is out of date. If it starts on one from an earlier life, that has been put back.
     pub(super) fn note_stranded(&mut self, found: Incarnation) {

@@ -78,7 +78,7 @@ impl Holder {
 
     /// Even images from one orderly stop differ in rank, so that alone is no reason for a second salvage.
     fn has_more_than(self, other: Self) -> bool {
-        self.outranks(other) && self.may_add_to(other)
+        self.outranks(other) && self.may_add_to(other) && !other.may_add_to(self)
     }
 }
 

@@ -83,6 +83,14 @@ impl Cluster {
         self.order(Order::CreateVolumes(vec![NewVolume { name: name.into(), size, shared }]));
     }
 
+    /// Makes a volume of 1 GiB, and does not wait for the confirmation, which needs nodes to hear of it.
+    pub fn create_unconfirmed(&mut self, name: &str) {
+        let new = NewVolume { name: name.into(), size: 1 << 30, shared: false };
+        let (leader, before) = (self.leader().expect("there is one"), self.map().epoch);
+        self.send_admin(leader, Request::Order(Order::CreateVolumes(vec![new])));
+        assert!(self.run_until(PATIENCE, |it| it.map().epoch > before));
+    }
+
     /// Nothing without a quorum.
     pub fn status(&mut self) -> Option<Status> {
         match self.ask(Request::Query(Query::Status)) {

@@ -274,3 +274,19 @@ fn a_gateway_that_has_only_read_the_write_remembers_it() {
         assert_is_never_read(&mut s, other);
     }
 }
+
+#[test]
+fn a_gateway_that_restarts_leaves_its_proofs_with_a_leader_that_no_node_has_vouched_for() {
+    let mut s = Script::shared();
+    lose_power_and_a_write(&mut s);
+    let (nodes, leader) = (s.cast, s.leader().expect("there is a quorum"));
+    nodes[3..].iter().for_each(|node| s.power_off(*node));
+    s.restart(leader);
+    s.restart(gateway(0));
+    s.run_for(seconds(8));
+    s.power_off(gateway(0));
+    let shown = watch(&mut s, welcomed);
+    nodes.into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(5));
+    assert_eq!(shown.take().len(), 3);
+}

@@ -47,7 +47,7 @@ fn but_takes_no_write_past_a_hung_disk() {
 fn writes_after_a_primary_has_missed(mut s: Script, volumes: u32) -> bool {
     let route = Route::between(s.leader().expect("there is one"), s.cast[0]);
     s.lose(route);
-    (1..=volumes).for_each(|it| s.create_volume(&format!("v{it}"), 1 << 30, false));
+    (1..=volumes).for_each(|it| s.create_unconfirmed(&format!("v{it}")));
     s.guest = s.open(gateway(0), "v1");
     s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
     // Some of these chunks are that primary's.
@@ -113,7 +113,7 @@ fn and_though_every_other_node_has_missed_the_step_too() {
 fn even_if_the_gateway_has_started_since_that_step() {
     let mut s = Script::exclusive();
     keep_news_from_nodes(&mut s);
-    s.create_volume("earlier", 1 << 30, false);
+    s.create_unconfirmed("earlier");
     s.restart(gateway(0));
     assert!(writes_after_a_primary_has_missed(s, 1));
 }
@@ -128,7 +128,7 @@ fn writes_after_the_nodes_have_missed(meanwhile: impl Fn(&mut Script)) -> bool {
     }
     s.lose(Route::out_of(gateway(0)).only("Steps"));
     let news = s.cast.map(|node| s.lose(Route::towards(node).only("Steps")));
-    s.create_volume("new", 1 << 30, false);
+    s.create_unconfirmed("new");
     s.guest = s.open(gateway(0), "new");
     s.run_for(millis(20));
     meanwhile(&mut s);
@@ -164,7 +164,7 @@ fn even_if_only_one_node_has_heard_and_the_gateway_passes_nothing_on() {
     }
     cluster.cut(Route::out_of(gateway(0)).only("Steps"), Cut::Drops);
     cluster.order_node(NodeId(1), NodeOrder::Sideline);
-    cluster.create_volume("new", 1 << 30, false);
+    cluster.create_unconfirmed("new");
     let guest = cluster.open(gateway(0), "new");
     cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|id| cluster.kill(id));
     let write = |chunk| cluster.submit(guest, Intent::Write, block(chunk, 0));
@@ -523,8 +523,9 @@ fn a_leader_that_a_node_has_stopped_goes_on_once_that_is_revoked() {
     let mut s = Script::exclusive();
     let [a, b, c, _, spare] = s.cast;
     forget_what_one_node_has_seen(&mut s, |s| {
-        s.create_volume("forgotten", 1 << 30, false);
+        s.create_unconfirmed("forgotten");
         s.run_for(seconds(1));
+        s.expect_another_history();
     });
     s.run_for(seconds(60));
     assert!(matches!(s.ask(Request::Query(Query::Volumes)), Err(Error::Refused(_))));

@@ -1,8 +1,10 @@
 //! Monitors give nothing out until nodes have vouched for their history.
 
 use ballast_map::{Epoch, MonitorId};
-use ballast_monitor::admin::{Error, NewVolume, Order, Query, Request};
-use ballast_sim::world::{Image, gateway, seconds};
+use ballast_monitor::admin::{
+    Error, NewVolume, NodeOrder, Order, Query, Request, Setting, SnapshotOrder, VolumeOrder,
+};
+use ballast_sim::world::{Image, gateway, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block};
 
@@ -63,7 +65,7 @@ fn a_gateway_of_a_forgotten_history_serves_nobody_until_it_is_restarted() {
     let old = image_monitors(&mut s);
     s.cast.into_iter().for_each(|node| s.keep_in_the_dark(node));
     s.keep_in_the_dark(gateway(1));
-    s.create_volume("forgotten", 1 << 30, false);
+    s.create_unconfirmed("forgotten");
     s.open(gateway(0), "forgotten");
     s.run_for(seconds(1));
     start_monitors_on(&mut s, &old);
@@ -73,4 +75,93 @@ fn a_gateway_of_a_forgotten_history_serves_nobody_until_it_is_restarted() {
     s.mend_all();
     s.guest = s.open(gateway(0), VOLUME);
     s.write(block(0, 0));
+}
+
+fn power_off_nodes(s: &mut Script) {
+    s.cast.into_iter().for_each(|node| s.power_off(node));
+}
+
+fn refusal(s: &mut Script) -> String {
+    s.ask(Request::Query(Query::Volumes)).expect_err("the monitors answer").to_string()
+}
+
+#[test]
+fn monitors_cannot_go_back_past_a_confirmed_order_unnoticed() {
+    let new = NewVolume { name: "new".into(), size: 1 << 30, shared: false };
+    for order in [
+        Order::CreateVolumes(vec![new]),
+        Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order: SnapshotOrder::Create },
+        Order::Volume { name: VOLUME.into(), order: VolumeOrder::Resize(1 << 30) },
+        Order::Set(Setting::RebuildAfter(seconds(77))),
+    ] {
+        let mut s = Script::exclusive();
+        let old = image_monitors(&mut s);
+        s.order(order);
+        power_off_nodes(&mut s);
+        start_monitors_on(&mut s, &old);
+        s.cast.into_iter().for_each(|node| s.start(node));
+        s.run_for(seconds(3));
+        assert!(refusal(&mut s).contains("older than what"));
+    }
+}
+
+#[test]
+fn old_monitors_give_nothing_out_though_nodes_of_two_domains_are_blank_or_as_old() {
+    for are_blank in [false, true] {
+        let mut s = Script::exclusive();
+        let [others @ .., one, other] = s.cast;
+        [one, other].into_iter().for_each(|node| s.power_off(node));
+        let old = image_monitors(&mut s);
+        s.create_volume("later", 1 << 30, false);
+        others.into_iter().for_each(|node| s.power_off(node));
+        start_monitors_on(&mut s, &old);
+        s.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+        for node in [one, other] {
+            if are_blank {
+                s.replace_disk(node, None);
+            }
+            s.start(node);
+        }
+        for _ in 0..2 {
+            s.run_for(seconds(10));
+            assert!(refusal(&mut s).contains(&name_of(others[0])));
+            let leader = s.leader().expect("there is one");
+            s.restart(leader);
+        }
+    }
+}
+
+#[test]
+fn after_a_power_cut_they_wait_for_two_missing_domains_until_one_is_declared_lost() {
+    let mut s = Script::exclusive();
+    let [others @ .., _, spare] = s.cast;
+    s.write(block(0, 0));
+    power_off_nodes(&mut s);
+    let monitors = Vec::from_iter(s.monitors());
+    monitors.iter().for_each(|id| s.power_off(*id));
+    monitors.iter().for_each(|id| s.start(*id));
+    others.into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    assert!(refusal(&mut s).contains("declare-lost"));
+    let warnings = s.status().expect("there is a quorum").warnings;
+    assert!(warnings.iter().any(|it| it.contains(&name_of(spare))), "{warnings:?}");
+    s.order_node(spare, NodeOrder::DeclareLost);
+    s.create_volume("later", 1 << 30, false);
+    s.read(block(0, 0));
+}
+
+/// No bit of this differs from an orderly reboot after which those nodes stay away.
+#[test]
+#[should_panic = "known issue vouching-1"]
+fn old_monitors_give_nothing_out_though_two_nodes_have_been_stopped_since_that_very_state() {
+    let mut s = Script::exclusive();
+    let [others @ .., one, other] = s.cast;
+    let old = image_monitors(&mut s);
+    [one, other].into_iter().for_each(|node| s.kill(node));
+    s.create_volume("later", 1 << 30, false);
+    others.into_iter().for_each(|node| s.power_off(node));
+    start_monitors_on(&mut s, &old);
+    [one, other].into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    assert!(s.ask(Request::Query(Query::Volumes)).is_err(), "known issue vouching-1");
 }

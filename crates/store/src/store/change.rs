@@ -90,6 +90,12 @@ impl Store {
         }
     }
 
+    /// Journals that signature, though no change follows.
+    pub fn record_signature(&mut self) -> Ticket {
+        let record = self.next_signature.take().map_or(Record::Sync, Record::Signature);
+        self.record(record)
+    }
+
     /// Of a map that is at least as late as any under which the disk has been changed.
     pub fn signature(&self) -> Option<&Arc<Signature>> {
         self.core.state.signature.as_ref()

@@ -83,3 +83,31 @@ fn its_new_homes_wait_until_it_has_a_second_copy() {
         assert!(script.group().home.iter().all(|node| script.group().involves(*node)));
     }
 }
+
+#[test]
+fn data_that_has_been_rebuilt_does_not_count_twice() {
+    let mut script = Script::new(5).in_newest_format();
+    let fill = |script: &mut Script, nodes: std::ops::Range<u32>| {
+        for node in nodes.map(NodeId) {
+            let groups = &script.state.map.groups;
+            let held = groups.iter().filter(|group| group.acting.contains(&node)).count();
+            let used_segments = (850 * held / groups.len()).try_into().unwrap();
+            let progress = Progress { used_segments, ..Progress::default() };
+            script.tell(&[node], NodeCommand::Progress(progress));
+        }
+    };
+    fill(&mut script, 0..5);
+    [0, 1].into_iter().for_each(|node| script.kill(&[NodeId(node)]));
+    assert_eq!(script.rebuilt_of([0]), 1);
+    for _ in 0..2 {
+        let promotions = script.state.map.all_groups().filter_map(|(group, it)| {
+            let (interval, learner) = (it.interval, it.learners.first()?.node);
+            let incarnation = script.state.incarnation_of(learner)?;
+            let promotion = Promotion { group, interval, learner, incarnation, bytes_copied: 0 };
+            Some(Command::Group(group, interval, GroupCommand::Promote(promotion)))
+        });
+        script.apply(Vec::from_iter(promotions));
+    }
+    fill(&mut script, 2..5);
+    assert_eq!(script.rebuilt_of([1]), 2);
+}

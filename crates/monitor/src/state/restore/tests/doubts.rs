@@ -31,3 +31,35 @@ fn a_stale_second_member_is_told_so_by_the_map_in_which_it_leads() {
         assert_eq!(state.map.cautions.of(id).behind[..], [group.primary()]);
     }
 }
+
+/// Only node 2 has a complete copy of the first group. Says whether that group then waits for a salvage.
+fn waits_for_salvage(backup: State, change: impl Fn(&mut Inventory)) -> bool {
+    let mut all = inventories(&backup);
+    for inventory in &mut all[..2] {
+        inventory.copies.retain(|(group, _)| group.0 > 0);
+        change(inventory);
+    }
+    let (state, _) = restore_from(backup, &all, RestoreOptions::default()).unwrap();
+    assert!(state.stranded().all(|(id, _)| state.best_remnant(id) == Some(NodeId(2))));
+    state.stranded().count() == 1
+}
+
+#[test]
+fn a_copy_that_the_backup_knows_to_have_been_dropped_waits_for_a_salvage() {
+    let mut backup = cluster();
+    assert!(!waits_for_salvage(backup.clone(), |_| ()));
+    let down = crate::state::NodeCommand::Down { reason: String::new() };
+    let down = Command::Node(NodeId(2), backup.incarnation_of(NodeId(2)).unwrap(), down);
+    backup.apply(Proposal { unix_ms: 0, commands: vec![down] });
+    backup.fleet = Default::default();
+    assert!(waits_for_salvage(backup, |_| ()));
+}
+
+#[test]
+fn so_does_one_that_two_disks_which_are_now_blank_may_have_dropped_since() {
+    let blank = |it: &mut Inventory| it.boot.disk = ballast_map::DiskId(7);
+    assert!(waits_for_salvage(cluster(), blank));
+    assert!(!waits_for_salvage(cluster(), |it| if it.node == NodeId(0) {
+        blank(it)
+    }));
+}

@@ -129,11 +129,13 @@ fn that_of_one_of_the_best_nodes_leaves_the_groups_of_which_another_has_more() {
 
 #[test]
 fn but_not_those_in_which_another_has_only_begun_an_interval() {
-    let mut state = with_two_best_nodes();
-    let remnant =
-        Remnant::Whole { last: Position { interval: Epoch(9), sequence: 6 }, written: at(5) };
-    tell(&mut state, 1, NodeCommand::Remnants(vec![(GroupId(1), remnant)]));
-    assert_eq!(sources_after(&mut state, 0), [Some(0), Some(0)]);
+    for written in [at(5), at(4)] {
+        let mut state = with_two_best_nodes();
+        let remnant =
+            Remnant::Whole { last: Position { interval: Epoch(9), sequence: 6 }, written };
+        tell(&mut state, 1, NodeCommand::Remnants(vec![(GroupId(1), remnant)]));
+        assert_eq!(sources_after(&mut state, 0), [Some(0), Some(0)]);
+    }
 }
 
 fn tell_remnant(state: &mut State, node: u32, last: Position) {

@@ -1,0 +1,18 @@
+# k-64, tools2-4, tools2-10: an order was confirmed before any node could prove it
+
+The guarantees admitted k-64. The second independent check of the operator's tools found the other two.
+
+**How it showed.** A new volume, a snapshot or a setting was confirmed, the nodes lost power, and the monitors all went back. Nothing noticed.
+A snapshot was also deleted and made again while no node was up. After a restore its name meant the deleted one, and a rollback to it lost 256 of 256 blocks.
+A rollback that only one node had heard of was half undone by a restore without that node.
+
+**Cause.** [The earlier fix](leads-14-a-restore-undid-a-confirmed-rollback.md) listed the orders that must wait, and waited only for one node's heartbeat. A node wrote a signature down only with its next change.
+
+**Fix.** Every order of an operator now waits for *receipts*: the word of nodes in two failure domains that their disks have the signature of a later map. An order that changes no map is followed by an epoch that changes nothing else.
+
+**Test.** `monitors_cannot_go_back_past_a_confirmed_order_unnoticed`. The stories in which no node hears of a new volume no longer wait for its confirmation.
+
+**Cost.** Each order takes a journal write on up to three nodes, and some take another entry of the monitors' log. That was not measured. No volume can be made or changed while only one domain is up. Format 8 waits only for heartbeats.
+
+**What is left.** While no node is up, orders about nodes, monitors, settings and new credentials are confirmed without a receipt, since they may be needed to start one.
+One domain is enough for a deletion, a detach or a revocation, if no other answers within a second. While every disk fails its writes, as on a full file system, a deletion is confirmed once a node has it in memory.
