@@ -17,9 +17,10 @@ const LEAP: u64 = 1 << 48;
 pub(crate) fn remnant_of(cx: &Context, id: GroupId) -> Remnant {
     let Some(log) = cx.store.log(id) else { return Remnant::Nothing };
     let unapplied = log.tail.iter().filter(|it| it.op != Op::Noop).map(|it| it.position);
-    let applied = cx.store.chunks(id, None).map(|(_, version)| version);
+    let chunks = || cx.store.chunks(id, None).filter(|it| !cx.map().deleted.contains(it.0.volume));
+    let applied = chunks().map(|(_, version)| version);
     let written = applied.filter(|it| *it != Position::UNSYNCED).chain(unapplied).max();
-    Remnant::of(log.state, log.last(), written.unwrap_or(Position::ZERO))
+    Remnant::of(log.state, log.last(), written.unwrap_or(Position::ZERO), chunks().count() as u64)
 }
 
 impl Group {

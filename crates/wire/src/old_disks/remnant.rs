@@ -17,27 +17,34 @@ pub enum Remnant {
         last: Position,
         /// The last that has changed one of the chunks that it holds.
         written: Position,
+        /// How many those are. An entry that frees a chunk leaves no other trace.
+        chunks: u64,
     },
 }
 
 impl Remnant {
     /// Of a copy whose log ends at `last`.
-    pub fn of(state: CopyState, last: Position, written: Position) -> Self {
+    pub fn of(state: CopyState, last: Position, written: Position, chunks: u64) -> Self {
         match state {
             _ if last == Position::ZERO => Self::Nothing,
             CopyState::Blank => Self::Nothing,
             CopyState::Unfinished => Self::Part(last),
-            CopyState::Incomplete | CopyState::Complete => Self::Whole { last, written },
+            CopyState::Incomplete | CopyState::Complete => Self::Whole { last, written, chunks },
         }
     }
 
     /// Whether this is a whole copy, and may have a write that `other` lacks. Logs that end in different
     /// intervals may have parted, so that can be true of both.
     pub fn may_add_to(self, other: Self) -> bool {
-        let Self::Whole { last, written } = self else { return false };
-        let Self::Whole { last: others_last, written: others_written } = other else { return true };
+        let Self::Whole { last, written, chunks } = self else { return false };
+        let Self::Whole { last: others_last, written: others_written, chunks: others_chunks } =
+            other
+        else {
+            return true;
+        };
         // A trim may have freed the chunk that was written last.
-        let has_gone_on = last > others_last && written != others_written;
+        let has_gone_on =
+            last > others_last && (written, chunks) != (others_written, others_chunks);
         has_gone_on || last.interval != others_last.interval && written > others_written
     }
 }

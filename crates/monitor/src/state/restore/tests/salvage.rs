@@ -17,7 +17,7 @@ fn tell(state: &mut State, node: u32, command: NodeCommand) {
 }
 
 fn written_to(last: Position) -> Remnant {
-    Remnant::Whole { last, written: last }
+    Remnant::Whole { last, written: last, chunks: 2 }
 }
 
 pub fn order_node(state: &mut State, node: u32, order: NodeOrder) {
@@ -131,8 +131,11 @@ fn that_of_one_of_the_best_nodes_leaves_the_groups_of_which_another_has_more() {
 fn but_not_those_in_which_another_has_only_begun_an_interval() {
     for written in [at(5), at(4)] {
         let mut state = with_two_best_nodes();
-        let remnant =
-            Remnant::Whole { last: Position { interval: Epoch(9), sequence: 6 }, written };
+        let remnant = Remnant::Whole {
+            last: Position { interval: Epoch(9), sequence: 6 },
+            written,
+            chunks: 2,
+        };
         tell(&mut state, 1, NodeCommand::Remnants(vec![(GroupId(1), remnant)]));
         assert_eq!(sources_after(&mut state, 0), [Some(0), Some(0)]);
     }
@@ -178,8 +181,17 @@ fn a_disk_that_is_put_back_after_a_restore_comes_first_only_if_it_has_a_later_wr
         boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
         (0..).zip([sequence, 1]).for_each(|(node, it)| tell_remnant(&mut state, node, at(it)));
         let last = Position { interval: Epoch(9), sequence: 7 };
-        let has_led = [0, 1].map(|id| (GroupId(id), Remnant::Whole { last, written: at(5) }));
+        let has_led =
+            [0, 1].map(|id| (GroupId(id), Remnant::Whole { last, written: at(5), chunks: 2 }));
         tell(&mut state, 2, NodeCommand::Remnants(has_led.into()));
         assert_eq!(state.ranked_for_salvage()[0], NodeId(best), "{sequence}");
     }
+}
+
+#[test]
+fn a_salvage_leaves_a_group_in_which_another_node_has_later_zeroes() {
+    let mut state = with_two_best_nodes();
+    let remnant = Remnant::Whole { last: at(9), written: at(5), chunks: 1 };
+    tell(&mut state, 1, NodeCommand::Remnants(vec![(GroupId(1), remnant)]));
+    assert_eq!(sources_after(&mut state, 0), [Some(0), None]);
 }
