@@ -228,6 +228,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [gateway-3](gateway-3-a-second-reload-was-refused.md): a reload that closely followed another was refused
 - [k-86](k-86-a-reload-drops-tls-clients.md), which is open: a reload disconnects NBD clients that use TLS
 - [fronts2-11](fronts2-11-a-stranded-sharer-wrote.md): a failed migration's target wrote a shared volume beside its source
+- [mends9-2](mends9-2-a-restart-forgot-the-first-domain.md): a restart let a second domain have a plugged volume
+- [mends9-5](mends9-5-a-migration-after-a-commit.md): a migration after a commit never wrote
+- [mends9-7](mends9-7-a-reader-kept-its-neighbour-out.md): a migrated reader kept its neighbour from starting
+- [mends9-6](mends9-6-a-cold-migration-is-refused.md), which is open: a cold migration is refused while a neighbour migrates
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

@@ -46,7 +46,7 @@ pub struct Rank {
     is_overtaken: bool,
     /// It may only read. This is set only on the way through a reload.
     #[serde(default)]
-    pub is_reader: bool,
+    is_reader: bool,
     /// Its next write is its first. The same.
     #[serde(default)]
     is_unwritten: bool,

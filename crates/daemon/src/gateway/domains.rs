@@ -38,6 +38,8 @@ const END_IN_FULL: &str = ".end-in-full";
 const STARTING: &str = ".starting";
 const CLIENTS: &str = ".clients";
 const HELD: &str = ".held";
+/// What that says if the domain has arrived with a disk that it only read, and so has no attachment.
+const TO_READ: &str = "to read";
 
 /// One domain's use of one volume.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +57,14 @@ impl Use {
     /// Those for which the gateway that serves `directory` has attached a volume to this domain.
     pub fn held(directory: &Path, uuid: &str) -> Vec<Self> {
         Self::noted(directory, HELD).filter(|it| it.uuid == uuid).collect()
+    }
+
+    /// Whether that gateway has attached the volume for the domain to write.
+    pub fn is_attached(&self, directory: &Path) -> bool {
+        self.note(directory, HELD)
+            .ok()
+            .and_then(|it| notes::read(&it))
+            .is_some_and(|it| it != TO_READ)
     }
 
     /// Has that gateway attach the volume.
@@ -126,7 +136,7 @@ impl Use {
         // The monitors may have heard, though no answer has come.
         let is_a_check = step == DomainStep::Copy || step.begins_to_read();
         if !is_a_check && matches!(outcome, Ok(()) | Err(AttachError::NoQuorum)) {
-            notes::write(&self.note(directory, HELD)?, "yes")?;
+            notes::write(&self.note(directory, HELD)?, if is_reader { TO_READ } else { "yes" })?;
             _ = fs::remove_file(self.note(directory, CLIENTS)?);
             notes::write(&self.note(directory, STARTING)?, "[]")?;
         }

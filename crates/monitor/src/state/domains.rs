@@ -119,7 +119,10 @@ impl State {
         self.gateway_mut(lane).last_step = token;
         match step {
             DomainStep::Copy => return,
-            _ if step.begins_to_read() => return self.follow_step(id, gateway, &holder, step),
+            _ if step.begins_to_read() => {
+                self.follow_step(id, gateway, &holder, step);
+                return self.join_readers(id, gateway, holder);
+            }
             DomainStep::ArriveToRead => return self.add_reader(id, gateway, holder),
             _ => self.end_readers(id, |at, domain| at == gateway && domain == holder),
         }

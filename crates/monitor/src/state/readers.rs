@@ -48,6 +48,16 @@ impl State {
         }
     }
 
+    /// A domain starts with the volume to read. If its neighbours have migrated with that, it may stand beside them.
+    pub(super) fn join_readers(&mut self, id: VolumeId, gateway: u32, domain: String) {
+        let is_attached = !self.volume_mut(id).attachments.standing.is_empty();
+        let readers = self.tail.readers.0.get_mut(&id);
+        if let Some(readers) = readers.filter(|it| !is_attached && it.len() < MAX_READERS) {
+            readers.insert((gateway, domain), true);
+            self.revise_doors(id);
+        }
+    }
+
     pub(super) fn note_readers_departure(&mut self, id: VolumeId, domain: &str) {
         let all = self.tail.readers.0.get_mut(&id).into_iter().flatten();
         all.filter(|((_, it), _)| it == domain).for_each(|(_, has_arrived)| *has_arrived = true);

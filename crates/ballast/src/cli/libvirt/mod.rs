@@ -253,13 +253,13 @@ impl Domain<'_> {
                     ..Save::default()
                 }),
                 Some(Ending::Migrated) => DomainStep::DepartAsReader,
-                None | Some(Ending::Final) => continue,
+                None | Some(Ending::Final) => DomainStep::Release,
             };
             ends.insert((directory, used.clone()), step);
         }
         for disk in self.bare_disks().filter(|it| it.is_writable()) {
             let used = (&*disk.directory, self.use_of(disk));
-            let was_attached = held.contains(&used);
+            let was_attached = used.1.is_attached(used.0);
             let step = match (ending, loaded_ms) {
                 (Some(Ending::Saved { began_ms, ended_ms }), _) => DomainStep::SaveImage(Save {
                     began_ms,

@@ -1,40 +1,65 @@
 //! Keeps a second domain from writing a private volume that has been plugged into a first.
 //!
 //! libvirt runs no hook for that, so neither has an attachment. The second only reads until it lets go of the
-//! volume. A note, `VOLUME~PID.second`, keeps that so if it is the first to return after a restart.
+//! volume. Each has a note until then, `VOLUME~PID.plugged`, so a restart does not change their order.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ballast_wire::control::with_token;
+use ballast_wire::control::{split_token, with_token};
 use ballast_wire::origin::{Identity, Origin, Origins};
+use serde::{Deserialize, Serialize};
 
 use super::clients::domain_of;
 use crate::gateway::notes;
 
+const SUFFIX: &str = ".plugged";
+
+#[derive(Serialize, Deserialize)]
+struct User {
+    origin: Origin,
+    domain: String,
+    is_second: bool,
+}
+
 /// Notes a client that has opened this bare name after the `earlier` ones. Says whether it must only read.
 pub fn is_second(directory: &Path, name: &str, origin: Origin, earlier: &Origins) -> bool {
-    let (Some(own), Some(note)) = (domain_of(origin).flatten(), note(directory, name, origin))
-    else {
-        return false;
-    };
-    // One that only reads keeps nobody out.
-    let is_reader = |origin, domain: &String| {
-        self::note(directory, name, origin).and_then(|it| notes::read(&it)).as_ref() == Some(domain)
-    };
-    let is_rival = |it: &Origin| {
-        domain_of(*it).flatten().is_some_and(|other| other != own && !is_reader(*it, &other))
-    };
-    let has_rival = !earlier.contains(&origin) && earlier.iter().any(is_rival);
-    if has_rival {
+    let Some(domain) = domain_of(origin).flatten() else { return false };
+    let users = noted(directory, name);
+    if let Some(own) = users.iter().find(|it| it.origin == origin) {
+        return own.is_second;
+    }
+    // Those that came under release 0.3, or while the volume was shared, have no note.
+    let unnoted = earlier.iter().copied().filter(|it| users.iter().all(|user| user.origin != *it));
+    let writers = users.iter().filter(|it| !it.is_second).map(|it| it.origin).chain(unnoted);
+    let first = writers.filter_map(|it| domain_of(it).flatten()).find(|it| *it != domain);
+    if let Some(first) = &first {
         tracing::warn!(
             volume = name,
-            domain = own,
-            "another domain has this private volume, so this one only reads"
+            domain,
+            first,
+            "a domain only reads a private volume that another had first"
         );
-        _ = notes::write(&note, &own);
     }
-    has_rival || is_reader(origin, &own)
+    let user = User { origin, domain, is_second: first.is_some() };
+    let text = serde_json::to_string(&user).expect("it is plain data");
+    _ = note(directory, name, origin).map(|it| notes::write(&it, &text));
+    user.is_second
+}
+
+/// Removes the notes of those whose processes have ended.
+fn noted(directory: &Path, name: &str) -> Vec<User> {
+    let read = |stem: String| {
+        let path = directory.join(stem + SUFFIX);
+        let user: User = serde_json::from_str(&notes::read(&path)?).ok()?;
+        if domain_of(user.origin).flatten().as_ref() != Some(&user.domain) {
+            _ = fs::remove_file(path);
+            return None;
+        }
+        Some(user)
+    };
+    let own = notes::list(directory, SUFFIX).into_iter().filter(|it| split_token(it).0 == name);
+    own.filter_map(read).collect()
 }
 
 /// The client has let go of the volume.
@@ -44,5 +69,5 @@ pub fn forget(directory: &Path, name: &str, origin: Origin) {
 
 fn note(directory: &Path, name: &str, origin: Origin) -> Option<PathBuf> {
     let Identity::Process { pid, .. } = origin.identity? else { return None };
-    Some(directory.join(with_token(name, pid) + ".second"))
+    Some(directory.join(with_token(name, pid) + SUFFIX))
 }

@@ -383,7 +383,6 @@ impl Lane {
             seat.guest.handle_closing(self.gateway.throttle(now, client));
             if let (Some(notes), Some(origin)) = (&self.witnesses, seat.standing.origin)
                 && parting != Parting::Lost
-                && self.gateway.rank_of(client).is_some_and(|it| it.is_reader)
             {
                 super::domains::plugged::forget(&notes.directory, &seat.volume, origin);
             }
