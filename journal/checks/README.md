@@ -18,4 +18,5 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [fronts2](fronts2.md) | the fronts and libvirt, at 26b0c632 |
 | [mends7](mends7.md) | the fixes of keys, orders and restores |
 | [mends8](mends8.md) | the fixes of markers, trims, rebuilds and salvage |
+| [mends9](mends9.md) | the fixes of the hand-over, the hook and Cinder's evacuation |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |

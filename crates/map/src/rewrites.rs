@@ -129,6 +129,13 @@ pub enum Rewrite {
     Undoubted(u32),
     /// Every join token has been withdrawn.
     TokensWithdrawn,
+    /// One client is refused a name, on a gateway that is open to others.
+    Replaced {
+        /// A hash of the name.
+        name: u32,
+        /// A hash of the gateway's name and the client's origin.
+        client: u32,
+    },
 }
 
 impl Rewrite {
@@ -142,6 +149,7 @@ impl Rewrite {
                 | Self::Named { .. }
                 | Self::ManyNamed
                 | Self::Undoubted(_)
+                | Self::Replaced { .. }
         )
     }
 }

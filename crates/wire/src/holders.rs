@@ -6,7 +6,12 @@ const UNKNOWN: &str = "unknown-";
 
 /// What the nodes keep of the name of a volume, a gateway, a host or a holder.
 pub fn hash_of_name(name: &str) -> u32 {
-    let digest = Sha256::digest(postcard::to_stdvec(name).expect("text serializes"));
+    hash_of(&name)
+}
+
+/// The same for any value.
+pub fn hash_of(value: &impl serde::Serialize) -> u32 {
+    let digest = Sha256::digest(postcard::to_stdvec(value).expect("it serializes"));
     u32::from_le_bytes(*digest.first_chunk().expect("a whole hash is longer"))
 }
 

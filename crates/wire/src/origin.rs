@@ -80,8 +80,6 @@ pub struct Registered {
     pub volume: ballast_map::VolumeId,
     /// When it last opened that.
     pub epoch: ballast_map::Epoch,
-    /// Another client has opened the name there since it was lost.
-    pub is_succeeded: bool,
 }
 
 impl ClientReport {

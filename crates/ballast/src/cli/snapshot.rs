@@ -8,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::str::FromStr;
+use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -241,11 +242,14 @@ impl Export {
         delete.args(["snapshot", "delete", "--yes", &snapshot.to_string()]);
         delete.stdin(Stdio::null()).stdout(io::stderr()).process_group(0);
         let words = format!("The export is unfinished. Deleting its snapshot, {snapshot}.");
+        let (creating, created) = mpsc::channel::<()>();
         litter.add(move || {
+            _ = created.recv();
             _ = delete.spawn();
             note(words);
         });
         snapshot.order(client, &SnapshotOrder::Create)?;
+        drop(creating);
         let export = Self { snapshot, file, from: None, by_name: false, gateway };
         let outcome = export.run(options, client, &litter);
         let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));

@@ -1,7 +1,6 @@
 //! The clients of each bare name that have not left, in the host's memory.
 //!
-//! The monitors know them too, but a restore makes them forget. Only clients that can be recognised are
-//! listed, and every reader of a snapshot. The restore's own doubts cover the rest.
+//! The monitors know them too, but a restore makes them forget.
 
 use std::io;
 use std::path::Path;
@@ -51,16 +50,12 @@ impl Register {
         let mut entries = self.read(&name);
         let counts = self.counts.entry(name.clone()).or_default();
         for entry in entries.iter_mut().filter(|it| !counts.contains_key(&it.client.origin)) {
-            entry.client.is_succeeded = true;
             entry.is_lasting = entry.client.origin.identity.is_none();
         }
         *counts.entry(origin).or_default() += 1;
         let own = entries.extract_if(.., |it| it.client.origin == origin).last();
-        if origin.identity.is_some() || name.contains('@') {
-            let is_lasting = own.is_some_and(|it| it.is_lasting && it.client.volume == volume);
-            let client = Registered { origin, volume, epoch, is_succeeded: false };
-            entries.push(Entry { client, is_lasting });
-        }
+        let is_lasting = own.is_some_and(|it| it.is_lasting && it.client.volume == volume);
+        entries.push(Entry { client: Registered { origin, volume, epoch }, is_lasting });
         self.write(&name, &entries[entries.len().saturating_sub(MAX_IDENTIFIED)..]);
         self.served.insert(client, (name, origin));
     }

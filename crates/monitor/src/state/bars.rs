@@ -315,6 +315,13 @@ impl State {
             self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(volume)));
         }
         found.iter().for_each(|id| self.tail.evicted.forget(*id));
+        for name in &names {
+            if self.tail.lost_names.forget_replaced(hash(name))
+                || self.tail.replaced.clients.contains_key(name)
+            {
+                self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(name)));
+            }
+        }
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
         let mut has_forgotten = self.tail.lost_names.forget(volume);
         for name in &names {

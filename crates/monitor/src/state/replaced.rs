@@ -11,7 +11,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{GatewayId, VolumeId};
+use ballast_map::{GatewayId, Rewrite, VolumeId};
+use ballast_wire::holders::{hash_of, hash_of_name};
 use ballast_wire::origin::{ClientReport, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +33,7 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    pub(super) fn add(&mut self, name: &str, (gateway, origin): Loser) {
+    fn add(&mut self, name: &str, (gateway, origin): Loser) {
         let all = self.clients.entry(name.to_owned()).or_default();
         // A machine has one boot at a time.
         all.retain(|it| it.0 != gateway || it.1.boot.zip(origin.boot).is_none_or(|(a, b)| a == b));
@@ -103,12 +104,18 @@ impl State {
         !self.losers_to(volume, lane).is_empty()
     }
 
+    /// The nodes hear of it, so that it outlasts a restore.
+    pub(super) fn replace(&mut self, name: &str, loser: Loser) {
+        self.note_rewrite(Rewrite::Replaced { name: hash_of_name(name), client: hash_of(&loser) });
+        self.tail.replaced.add(name, loser);
+    }
+
     pub(super) fn replace_losers(&mut self, id: VolumeId, lane: GatewayId) {
         let volume = self.catalogue.get(id).expect("it is held");
         let name = volume.name.clone();
         for loser in self.losers_to(volume, lane) {
             self.bars.forget(&name, &loser);
-            self.tail.replaced.add(&name, loser);
+            self.replace(&name, loser);
         }
         self.tail.replaced.forget_lane(id, lane);
     }
@@ -118,6 +125,7 @@ impl State {
             *at == lane && self.catalogue.get(*id).is_some_and(|it| it.name == volume.name)
         });
         let mut losers = self.bars.recognisable(&volume.name);
+        losers.extend(self.unrecalled(&volume.name));
         losers.retain(|loser| match volume.is_shared() {
             _ if !self.has_format_9() => false,
             true => preceding.clone().any(|(_, all)| all.contains(loser)),
@@ -131,6 +139,7 @@ impl State {
         if !self.has_format_9() {
             return;
         }
+        self.recall_replaced(id, lane.number, &report.present);
         let volume = self.catalogue.get(id).expect("it is held");
         let (replaced, is_shared) =
             (self.replaced_on(&volume.name, lane.number), volume.is_shared());
@@ -144,6 +153,7 @@ impl State {
         let mut lost = BTreeSet::from_iter(self.bars.recognisable(&volume.name));
         // A client on TCP can go to another gateway, and does not replace itself by that.
         lost.retain(|(_, it)| it.service().is_none() || !report.present.contains(it));
+        lost.extend(self.unrecalled(&volume.name));
         let preceding = &mut self.tail.replaced.preceding;
         if is_shared && are_all_new {
             preceding.insert((id, lane), lost);
@@ -169,7 +179,7 @@ impl State {
                 lost.map(|it| if it.boot.is_none() { it.without_peer() } else { it }),
             );
             lost.retain(|it| it.identity.is_some() || it.boot.is_none() && !has_been_here);
-            lost.into_iter().for_each(|it| self.tail.replaced.add(&name, (place.clone(), it)));
+            lost.into_iter().for_each(|it| self.replace(&name, (place.clone(), it)));
         }
         self.lift_bar(&name, gateway);
     }

@@ -68,6 +68,9 @@ impl State {
         }
         // The nodes must know, for a restore from an earlier backup.
         for (name, users) in self.tail.doubted.clone() {
+            if self.catalogue.find(&name).is_ok_and(|(_, volume)| volume.is_shared()) {
+                continue;
+            }
             let writer = users.first().filter(|_| users.len() == 1).map(|it| hash_of_name(it));
             self.note_rewrite(Rewrite::AllBarred { name: hash_of_name(&name), writer });
         }

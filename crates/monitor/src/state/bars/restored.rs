@@ -4,17 +4,20 @@
 //! that volumes have been given since. Of the latter the nodes keep hashes, and the doubt begins when
 //! such a name is given again.
 //!
-//! A doubt spares the gateway that writes, and covers no snapshot. For those cases each gateway keeps a
-//! register of its clients, and tells the monitors what that has of a name before it serves it again.
+//! A doubt spares the gateway that writes, and covers no snapshot. So the nodes list each client that is
+//! replaced, and each gateway keeps a register of those that it has lost. It tells the monitors what
+//! that has of a name before it serves it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Epoch, Rewrite, Rewrites, VolumeId};
-use ballast_wire::origin::Registered;
+use ballast_wire::holders::hash_of;
+use ballast_wire::origin::{Origins, Registered};
 use serde::{Deserialize, Serialize};
 
 use super::{Doubt, hash};
 use crate::state::State;
+use crate::state::replaced::Loser;
 
 /// An order that makes more volumes does not list them, or it would push the attachments out.
 const MAX_NAMES_LISTED: usize = 64;
@@ -30,6 +33,8 @@ pub struct LostNames {
     are_some_unknown: bool,
     /// The volumes that wait to be given their last names again.
     set_aside: BTreeSet<VolumeId>,
+    /// The clients that were replaced after a backup, as in [`Rewrite::Replaced`].
+    replaced: BTreeSet<(u32, u32)>,
     /// The epoch of the last restore.
     restored_in: Epoch,
     /// The names of which a gateway's register has been heard since then. With no gateway, an
@@ -48,6 +53,10 @@ impl LostNames {
             self.recalled.insert((name.into(), None));
         }
         self.known.remove(&hash(name)).is_some()
+    }
+
+    pub(super) fn forget_replaced(&mut self, name: u32) -> bool {
+        self.replaced.extract_if((name, 0)..=(name, u32::MAX), |_| true).count() > 0
     }
 
     /// Such a volume may be renamed though it is attached, since its holders know it by the lost name.
@@ -104,6 +113,8 @@ impl State {
                 Rewrite::Named { volume, name } => {
                     lost.known.entry(name).or_insert(Some(volume)).take_if(|it| *it != volume);
                 }
+                Rewrite::Replaced { name, client } => _ = lost.replaced.insert((name, client)),
+                Rewrite::Undoubted(name) => _ = lost.forget_replaced(name),
                 Rewrite::AllBarred { name, .. } => _ = lost.known.insert(name, None),
                 Rewrite::ManyNamed | Rewrite::AttachmentsForgotten => lost.are_some_unknown = true,
                 Rewrite::Renamed(id) if self.catalogue.get(id).is_some() => {
@@ -112,6 +123,9 @@ impl State {
                 _ => {}
             }
         }
+        // Those stood for the clients of an earlier restore.
+        lost.replaced.retain(|(_, client)| *client != hash_of(&Loser::default()));
+        self.tail.replaced.clients.values_mut().for_each(|all| _ = all.remove(&Loser::default()));
         self.catalogue.after(None).for_each(|volume| _ = lost.known.remove(&hash(&volume.name)));
     }
 
@@ -130,13 +144,45 @@ impl State {
         {
             return;
         }
-        for client in all.iter().filter(|it| it.epoch < lost.restored_in) {
-            if client.volume != id || client.is_succeeded && name == volume {
-                self.tail.replaced.add(&name, (gateway.clone(), client.origin));
+        let (restored_in, is_snapshot) = (lost.restored_in, name != volume);
+        let has_successor = self.has_replaced_unrecalled(&name);
+        for &Registered { origin, volume, .. } in all.iter().filter(|it| it.epoch < restored_in) {
+            if (volume != id || has_successor) && (origin.identity.is_some() || is_snapshot) {
+                self.replace(&name, (gateway.clone(), origin));
             } else {
-                self.bars.edit(&name, &gateway, |lost| lost.add(client.origin, None));
+                self.bars.edit(&name, &gateway, |lost| lost.add(origin, None));
             }
         }
+    }
+
+    /// Replaces again those of the `present` clients that the nodes have listed.
+    pub(in crate::state) fn recall_replaced(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        present: &Origins,
+    ) {
+        if self.tail.lost_names.replaced.is_empty() {
+            return;
+        }
+        let name = self.catalogue.get(id).expect("it is held").name.clone();
+        for origin in present.iter().flat_map(|it| [*it, it.without_peer()]) {
+            let loser = (self.name_of_gateway(gateway), origin);
+            if self.tail.lost_names.replaced.remove(&(hash(&name), hash_of(&loser))) {
+                self.replace(&name, loser);
+            }
+        }
+    }
+
+    /// Stands for the lost clients of a shared volume whose gateways have yet to speak, so that a
+    /// newcomer's write replaces them too.
+    pub(in crate::state) fn unrecalled(&self, name: &str) -> Option<Loser> {
+        let is_due = self.bars.doubted.contains_key(name) && !self.has_replaced_unrecalled(name);
+        is_due.then(Loser::default)
+    }
+
+    fn has_replaced_unrecalled(&self, name: &str) -> bool {
+        self.tail.replaced.clients.get(name).is_some_and(|all| all.contains(&Loser::default()))
     }
 
     /// Volumes have just been made under these names.
