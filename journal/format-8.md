@@ -63,7 +63,7 @@ number in its root, which took 20 operations on a recorded disk.
 
 **A wrong guess:** that the existing `use_format` was gate enough. It ran in the background after the node had begun to serve, so a new
 kind of record could have reached the journal under a root that said 7. The old program would have taken that for damage. A node now
-waits for that checkpoint before it records its boot. This was found by reading, and no test cuts the power in just that gap.
+waits for that checkpoint before it records its boot. This was found by reading (k-52). `markers::no_record_reaches_a_journal_until_…` now looks after every event of a start, so it covers a cut at any moment.
 
 ## Saying no
 

@@ -394,6 +394,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core2-5](core2-5-another-branch-was-merged.md): a catch-up wrote another branch's bytes over a snapshot's last good copy
 - [core2-4](core2-4-joined-gaps-stopped-a-sound-group.md): once a gateway was unheard, later power cuts had sound disks called old
 - [tools2-6](tools2-6-a-restore-awaits-the-backups-gateways.md): after a restore, `status` blamed a power cut for a wait
+- [core2-6](core2-6-a-blind-last-copy-was-exchanged.md): a last copy that read nothing for 20 s was exchanged for empty ones
+- [mends8-3](mends8-3-a-reach-outlived-its-history.md): a marker kept a history that had been given up
+- [mends8-4](mends8-4-replay-dropped-a-proved-checksum.md): a block that had rotted in one journal gave EIO beside two good copies
+- [mends8-5](mends8-5-a-clones-partial-trims-took-space.md): a clone's trims of sectors took space
+- [X8](X8-a-slow-clock-outlasts-a-lease.md), which is open: a slow clock outlasts a lease
 - [core2-1](core2-1-a-zeroed-block-came-back.md): a zeroed block got its old bytes back
 - [core2-3](core2-3-a-clones-trims-took-space.md): a clone's trims of what nobody had written filled the cluster
 - [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes

@@ -12,4 +12,8 @@
 
 **Cost.** The group stays on two members until those blocks have been accepted or overwritten.
 
-**Still open.** A group that takes no writes until this copy is complete cannot accept anything either, so there the blocks are still marked. And holes for which there was no room cannot be accepted, since a chunk that is set aside cannot tell them from blocks that it never had.
+**The rest.** A group that takes no writes until this copy is complete cannot accept anything either, so there the blocks were still given up. From format 9 on no note is needed: the mark itself keeps
+27 bits of the old checksum beside a tag of 36 (`store/src/veil.rs`). So nothing is set aside, and that cost is gone. `old_copies::so_they_can_if_the_group_takes_no_writes_…` lost block 1,920 before that.
+
+We first meant to leave the checksums alone and note the withheld ranges. That room is bounded too, and any read that overlooked the note would serve old bytes, whereas no bytes match a veil.
+The price is that a rotten old copy passes `accept-old` once in 2^27.

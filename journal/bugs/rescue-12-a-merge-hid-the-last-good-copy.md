@@ -14,4 +14,8 @@ If no member has the checksum, the copy merges that block itself, and keeps the 
 
 **Cost.** The layers of one chunk are caught up one after another, if the node holds them already.
 
-**Still open: a flattened clone.** The returning node frees a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. The monitors would have to keep the parent until each of the clone's groups is whole, and a mend would have to read it.
+**A flattened clone.** The returning node also freed a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. From format 9 on the monitors keep the parent until each of the clone's groups
+has had three sound members, and flatten the clone once more if it loses a copied block before then (`monitor/src/state/recopy.rs`). That block gives EIO until the second flattening reaches it.
+To hold the first flattening back would have been simpler, but none could then end while a node of three is down. `damage::a_clone_that_was_flattened_onto_two_copies_…` failed before.
+
+That costs a deleted parent's space for as long as the clone has a degraded group. And a flattening now reads only the parent, so one that resumes can stop at a lost block which it had already copied.

@@ -3,11 +3,19 @@
 use ballast_cast::Cast;
 use ballast_map::{Change, Delta, GroupId, NodeState};
 use ballast_wire::MapNews;
+use ballast_wire::old_disks::Reach;
 
 use crate::Node;
 
 impl Node {
     pub(crate) fn begin_serving(&mut self) {
+        let store = &self.cx.store;
+        self.are_reaches_outdated = true;
+        self.cx.reaches.extend(store.groups().filter_map(|group| {
+            let position =
+                store.log(group).map(|log| log.commit.max(log.reach.unwrap_or_default()))?;
+            Some(Reach { group, group_bits: store.group_bits(), position })
+        }));
         self.cx.writers.begin_waiting(self.cx.now);
         self.follow_map(&MapNews::Everything);
         let deposited = std::mem::take(&mut self.cx.writers.deposited);

@@ -421,7 +421,7 @@ fn record_boot(cx: &mut Context, age: DiskAge, reaches: &[Reach]) -> Ticket {
 /// A stale copy can show up any other that lacks what it once had, in each group that its own has split into.
 fn note_reach(cx: &mut Context, Reach { group, group_bits, position }: Reach) {
     // It is of a history that was given up when the whole cluster was put back to a copy.
-    if position.interval >= cx.map().epoch {
+    if position.interval >= cx.map().epoch || group_bits > cx.map().group_bits() {
         return;
     }
     for child in (group.0..1 << cx.map().group_bits()).step_by(1 << group_bits).map(GroupId) {

@@ -79,6 +79,11 @@ impl ReachFile {
         Ok(())
     }
 
+    /// Empties every slot.
+    pub fn clear(&mut self) {
+        self.slots().iter().for_each(|slot| slot.name.store(0, Ordering::Release));
+    }
+
     fn add_slot(&mut self, name: u64) -> io::Result<usize> {
         let place = self.len;
         if place == MAX_SLOTS {
@@ -120,6 +125,10 @@ mod tests {
             open(false).keep(it).unwrap();
         }
         assert_eq!(open(false).read(), [reach(0, 3), reach(4, 2)]);
+        let mut file = open(false);
+        file.clear();
+        file.keep(reach(0, 1)).unwrap();
+        assert_eq!(open(false).read(), [reach(0, 1)]);
         assert_eq!(open(true).read(), []);
     }
 }

@@ -4,6 +4,7 @@
 //! header has a CRC of its own, so that one can be recognised amid damage, and another for the
 //! items. Data is covered by the checksums that the items carry, and is not summed a second time.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -39,8 +40,8 @@ pub trait Item: Serialize + DeserializeOwned {
 /// What a frame has been found to hold.
 pub struct Items<T> {
     pub items: Vec<T>,
-    /// Otherwise the bytes of some blocks are wrong, and those blocks are marked as damaged.
-    pub are_whole: bool,
+    /// The items in which blocks have wrong bytes, and are marked as damaged, each with its true checksums.
+    pub rotten: BTreeMap<usize, Blocks>,
 }
 
 /// Which frame this is.
@@ -110,7 +111,7 @@ impl Header {
             return None;
         }
         let mut at = head_bytes(encoded.len(), unit).exact::<usize>();
-        let (mut items, mut are_whole) = (Vec::new(), true);
+        let (mut items, mut rotten) = (Vec::new(), BTreeMap::new());
         while !encoded.is_empty() {
             let (mut item, rest) = postcard::take_from_bytes::<T>(encoded).ok()?;
             if let Some((key, blocks)) = item.payload() {
@@ -122,13 +123,14 @@ impl Header {
                     let is_rotten = |at, sum, bytes: &[u8]| {
                         !bytes.is_empty() && sum != Checksum::of(secret, key, at, bytes)
                     };
-                    (*blocks, are_whole) = (blocks.damaged_where(is_rotten), false);
+                    rotten.insert(items.len(), Blocks { data: Bytes::new(), ..blocks.clone() });
+                    *blocks = blocks.damaged_where(is_rotten);
                 }
             }
             items.push(item);
             encoded = rest;
         }
-        Some(Items { items, are_whole })
+        Some(Items { items, rotten })
     }
 
     fn own_crc(&self) -> u64 {
@@ -276,7 +278,8 @@ impl<'a> Reader<'a> {
             let at = position % ring_bytes;
             let header = self.header(at)?.filter(|header| header.stamp().position == position);
             if let Some(header) = header
-                && let Some(Items { items, are_whole: true }) = self.items(secret, at, &header)?
+                && let Some(Items { items, rotten }) = self.items(secret, at, &header)?
+                && rotten.is_empty()
             {
                 visit(header, items);
             }

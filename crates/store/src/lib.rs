@@ -41,6 +41,7 @@ mod state;
 mod store;
 mod sums;
 pub mod testing;
+mod veil;
 
 use std::collections::VecDeque;
 
@@ -55,6 +56,7 @@ pub use state::{ENTRY_OVERHEAD, MAX_ENTRY_WEIGHT, tail_weight};
 use store::Core;
 pub use store::Store;
 pub use store::layers::Suppliers;
+pub use veil::{is_veil, veil};
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,8 +225,10 @@ pub enum Want {
     /// Checksums alone, but after verifying them and the bytes on the disk itself, past any cache.
     Verified,
     /// As [`Want::Data`], but a block that is marked as damaged shows what it held before, if that has
-    /// been [kept](Store::keep) and verifies. Nothing shows such bytes to be current.
+    /// been [veiled](veil()) or [kept](Store::keep), and verifies. Nothing shows such bytes to be current.
     Kept,
+    /// As [`Want::Sums`], but each [`veil()`] is shown as it is, and not as damage.
+    Veils,
 }
 
 /// Counted in roots and frames of the image.

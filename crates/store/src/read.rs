@@ -19,7 +19,9 @@ use crate::dirty::Block;
 use crate::index::Mapping;
 use crate::layout::{BLOCK, Place};
 use crate::ops::Purpose;
+use crate::state::State;
 use crate::sums::{Digest, sum_in};
+use crate::veil::{is_veil, lift};
 use crate::{Core, ReadId, Want};
 
 /// Stands behind the reads that had begun when it was made.
@@ -194,6 +196,9 @@ impl Reads {
                 }
             }
         }
+        if matches!(want, Want::Sums | Want::Kept) {
+            read.replace_veils(&core.state);
+        }
         let blocks = read.finish(&core.state.checksum_key);
         if blocks.is_damaged() {
             core.ops.read(Purpose::ReadLabel(number), class, 0, core.layout.shape.sector_size);
@@ -252,11 +257,11 @@ impl Read {
         let Request { want, class, .. } = self.request;
         // Repair looks at the disk's own page, or one that had rotted would keep its holes damaged.
         let source = match (want, class) {
-            (Want::Verified, _) | (Want::Sums, IoClass::Background) => Source::Disk,
+            (Want::Verified, _) | (Want::Sums | Want::Veils, IoClass::Background) => Source::Disk,
             _ => Source::Cache,
         };
         recall(&mut self.blocks[blocks.clone()], first, source, core);
-        if want != Want::Sums {
+        if !matches!(want, Want::Sums | Want::Veils) {
             self.plan(blocks.clone(), core.layout.offset_of(first));
         }
         if self.blocks[blocks.clone()].iter().any(Option::is_none) {
@@ -296,6 +301,23 @@ impl Read {
         }
     }
 
+    /// Other reads need not look for them, since they verify the bytes.
+    fn replace_veils(&mut self, state: &State) {
+        let Request { key, span, want, .. } = self.request;
+        if !state.logs.get(key.group(state.index.group_bits())).is_some_and(|log| log.has_damage) {
+            return;
+        }
+        for (at, block) in span.blocks().enumerate() {
+            if let Some(mark) = self.blocks[at].as_ref().map(|it| it.sum).filter(|it| is_veil(*it))
+            {
+                let found =
+                    self.bytes(at).map(|it| Checksum::of(&state.checksum_key, key, block, it));
+                let sum = if want == Want::Kept { lift(mark, found) } else { Checksum::DAMAGED };
+                self.blocks[at] = Some(Block::stored(sum));
+            }
+        }
+    }
+
     fn finish(&mut self, secret: &ChecksumKey) -> Blocks {
         let sums = (0..self.blocks.len()).map(|at| self.verified_sum(secret, at)).collect();
         let mut blocks = Blocks { first: self.request.span.first, sums, data: Bytes::new() };
@@ -308,7 +330,7 @@ impl Read {
     fn verified_sum(&self, secret: &ChecksumKey, at: usize) -> Checksum {
         let Request { key, span, want, .. } = self.request;
         let Some(Block { sum, bytes, .. }) = &self.blocks[at] else { return Checksum::DAMAGED };
-        let is_sound = want == Want::Sums
+        let is_sound = matches!(want, Want::Sums | Want::Veils)
             || !sum.has_bytes()
             || bytes.is_some()
             || self.bytes(at).is_some_and(|b| {

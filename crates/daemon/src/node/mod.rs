@@ -378,6 +378,9 @@ impl NodeDaemon {
     }
 
     fn transmit(&mut self) {
+        if self.node.poll_reaches_outdated() {
+            self.reach_file.iter_mut().for_each(ReachFile::clear);
+        }
         while let Some(reach) = self.node.poll_reach() {
             if let Some(Err(error)) = self.reach_file.as_mut().map(|file| file.keep(reach)) {
                 tracing::warn!(%error, "no more notes are kept of how far each group has come");

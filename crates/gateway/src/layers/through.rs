@@ -136,6 +136,11 @@ impl Layering {
             piece.work = Work::Write(match *write {
                 Write::Zero(span) if blocks.sums.iter().all(needs_no_mask) => Write::Erase(span),
                 Write::Zero(span) => Write::Zero(span),
+                trim @ Write::Partial { is_trim: true, .. }
+                    if blocks.sums.iter().all(needs_no_mask) =>
+                {
+                    trim
+                }
                 partial => with_base(lane.session.checksum_key(), piece.key, partial, blocks),
             });
             self.launch_write(lane, in_flight, now, piece);
@@ -180,7 +185,7 @@ impl Layering {
 }
 
 /// A flattening passes the cache by. It reads each block once, and nodes must be able to hold it back.
-fn is_flattening(lane: &Lane, piece: &Piece) -> bool {
+pub(super) fn is_flattening(lane: &Lane, piece: &Piece) -> bool {
     lane.volumes[piece.volume].backlog.is_background
 }
 

@@ -5,6 +5,7 @@
 //! proposes only facts that do no harm when they are late, and never an acting set.
 
 mod activity;
+mod copies;
 mod groups;
 mod growth;
 mod lost;
@@ -103,6 +104,7 @@ pub struct Planner {
     remarks: Remarks,
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
+    copies: copies::Copies,
     lost: lost::Lost,
     progress: progress::Progress,
     quotas: quotas::Quotas,
@@ -158,5 +160,6 @@ impl Planner {
         self.rebuild.decide(world, commands);
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
+        self.copies.decide(world.state, &self.groups, &self.lost, commands);
     }
 }

@@ -39,6 +39,7 @@ mod plain;
 mod plan;
 mod readers;
 mod recall;
+mod recopy;
 mod reinstate;
 mod replaced;
 mod replay;

@@ -134,6 +134,9 @@ impl Process {
 
     fn keep_reaches(&mut self) {
         if let Role::Node { machine: Some(node), .. } = &mut self.role {
+            if node.poll_reaches_outdated() {
+                self.reaches.clear();
+            }
             let news = std::iter::from_fn(|| node.poll_reach());
             self.reaches.extend(news.map(|it| ((it.group_bits, it.group), it)));
         }

@@ -1059,3 +1059,42 @@ fn a_lone_survivor_makes_its_second_copy_without_the_blocks_that_were_lost_befor
     s.run_for(seconds(5));
     assert_eq!(s.stamp_of(0), None);
 }
+
+#[test]
+fn a_last_copy_that_reads_nothing_for_a_while_is_not_exchanged_for_empty_ones() {
+    let mut s = Script::exclusive().with_rot_on(0).without_spares();
+    let [a, b, c, ..] = s.cast;
+    s.restart(a);
+    s.until_active(&[a, b, c]);
+    fail_every_read(&mut s, a, |s| {
+        [b, c].into_iter().for_each(|node| s.replace_disk(node, None));
+        [b, c].into_iter().for_each(|node| s.start(node));
+        s.run_for(seconds(30));
+        let is_whole = |node| s.node(node).is_some_and(|it| it.is_active(ballast_map::GroupId(0)));
+        assert!(!is_whole(b) && !is_whole(c), "a copy without the blocks counts as complete");
+    });
+    s.assert_mended();
+}
+
+#[test]
+fn a_clone_that_was_flattened_onto_two_copies_gets_a_block_back_from_its_deleted_parent() {
+    let mut s = Script::exclusive().without_spares();
+    let ([a, b, c, ..], parent) = (s.cast, s.guest);
+    let guest = clone_with_rot_on(&mut s, 0);
+    s.hang_up(parent);
+    s.kill(c);
+    s.until_active(&[a, b]);
+    s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
+    s.run_for(seconds(10));
+    assert_eq!(parent_of_clone(&mut s), None);
+    s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Delete });
+    s.run_for(seconds(5));
+    for node in [a, b] {
+        let disk = s.tamper(node);
+        disk.find(&fill(Stamp(2), block(0, 1))).into_iter().for_each(|at| disk.flip_bit(at, 0));
+    }
+    s.start(c);
+    s.run_for(seconds(90));
+    assert_eq!((parent_of_clone(&mut s), readable(&mut s, guest)), (None, [true; 3]));
+    assert_eq!(s.node(c).expect("it is up").store().used_segments(), 1);
+}

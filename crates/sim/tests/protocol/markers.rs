@@ -375,3 +375,22 @@ fn but_it_stops_no_group_whose_other_members_have_its_last_write() {
     assert!(s.is_answered(read));
     s.end();
 }
+
+#[test]
+fn no_record_reaches_a_journal_until_its_root_has_the_clusters_format() {
+    let mut s = Script::exclusive();
+    let a = s.cast[0];
+    s.replace_disk(a, None);
+    s.start(a);
+    let has_format = |it: &Cluster| {
+        it.node(a).is_some_and(|node| node.store().format_in_use() == it.map().settings.format)
+    };
+    assert!(!has_format(&s), "a new disk begins in the oldest format");
+    s.until("it has recorded its start", |it| {
+        let store = it.node(a).expect("it is up").store();
+        let has_records =
+            store.checksum_key().fingerprint().is_some() || store.signature().is_some();
+        assert!(has_format(it) || !has_records, "a power cut would leave them under the old root");
+        store.mark().incarnation.0 > 0
+    });
+}

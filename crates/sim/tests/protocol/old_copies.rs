@@ -272,6 +272,15 @@ fn an_order_to_accept_a_range_that_makes_no_sense_is_refused() {
 
 #[test]
 fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
+    many_blocks_are_accepted(false);
+}
+
+#[test]
+fn so_they_can_if_the_group_takes_no_writes_until_their_copy_is_complete() {
+    many_blocks_are_accepted(true);
+}
+
+fn many_blocks_are_accepted(is_stalled: bool) {
     const BLOCKS: u64 = 8 * 1024;
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;
@@ -286,8 +295,23 @@ fn more_blocks_than_a_store_has_room_to_keep_can_all_be_accepted() {
         s.patch_chunks(node, 8, |_| Blocks::filled(Span::WHOLE, Checksum::DAMAGED));
         s.until_active(&[a, b]);
     }
+    if is_stalled {
+        [b, s.cast[3], s.cast[4]].into_iter().for_each(|node| s.kill(node));
+        s.run_for(seconds(5));
+        s.order_node(b, NodeOrder::DeclareLost);
+    }
     s.start(c);
     s.run_for(seconds(30));
+    if is_stalled {
+        s.until_active(&[a, c]);
+        [s.cast[3], s.cast[4]].into_iter().for_each(|node| s.start(node));
+        s.run_for(seconds(90));
+        // A second catch-up must leave what the first has kept.
+        s.kill(c);
+        s.write(block(0, 0));
+        s.start(c);
+        s.run_for(seconds(30));
+    }
     for (stamp, first) in (1..).zip((0..BLOCKS).step_by(64)) {
         s.accept(first..first + 64).expect("it is carried out");
         assert_eq!(s.stamp_of(first + 63), Some(Stamp(stamp)), "{first}");

@@ -120,3 +120,20 @@ fn a_volume_is_shared_only_once_its_holder_has_heard() {
     s.perform(holder, Intent::Read, block(0, 0));
     the_end!(s);
 }
+
+#[test]
+#[should_panic = "known issue X8"]
+fn a_gateway_that_has_lost_its_volume_reads_nothing_however_slow_its_clock() {
+    let mut s = Script::exclusive();
+    let (old, cut_off) = (s.guest, [Peer::from(gateway(0)), s.cast[2].into()]);
+    s.write(block(0, 0));
+    s.run_for(seconds(1));
+    s.drift(gateway(0), -900_000);
+    let others: Vec<_> = s.peers().filter(|peer| !cut_off.contains(peer)).collect();
+    s.partition(&cut_off, &others);
+    s.guest = s.open(gateway(1), VOLUME);
+    s.write(block(0, 0));
+    let read = s.attempt(old, Intent::Read, block(0, 0));
+    s.run_for(seconds(15));
+    assert!(s.history.request(read).done().is_none(), "known issue X8: it has read the old block");
+}

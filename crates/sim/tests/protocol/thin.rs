@@ -121,5 +121,7 @@ fn a_clones_trim_of_what_nobody_has_written_takes_nothing() {
     s.guest = s.open(gateway(0), "clone");
     s.write(block(0, 0));
     trim(&mut s, 100);
+    let (guest, first) = (s.guest, block(0, 200).start + 1);
+    assert!(s.perform(guest, Intent::Zero, first..first + 8).done().is_some());
     assert_eq!(taken(&mut s), 1);
 }

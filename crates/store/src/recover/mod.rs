@@ -208,7 +208,9 @@ impl Store {
         }
         let mut findings = Vec::from_iter(state.damaged.then_some(Record::Damaged));
         let are_tails_whole = outside::load_tails(device, &layout, &mut state);
-        let undone = outside::check_patches(device, &layout, &state);
+        // Whoever completes a damaged store's copies verifies their bytes, and needs the checksums.
+        let undone =
+            if is_intact { outside::check_patches(device, &layout, &state) } else { Vec::new() };
         // A disk that has begun to garble every read seems to have a journal that ends there.
         let missing = if !is_intact || !are_tails_whole || read_roots(device)? != copies {
             Missing::Durable

@@ -67,8 +67,11 @@ impl<'a> Replay<'a> {
     }
 
     pub fn apply(&mut self, state: &mut State) -> io::Result<()> {
-        while let Some(records) = self.next_batch(&state.checksum_key)? {
-            for record in records {
+        while let Some(Items { items, mut rotten }) = self.next_batch(&state.checksum_key)? {
+            for (at, record) in items.into_iter().enumerate() {
+                if let (Some(sums), Record::Append { entry, .. }) = (rotten.remove(&at), &record) {
+                    state.rotten.insert((entry.key, entry.position), sums);
+                }
                 self.is_damaged |= !state.replay(record);
                 self.found.last.0 += 1;
             }
@@ -156,11 +159,12 @@ impl<'a> Replay<'a> {
         }))
     }
 
-    fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Vec<Record>>> {
+    fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Items<Record>>> {
         let (end, sector) = (self.found.end, self.shape.sector_size as u64);
         let Some(header) = self.next_header()? else { return Ok(None) };
         let found = self.reader.items(secret, end % self.shape.journal_bytes, &header)?;
-        let Some(Items { items, are_whole }) = found else { return Ok(None) };
+        let Some(items) = found else { return Ok(None) };
+        let are_whole = items.rotten.is_empty();
         if !are_whole && !self.is_next_vouched_for()? {
             return Ok(None);
         }

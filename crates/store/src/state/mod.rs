@@ -3,7 +3,7 @@
 mod chunks;
 mod logs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ballast_map::{BLOCK_SIZE, ChunkKey, GroupId, Incarnation, Rewrites};
@@ -44,6 +44,8 @@ pub struct State {
     pub thinned: BTreeSet<SegmentKey>,
     /// Nor these: chunks that have been left with nothing but holes.
     pub emptied: BTreeSet<ChunkKey>,
+    /// Nor these: the true checksums of the entries in tails whose bytes have rotted in the journal.
+    pub rotten: BTreeMap<(ChunkKey, Position), Blocks>,
     pub incarnation: Incarnation,
     pub checksum_key: ChecksumKey,
     pub rewrites: Arc<Rewrites>,
@@ -73,6 +75,7 @@ impl State {
             dirty,
             thinned,
             emptied: BTreeSet::new(),
+            rotten: BTreeMap::new(),
             incarnation,
             checksum_key: ChecksumKey::default(),
             rewrites: Arc::default(),
@@ -317,7 +320,16 @@ impl State {
         let version = |before| entry.version_after(before);
         self.change(entry.key, version, |state, chunk| match (&entry.op, holding) {
             (Op::Write(blocks), Some(holding)) => state.place(chunk, blocks, data, holding),
-            (Op::Write(blocks), None) => state.write(chunk, blocks, data, &[]),
+            (Op::Write(blocks), None) => {
+                state.write(chunk, blocks, data, &[]);
+                // A checksum without its bytes reads as damaged too, and says which bytes would mend it.
+                if let Some(sums) = state.rotten.remove(&(entry.key, entry.position)) {
+                    let runs = blocks.runs(|sum| sum == Checksum::DAMAGED).filter(|run| run.1);
+                    runs.for_each(|(run, _)| {
+                        state.write(chunk, &sums.slice(run), Bytes::new(), &[])
+                    });
+                }
+            }
             (Op::Zero(span), _) => state.fill(chunk, *span, Checksum::HOLE),
             (Op::Mask(span), _) => state.fill(chunk, *span, Checksum::ZEROED),
             (Op::Noop, _) => {}

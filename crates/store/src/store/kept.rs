@@ -1,4 +1,5 @@
-//! The checksums that some blocks had until they were marked as damaged.
+//! The checksums that some blocks had until they were marked as damaged. That is how format 8 keeps
+//! them, and later ones have [veils](crate::veil()).
 //!
 //! A mark leaves a block's bytes in their extent. With the old checksum they can still be verified as
 //! what this block once held, though never as what it holds now. Only [`Want::Kept`](crate::Want::Kept)
@@ -31,15 +32,21 @@ impl Store {
         if taken + size_of_note(&sums) > room {
             return Ok(false);
         }
-        if self.has_bytes_in_memory(key, sums.span()) {
-            self.checkpoint();
-            return Err(NotInPlace);
-        }
+        self.put_in_place(key, sums.span())?;
         self.record(Record::Keep { group, key, sums });
         Ok(true)
     }
 
-    /// A mark would take the place of those, and they would never reach their extent.
+    /// Must succeed before blocks are marked, if they are to keep their bytes. A mark would take the place
+    /// of any that are only in memory, and those would never reach their extent.
+    pub fn put_in_place(&mut self, key: ChunkKey, span: Span) -> Result<(), NotInPlace> {
+        if self.has_bytes_in_memory(key, span) {
+            self.checkpoint();
+            return Err(NotInPlace);
+        }
+        Ok(())
+    }
+
     fn has_bytes_in_memory(&self, key: ChunkKey, span: Span) -> bool {
         let chunk = self.core.state.index.get(key);
         span.segments().any(|(segment, part)| {

@@ -679,6 +679,7 @@ fn rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block() {
     let mut after = rig.after_power_cut(0).after_power_cut(0);
     assert!(after.store.was_damaged());
     assert!(after.read(KEY, Span::block(0), Want::Data).is_damaged());
+    assert_eq!(after.read(KEY, first.span(), Want::Sums).sums, first.sums);
     assert_eq!(after.read(KEY, Span::block(1), Want::Data), first.slice(Span::block(1)));
     assert_eq!(after.read(KEY, Span::block(7), Want::Data), later);
 }

@@ -53,7 +53,8 @@ fn left_to_trim(
     write: &Write,
     span: Span,
 ) -> Option<Span> {
-    let may_show_parent = stack.has_parent && !matches!(write, Write::Erase(_));
+    // A gateway sends the other kinds only where the ancestors read as zeroes.
+    let may_show_parent = stack.has_parent && matches!(write, Write::Zero(_));
     let is_blank = |segment: u8| {
         let all =
             layers::of(&cx.store, key, &stack.layers).map(|it| it.segments[usize::from(segment)]);

@@ -18,7 +18,7 @@
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 //! A mend does the same for a block whose checksum only another member still has.
 //! Where no member has even that, the block is marked as damaged. What it held is *kept*, for an
-//! operator to accept. If the store has no room to note that, the catch-up leaves the block as it is, and
+//! operator to accept. In format 8 the store may have no room to note that. The catch-up then leaves the block as it is, and
 //! waits until it has been accepted or written. Only a group that is stalled for this copy goes first.
 
 mod merged;
@@ -26,8 +26,8 @@ mod merged;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
-use ballast_store::{NotInPlace, Segment, Want};
+use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Format, Members, NodeId, NodeState, Span, Time};
+use ballast_store::{NotInPlace, Segment, Want, is_veil, veil};
 use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 use smallvec::SmallVec;
@@ -91,6 +91,8 @@ pub(super) struct ChunkRepair {
     /// Our checksums, and then the other members'.
     ours: Option<Blocks>,
     opinions: ArrayVec<Opinion, COPIES>,
+    /// Our blocks that are marked as damaged already, and keep what they held.
+    veiled: BlockSet,
     /// Once those have been compared: the checksums that the blocks should have, where anyone knows.
     expected: Option<Blocks>,
     second_thoughts: u8,
@@ -102,6 +104,8 @@ pub(super) struct ChunkRepair {
     is_unsure: bool,
     /// Its disk, or ours, fails or garbles every read.
     pub is_unread: bool,
+    /// A source has said that of its own disk, since they were last asked afresh.
+    pub is_source_unread: bool,
     /// The blocks that a source has sought in vain from every holder, while none was down.
     pub given_up: BlockSet,
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
@@ -153,6 +157,7 @@ impl ChunkRepair {
             disputed: BlockSet::default(),
             ours: None,
             opinions: ArrayVec::new(),
+            veiled: BlockSet::default(),
             expected: None,
             second_thoughts: 0,
             unverified: BlockSet::default(),
@@ -160,6 +165,7 @@ impl ChunkRepair {
             lacks: Vec::new(),
             is_unsure: false,
             is_unread: false,
+            is_source_unread: false,
             given_up: BlockSet::default(),
             stuck: None,
             search: Search::default(),
@@ -265,7 +271,7 @@ impl ChunkRepair {
             return None;
         }
         match self.ours {
-            None => Some(Step::Read(Span::WHOLE, Want::Sums)),
+            None => Some(Step::Read(Span::WHOLE, Want::Veils)),
             Some(_) => {
                 let question = Question::Sums { key, is_disputed: !self.disputed.is_empty() };
                 self.unconsulted(members).map(|node| Step::Ask(node, question))
@@ -285,6 +291,11 @@ impl ChunkRepair {
             Some(Step::ReadAbove(key, _)) => return self.handle_read_above(cx, key, blocks),
             Some(Step::Ask(..)) | None => return,
         };
+        let log = cx.store.log(cx.map().group_of(self.key));
+        if want == Want::Veils && log.is_some_and(|log| log.has_damage) {
+            self.veiled = BlockSet::where_sum(&blocks, is_veil);
+        }
+        let blocks = self.veiled.withhold(blocks);
         self.needed = self.needed.with(BlockSet::damaged_in(&blocks));
         if want == Want::Verified {
             self.unverified = self.unverified.without(span.into());
@@ -438,14 +449,14 @@ impl ChunkRepair {
         self.stuck.is_some() && !(self.is_compared() && self.needed.without(self.fresh).is_empty())
     }
 
-    /// When no live member can supply some block, a catch-up waits for any that is down. The group
-    /// may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
+    /// When no live member can supply some block, a catch-up waits for any that is down or can read nothing.
+    /// The group may be stalled meanwhile, but to go on would be to exchange the one good copy for a bad one.
     fn awaits_absent(&mut self, cx: &Context, members: &Members, missing: BlockSet) -> bool {
         if missing.without(self.given_up).is_empty() {
             return false;
         }
         let is_down = |node: &NodeId| cx.map().state_of(*node) == NodeState::Down;
-        let must_wait = members.iter().any(is_down);
+        let must_wait = self.is_source_unread || members.iter().any(is_down);
         if must_wait {
             self.ask_again_soon(cx.now);
         }
@@ -459,13 +470,15 @@ impl ChunkRepair {
             return false;
         };
         let at_stake = BlockSet::where_sum(ours, Checksum::has_bytes).and(self.unknown());
-        let has_doubts = !at_stake.is_empty() && self.second_thoughts < SECOND_THOUGHTS;
+        let is_unread = self.is_source_unread && !self.unknown().is_empty();
+        let has_doubts =
+            is_unread || !at_stake.is_empty() && self.second_thoughts < SECOND_THOUGHTS;
         if !self.opinions.is_empty() && !has_doubts {
             self.stuck = None;
             return false;
         }
         if self.ask_again_soon(now) {
-            self.second_thoughts += u8::from(!self.opinions.is_empty());
+            self.second_thoughts += u8::from(!self.opinions.is_empty() && !is_unread);
             self.opinions.clear();
         }
         true
@@ -478,6 +491,7 @@ impl ChunkRepair {
         if is_time {
             *retry = now + ASK_AGAIN;
             self.lacks.clear();
+            self.is_source_unread = false;
         }
         is_time
     }
@@ -603,22 +617,50 @@ impl ChunkRepair {
         let Some(expected) = self.expected.clone().filter(|_| !blocks.is_empty()) else { return };
         cx.store.set_has_damage(cx.map().group_of(self.key), true);
         let unproved = blocks.and(self.needed).and(BlockSet::damaged_in(&expected));
-        let Ok(are_kept) = self.keep(cx, unproved) else { return };
-        let layout = cx.layout(cx.map().group_of(self.key));
-        if are_kept || layout.emergency || layout.acting.contains(&cx.id) {
-            self.install(cx, blocks, |run| expected.slice(run));
-        } else {
-            self.unkept = blocks;
-        }
-    }
-
-    /// Notes the checksums that we have for these blocks. A copy that was never whole has holes for others too.
-    /// Returns whether there was room for all.
-    fn keep(&self, cx: &mut Context, blocks: BlockSet) -> Result<bool, NotInPlace> {
-        let Some(ours) = &self.ours else { return Ok(true) };
+        let ours = self.ours.clone().expect("the chunk has been compared");
+        // A copy that was never whole has holes for other blocks too.
         let is_copy =
             |sum: Checksum| sum.has_bytes() || sum.is_blank() && self.version.is_of_an_entry();
-        let copies = BlockSet::where_sum(ours, is_copy).and(blocks);
+        let copies = BlockSet::where_sum(&ours, is_copy).and(unproved);
+        if cx.store.format_in_use() < Format::NINE {
+            if !self.may_mark_in_format_8(cx, &ours, copies, blocks) {
+                return;
+            }
+        } else {
+            if copies.runs(MAX_BLOCKS).any(|run| cx.store.put_in_place(self.key, run).is_err()) {
+                return;
+            }
+            let veils = Blocks { sums: ours.sums.iter().copied().map(veil).collect(), ..ours };
+            self.needed = self.needed.without(self.veiled.and(unproved));
+            self.install(cx, copies, |run| veils.slice(run));
+        }
+        self.install(cx, blocks, |run| expected.slice(run));
+    }
+
+    /// Sets the `blocks` aside instead, if the `copies` among them cannot be kept and the group can wait.
+    fn may_mark_in_format_8(
+        &mut self,
+        cx: &mut Context,
+        ours: &Blocks,
+        copies: BlockSet,
+        blocks: BlockSet,
+    ) -> bool {
+        let Ok(are_kept) = self.keep_in_format_8(cx, ours, copies) else { return false };
+        let layout = cx.layout(cx.map().group_of(self.key));
+        let may_mark = are_kept || layout.emergency || layout.acting.contains(&cx.id);
+        if !may_mark {
+            self.unkept = blocks;
+        }
+        may_mark
+    }
+
+    /// Notes the checksums that we have for these blocks. Returns whether there was room for all.
+    fn keep_in_format_8(
+        &self,
+        cx: &mut Context,
+        ours: &Blocks,
+        copies: BlockSet,
+    ) -> Result<bool, NotInPlace> {
         for run in copies.runs(MAX_BLOCKS) {
             if !cx.store.keep(self.key, ours.slice(run))? {
                 return Ok(false);

@@ -225,7 +225,7 @@ impl Replica {
             Step::Read(span, want) => {
                 let token = cx.token();
                 cx.read(self.id, Reader::Repair { token }, key, span, want);
-                (token, None, if want == Want::Sums { 1 } else { span.count })
+                (token, None, if want == Want::Veils { 1 } else { span.count })
             }
             Step::ReadAbove(key, span) => {
                 let token = cx.token();
@@ -317,6 +317,7 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
             };
             let spent = Duration::from_micros(spent_us.into());
             chunk.is_unread |= is_unread;
+            chunk.is_source_unread |= is_unread;
             if is_given_up && blocks.span().is_valid() {
                 chunk.given_up = chunk.given_up.with(BlockSet::damaged_in(&blocks));
             }
