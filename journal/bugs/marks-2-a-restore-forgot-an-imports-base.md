@@ -13,4 +13,6 @@ The volume stays closed until it is rolled back to that snapshot, and `volume in
 **Tests.** `an_unfinished_increment_can_be_undone_though_the_backup_is_older_than_its_base` and `and_though_the_restore_forgets_every_other_snapshot` were both seen to fail without the fix.
 
 **Cost.** The map and the nodes' disks hold a few more bytes for each increment, within format 7. The base comes back under another name, and dated at the restore.
-`--risk-wrong-data` may not know that an import has ended, and can still leave a volume closed whose base is gone.
+
+**What was left.** `--risk-wrong-data` may not know that an import has ended, and left its volume closed for good. Such a volume now opens as `NAME.unchecked-import-NUMBER`.
+An order that opens any half-written volume was not built, since it would also open those that are known to be so. The test is `a_volume_whose_import_may_have_ended_unheard_is_set_aside_and_opens`.

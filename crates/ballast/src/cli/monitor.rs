@@ -137,7 +137,8 @@ impl Monitor {
                 if !renamed.is_empty() {
                     advice += &format!(
                         "\nThese volumes were renamed after the backup, and their last names are \
-                         unknown. Rename each again: {}",
+                         unknown. Or, where the name says so, their imports may never have ended. \
+                         Check each, and rename it again: {}",
                         renamed.join(", ")
                     );
                 }

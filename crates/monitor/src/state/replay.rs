@@ -150,15 +150,39 @@ impl State {
             Rewrite::Renamed(id) => Some(id),
             _ => None,
         });
-        let names = BTreeSet::from_iter(renamed).into_iter().filter_map(|id| {
-            let old = self.catalogue.get(id)?.name.clone();
-            let mut names = (id.0..).map(|number| {
-                let suffix = format!(".renamed-{number}");
-                old[..old.len().min(MAX_NAME - suffix.len())].to_owned() + &suffix
-            });
-            names.find(|name| self.catalogue.rename(id, name).is_ok())
+        BTreeSet::from_iter(renamed)
+            .into_iter()
+            .filter_map(|id| self.set_aside(id, "renamed"))
+            .collect()
+    }
+
+    /// If the nodes have forgotten some rewrites, an import that they do not mention may have ended long
+    /// ago. To keep its volume closed would lose all that has been written since, so that opens under a
+    /// name which nobody can take for a finished one's.
+    pub(super) fn set_unchecked_imports_aside(&mut self, missed: &Missed) -> Vec<String> {
+        let is_mentioned = |id: VolumeId| {
+            missed
+                .rewrites
+                .iter()
+                .any(|it| matches!(it, Rewrite::Import { volume, .. } if volume == id))
+        };
+        let may_have_ended = |id: &VolumeId| {
+            self.catalogue.get(*id).is_some_and(|it| it.import.is_some())
+                && !missed.rewrites.reaches(missed.since)
+                && !is_mentioned(*id)
+        };
+        let doubted = Vec::from_iter(self.catalogue.volume_ids().filter(may_have_ended));
+        doubted.iter().for_each(|id| self.volume_mut(*id).import = None);
+        doubted.into_iter().filter_map(|id| self.set_aside(id, "unchecked-import")).collect()
+    }
+
+    fn set_aside(&mut self, id: VolumeId, why: &str) -> Option<String> {
+        let old = self.catalogue.get(id)?.name.clone();
+        let mut names = (id.0..).map(|number| {
+            let suffix = format!(".{why}-{number}");
+            old[..old.len().min(MAX_NAME - suffix.len())].to_owned() + &suffix
         });
-        names.collect()
+        names.find(|name| self.catalogue.rename(id, name).is_ok())
     }
 }
 

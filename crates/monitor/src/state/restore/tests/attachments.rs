@@ -73,3 +73,16 @@ fn a_restore_that_cannot_vouch_for_an_attachment_suspends_it_until_it_is_confirm
     attach(&mut state, "a", "next");
     assert_eq!([open(&state, &ended), open(&state, &forgotten)], [over.clone(), over]);
 }
+
+#[test]
+#[should_panic = "known issue k-81"]
+fn an_attachment_that_the_backup_and_the_nodes_have_both_missed_does_not_count_as_ended() {
+    let (backup, mut state) = (cluster(), cluster());
+    let standing = attach(&mut state, "a", "vm");
+    for _ in 0..MAX_ATTACHMENT_CHANGES {
+        attach(&mut state, "b", "brief");
+        detach(&mut state, "b", "brief");
+    }
+    let state = restore(backup, &state).unwrap().0;
+    assert_ne!(open(&state, &standing), Err(AttachError::Ended), "known issue k-81");
+}

@@ -70,3 +70,20 @@ fn a_node_that_was_on_leave_in_the_backup_can_be_forgotten() {
     state.apply(Proposal { unix_ms: 1 << 40, commands: vec![Command::Calm] });
     assert!(!state.map.is_lagging(NodeId(2)) && state.nodes.len() == 2);
 }
+
+#[test]
+fn a_volume_whose_import_may_have_ended_unheard_is_set_aside_and_opens() {
+    let mut state = cluster();
+    let import = |step| Order::Import { volume: "c".into(), token: 7, step };
+    give(&mut state, [import(ImportStep::Create { size: 512 })]);
+    let backup = state.clone();
+    give(&mut state, [import(ImportStep::Finish(None))]);
+    for _ in 0..MAX_REWRITES {
+        let brief = NewVolume { name: "brief".into(), size: 512, shared: false };
+        give(&mut state, [Order::CreateVolumes(vec![brief]), change("brief", VolumeOrder::Delete)]);
+    }
+    let options = RestoreOptions { risk_wrong_data: true, ..RestoreOptions::default() };
+    let (state, names) = restore_with(backup, &state, options).unwrap();
+    assert_eq!(names, ["c.unchecked-import-3"]);
+    assert_eq!(state.catalogue.find(&names[0]).unwrap().1.admits(None), Ok(()));
+}
