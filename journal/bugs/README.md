@@ -37,7 +37,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
-- [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md), which is open: a gateway's twin shares its attachments, and the two end each other for ever
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
 - [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md): a monitor whose disk is known to hang counts as a voter
@@ -48,9 +47,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md): NBD did not list the context of changes
-- [leads-24](leads-24-a-volume-delete-force-that-is-refused.md), which is open: A `volume delete --force` that is refused has ended the running VM's attachment
 - [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
-- [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md), which is open: A snapshot that ends a dead holder fails, and blames a stalled group that does not exist
 - [mons-4](mons-4-two-confirmed-orders-undo-each-other.md): two confirmed orders undo each other
 - [mons-8](mons-8-a-refused-create-count-or-clone-count.md): a refused `create --count` or `clone --count` has made 1,000 volumes
 - [daily-4](daily-4-df-says-that-a-loss-fits-which.md): `df` says that a loss fits which does not
@@ -275,6 +272,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-61](k-61-a-replaced-client-on-tcp.md): a replaced client on TCP overwrote its successor
 - [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md): a migrated guest with no attachment never wrote
 - [fronts2-1](fronts2-1-a-newcomer-during-a-reload-barred-a-sharer.md): a newcomer during a reload barred a shared volume's client
+- [mends9-1](mends9-1-a-reload-hid-a-copy.md): a reload hid a copy of a volume onto itself
+- [mends9-3](mends9-3-a-backup-barred-a-sharer.md): a backup barred another sharer
+- [mends9-4](mends9-4-a-trim-kept-a-closed-source-attached.md): a trim kept a closed source attached
+- [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md): a gateway's twin shared its attachments
+- [leads-24](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
+- [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md): a snapshot that ended a dead holder failed, and blamed a stalled group
+- [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
 - [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself

@@ -8,3 +8,6 @@
 - **Cause.** `monitor/src/state/doors.rs:173` keeps the door shut until the bar is on record.
 - **Fix to try.** Add it to X18, since barring at the opening would break P116.
 - `./an-open-volume-needs-the-monitors-for-its-first-write.py`
+
+**Why it is still open.** The write must not land before the bar is on record, or a restore of the monitors would let the old client back. So the bar would have to rise at the opening, and fall again if the lane lets go without having written.
+A reader whose gateway then died would bar a guest whose volume has not changed, against P116. That trades a wait, which ends with the outage, for a refusal that needs an operator. It was not built.

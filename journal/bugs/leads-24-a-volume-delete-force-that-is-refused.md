@@ -1,10 +1,11 @@
-# leads-24: A `volume delete --force` that is refused has ended the running VM's attachment
+# leads-24: a `volume delete --force` that was refused had ended the VM's attachment
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+**Found by** the independent check of untried leads at 62589170.
 
-- **Class:** broken promise. **Takes:** plain use.
-- **Promise:** P91 and P112. It is a lead of attach.
-- **Seen:** It was refused because a snapshot was open, and said nothing else, but the VM had lost its disk, in 4 runs of 4.
-- **Cause:** The command gives two orders, and the detach comes first (`ballast/src/cli/volume.rs:315`).
-- **Fix to try:** Make it one order, which is checked as a whole.
-- **Script:** `a-refused-delete-ends-the-attachment.py`.
+**How it showed.** The deletion was refused because a snapshot was open, and the VM had lost its disk.
+
+**Cause.** The command gave two orders, and the detach came first. So did `snapshot rollback --force`.
+
+**Fix.** Both first look for an open snapshot, or a gateway that has the volume with no attachment. They cannot see a reader on the holder's own gateway, or one that comes meanwhile, and then say that the attachments have been ended. One order would have needed format 9, and could not have waited for the holder's writes before it decided.
+
+**Test.** The scripts `a-refused-delete-ends-the-attachment.py` and `refused-force-ends-the-attachment.py`.

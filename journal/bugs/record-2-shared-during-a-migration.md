@@ -6,8 +6,7 @@
 
 **Cause.** Sharing made every target a writer at once (`level_sides`), though the source still had its lease.
 
-**Fix.** `volume share` is refused while a target stands, and waits for a lane that still stands beside another. Format 9 does not level sides. In format 8 the leader refuses.
+**Fix.** In format 9 a target becomes a writer only once every holder has heeded the sharing, or has been ended. Sharing is refused if a target is a domain's, may be stale, or has a write waiting that looks like a copy. In format 8 the leader always refuses it.
+Our first fix always refused in format 9 too, which broke programs that follow release 0.3's manual.
 
-**Test.** `a_volume_is_not_shared_during_a_migration` in `crates/monitor/tests/quorum/holders.rs`, and the random histories of `state/review/histories.rs`.
-
-**Cost.** A migration must be finished or given up before its volume is shared.
+**Test.** `a_target_whose_volume_is_shared_writes_once_its_source_has_heard_that_or_lost_its_lease`, and the random histories of `state/review/histories.rs`. The script now also fails if the target's write waits or is refused.

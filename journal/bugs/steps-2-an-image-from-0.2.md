@@ -6,7 +6,7 @@
 
 **Cause.** A converted volume fitted every image.
 
-**Fix.** In format 9 it fits none. Format 8 cannot tell that state from a confirmation, so the bug lasts until `upgrade finish`. See [saved-images](../saved-images.md).
+**Fix.** In format 9 it fits none. Format 8 cannot tell that state from a confirmation, so there the leader refuses the image unless it has itself heard a `volume confirm` since the volume was last opened. See [saved-images](../saved-images.md).
 
 **Test.** `neither_a_late_save_with_no_attachment_nor_an_earlier_format_admits_an_image`.
 

@@ -18,3 +18,11 @@ A model that had changed none of them compared 62589170 with eb88b0eb, by readin
 | `forgotten::and_its_reload` | It reloads with two other nodes up. With every node down, a new test demands a refusal and that the proofs survive. | A gateway would have to reload before nodes have vouched for the monitors. |
 
 The rest are as strict or stricter. `explain::a_history_outlives…` now ignores a cause only where the median has moved past that sample, and `full::but_it_keeps_a_write…` plays both orders, which answers the earlier objections to both. Five expected failures in the simulator's `forgotten` and `deposits` must now pass. The VM seeds forbid every write of a mirror or a stranded target, and migrate replaced VMs too; they and the snapshot seeds take a refusal as final. The tests of bars, `a_holder_keeps_one_export…`, `a_grant_says_when…`, `containers`, `deploy.sh` and Cinder's `life.py` demand more. `a_block_is_unreadable_only…` with its new neighbour, `nor_does_a_reminder_that_is_forged…`, `a_damaged_image_keeps_the_data…`, the store's test of an unknown version, `turncoat`, `interrupted`, `rolling`, the upgrades' `power_cuts`, `next-release.patch` and the unit tests in `replay.rs`, `marker.rs`, `groups.rs` and `used.rs` demand as much as before. The other five sabotage patches make the same mutations. The security page, X2 and the guarantee about forgotten writes promise more, although `gateway declare-lost` is a sixth order that gives the last one up. The guarantee against replaced VMs has also dropped its assumptions about an image's file time and `attach --migrating`, and asks for an attachment on one gateway only with NBD on TCP.
+
+## Since then, for hand-overs
+
+- `moves.py` begins the target's write before the detach, and checks that it has not landed.
+- `mirror-fails.patch` removes only the refusal of a mirror.
+- The script of record-2 fails if the target's write waits or is refused.
+- A failed migration's source may be stopped, and NBD on TCP needs an attachment only where two clients share an address or a tunnel. What is left of both has tests that are expected to fail.
+- X36 no longer excuses any lost write, as it did at 62589170. It promises less service, because [no rule can give both](../source-lets-go.md#a-close-is-no-proof).

@@ -6,7 +6,7 @@
 //!
 //! A write through a door that is not yet open for writing is parked while the monitors are asked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
@@ -16,7 +16,7 @@ use crate::guest::{ClientId, Event};
 use crate::session::ASK_AGAIN;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::source::Source;
-use crate::suspects::Suspicion;
+use crate::suspects::{Look, Suspicion};
 use crate::volume::{Client, Volume};
 
 /// QEMU's mirror and `qemu-img` begin with requests of at least this size, even through encryption.
@@ -34,6 +34,8 @@ pub struct Doors {
     pub suspects: BTreeMap<ClientId, Suspicion>,
     /// The source and the target of each copy that is harmless so far, since its source has not written.
     pub copies: Vec<(ClientId, ClientId)>,
+    /// Where clients have lately asked for block status, or have read just after that.
+    pub looks: VecDeque<Look>,
     /// The serials of the writes whose clients had gone when a door closed.
     pub draining: BTreeSet<u64>,
 }
@@ -69,12 +71,22 @@ pub struct Entry {
     pub mapped_at: u64,
     /// That command's serial.
     pub last_mapping: u64,
+    /// How many more of its reads may belong to a copy that began then.
+    pub reads_to_note: usize,
 }
 
 impl Entry {
     pub fn new(door: &Door, joined_at: Option<u64>) -> Self {
         let Door { id, may_write, .. } = *door;
-        Self { door: id, may_write, joined_at, last_write: 0, mapped_at: 0, last_mapping: 0 }
+        Self {
+            door: id,
+            may_write,
+            joined_at,
+            last_write: 0,
+            mapped_at: 0,
+            last_mapping: 0,
+            reads_to_note: 0,
+        }
     }
 
     pub fn has_written(&self) -> bool {
@@ -246,5 +258,13 @@ impl Gateway {
             (volume.doors.last_write, self.has_source_let_go(VolumeSlot(slot)));
         let request = DoorRequest::Source { target, still_runs, last_write, has_closed };
         self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        // A lane that serves the target too never lets the volume go.
+        if !has_closed
+            && self.has_source_closed(VolumeSlot(slot))
+            && self.lane.feed.map().settings.format >= Format::NINE
+        {
+            let request = DoorRequest::SourceWrote(id);
+            self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        }
     }
 }

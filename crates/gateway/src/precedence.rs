@@ -238,7 +238,8 @@ impl Gateway {
         let &(rank @ Rank { number, is_overtaken, .. }, _) = ranks.get(&client)?;
         let is_overtaken = is_overtaken || written.newest(&(0..u64::MAX)) > number;
         let is_reader = readers.contains(&client)
-            || volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
+            || volume.doors.suspects.get(&client) == Some(&Suspicion::Copy)
+            || volume.doors.copies.iter().any(|(_, target)| *target == client);
         Some(Rank { is_overtaken, is_reader, is_unwritten: !own.entry.has_written(), ..rank })
     }
 

@@ -96,10 +96,13 @@ impl Source {
 impl Gateway {
     /// Whether it has closed the volume, and has written nothing that its target may have missed.
     pub(crate) fn has_source_let_go(&self, slot: VolumeSlot) -> bool {
+        self.has_source_closed(slot) && self.lane.volumes[slot].doors.source.is_unchanged()
+    }
+
+    pub(crate) fn has_source_closed(&self, slot: VolumeSlot) -> bool {
         let (volume, clients) = (&self.lane.volumes[slot], &self.lane.volumes.clients);
         let Some(door) = volume.doors.source.closed else { return false };
-        volume.doors.source.is_unchanged()
-            && volume.door(door).is_some()
+        volume.door(door).is_some()
             && volume.opening.is_empty()
             && volume.clients.iter().all(|it| clients[it].entry.door != door)
     }

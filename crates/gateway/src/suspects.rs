@@ -11,7 +11,7 @@ use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{Door, DoorRequest, FromGateway, Writer};
 
 use crate::Gateway;
-use crate::doors::Entry;
+use crate::doors::{Doors, Entry};
 use crate::guest::{ClientId, Command, Event};
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
@@ -21,6 +21,8 @@ use crate::volume::Client;
 const WIPE: u64 = 32 << 20;
 /// The least that it copies with one.
 const GRAIN: u64 = 64 << 10;
+/// Twice as many as it has under way at once.
+const READS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Suspicion {
@@ -34,6 +36,22 @@ pub enum Suspicion {
         due: Time,
     },
     Copy,
+}
+
+/// A copy writes data where its source has read, and zeroes where that has found a hole.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Look {
+    pub client: ClientId,
+    pub start: u64,
+    pub is_read: bool,
+}
+
+impl Doors {
+    pub fn note_look(&mut self, entry: &mut Entry, look: Look) {
+        entry.reads_to_note = if look.is_read { entry.reads_to_note - 1 } else { READS };
+        self.looks.truncate(2 * READS);
+        self.looks.push_front(look);
+    }
 }
 
 impl Gateway {
@@ -85,13 +103,20 @@ impl Gateway {
             return;
         };
         let (volume, range) = (&self.lane.volumes[slot], command.range());
+        let is_data = matches!(command, Command::Write { .. });
         // Sharers write beside each other, and one of them may be making a backup.
         let may_be_copy = self.door_of(client).is_some_and(|door| !door.is_target)
             && volume.grant().is_some_and(|it| it.exclusive || range.end - range.start >= GRAIN);
         let sources = self.older_writers(client).filter(|(other, entry)| {
             let are_apart =
                 volume.precedence.is_single(client) || volume.presence.are_apart(*other, client);
-            may_be_copy && are_apart && entry.last_mapping > client.0
+            let is_followed = |it: &Look| {
+                (it.client, it.start) == (*other, range.start) && (it.is_read || !is_data)
+            };
+            may_be_copy
+                && are_apart
+                && entry.last_mapping > client.0
+                && volume.doors.looks.iter().any(is_followed)
         });
         let sources = Vec::from_iter(sources);
         if sources.iter().any(|(_, entry)| entry.has_written()) {

@@ -9,6 +9,7 @@ mod demo;
 mod df;
 mod events;
 mod explain;
+mod forced;
 mod hosts;
 mod libvirt;
 mod litter;

@@ -14,11 +14,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{parse_size, show_size};
-use ballast_monitor::admin::{
-    Diff, Extent, SnapshotOrder, SnapshotSummary, VolumeOrder, with_number,
-};
+use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary, with_number};
 use ballast_verify::cluster::Cluster;
 
+use super::forced::{NeedsClosed, detach_and};
 use super::litter::Litter;
 use super::output::{confirm, table};
 use super::volume::{patiently, yes_or_no};
@@ -197,12 +196,14 @@ impl Snapshot {
                 let volume = &snapshot.volume;
                 let risk = format!("What {volume} holds now is lost, unless a snapshot has it.");
                 confirm(yes, &risk, volume)?;
+                let order = || snapshot.order(&client, &SnapshotOrder::Rollback);
                 if force {
                     // A misspelt snapshot must end nobody's attachment.
                     snapshot.numbered(&client)?;
-                    client.order(&["volumes", volume], &VolumeOrder::Detach(None))?;
+                    detach_and(&client, volume, NeedsClosed::Volume, order)?;
+                } else {
+                    patiently(order)?;
                 }
-                patiently(|| snapshot.order(&client, &SnapshotOrder::Rollback))?;
                 options.done(format!("{volume} reads as {snapshot} again."))
             }
             Self::Delete { snapshot, yes } => {

@@ -19,6 +19,7 @@ use ballast_wire::share::MAX_WEIGHT;
 
 use super::Options;
 use super::attach::{Attach, holders};
+use super::forced::{NeedsClosed, detach_and};
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::{Export, Gateway, Import, SnapshotName};
 use super::{several, wait};
@@ -325,9 +326,11 @@ fn delete(client: &Client, names: &[String], force: bool) -> anyhow::Result<()> 
     let mut numbered = numbered.iter();
     several::each(names, "deleted", |_| {
         let numbered = numbered.next().expect("each name has its number");
-        let order = |order| patiently(|| client.order(&["volumes", numbered], order));
-        let detached = if force { order(&VolumeOrder::Detach(None)) } else { Ok(()) };
-        detached.and_then(|()| order(&VolumeOrder::Delete))
+        let order = || client.order(&["volumes", numbered], &VolumeOrder::Delete);
+        match force {
+            true => detach_and(client, numbered, NeedsClosed::SnapshotsToo, order),
+            false => patiently(order),
+        }
     })
 }
 

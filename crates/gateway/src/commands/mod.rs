@@ -27,6 +27,7 @@ use crate::piece::Piece;
 use crate::savings::Cost;
 use crate::slot::{JobSlot, VolumeSlot};
 use crate::stats::{Completion, LATE, Latencies, Meter};
+use crate::suspects::Look;
 use crate::trail::Trail;
 
 /// How much one answer to [`Command::Status`] covers.
@@ -108,6 +109,7 @@ impl Commands {
             Command::Zero { .. } | Command::Fill { .. } | Command::Knock { is_zeroes: true }
         );
         let must_fence = matches!(command, Command::SurveyToWrite { .. });
+        let is_read = matches!(command, Command::Read { .. });
         let is_mapping = matches!(command, Command::Status { .. });
         let is_prepaid = state.savings.spend(Cost::of(&command));
         let work = interpret(command, size).and_then(|work| match work {
@@ -133,6 +135,9 @@ impl Commands {
         }
         if is_mapping {
             (state.entry.mapped_at, state.entry.last_mapping) = (revision, serial);
+        }
+        if is_mapping || is_read && state.entry.reads_to_note > 0 {
+            volume.doors.note_look(&mut state.entry, Look { client, start: whole.start, is_read });
         }
         let must_ask = kind.is_write() && !state.entry.may_write;
         if kind.is_write() && !must_ask {

@@ -52,7 +52,7 @@ pub fn with_number(name: &str, id: u64) -> String {
 }
 
 /// The reverse of [`with_number`].
-pub(crate) fn split_number(name: &str) -> (&str, Option<u64>) {
+pub fn split_number(name: &str) -> (&str, Option<u64>) {
     let parts = name.split_once('#').and_then(|(name, id)| Some((name, id.parse().ok()?)));
     parts.map_or((name, None), |(name, id)| (name, Some(id)))
 }

@@ -15,6 +15,7 @@ use ballast_wire::control::{
 use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
 use super::handover::{SourceAnswer, Write};
 use super::layers::UNSPREAD;
+use super::words_in_format_8::Words;
 use super::{Leader, World};
 use crate::admin::{AttachMode, Error, VolumeOrder, check_holder};
 use crate::state::{Command, DoorCommand, Role, Volume};
@@ -33,6 +34,7 @@ pub struct Doors {
     steps: BTreeMap<Life, Step>,
     /// By the door at which each waits.
     pub writes: BTreeMap<(Life, VolumeId, u64), Write>,
+    words: Words,
     lost_sources: BTreeSet<(VolumeId, GatewayId)>,
     /// The volumes whose sources have written and then closed, each with its [uses](Volume::uses) then.
     pub closed: BTreeMap<VolumeId, u64>,
@@ -50,6 +52,8 @@ struct Step {
 struct Turn<'a, 'b> {
     world: &'a mut World<'b>,
     gateways: &'a mut Gateways,
+    /// Nothing from format 9 on.
+    words: Option<&'a Words>,
     commands: &'a mut Vec<Command>,
 }
 
@@ -120,7 +124,8 @@ impl Doors {
             let volume = state.catalogue.get(*id).filter(|it| it.uses == *uses);
             volume.is_some_and(|it| it.attachments.standing.values().any(|it| it.is_target()))
         });
-        let mut turn = Turn { world, gateways, commands };
+        let words = Some(&self.words).filter(|_| !state.has_format_9());
+        let mut turn = Turn { world, gateways, words, commands };
         self.steps.retain(|&(lane, life), step| {
             if !state.is_current(lane, life) || step.token < state.gateways[&lane].last_step {
                 return false;
@@ -173,6 +178,11 @@ impl Turn<'_, '_> {
         if self.gateways.delays_step_in_format_8(self.world, volume, self.commands) {
             return Ok(None);
         }
+        if matches!(step, DomainStep::Restore { .. })
+            && self.words.is_some_and(|it| it.doubts_image(id, volume))
+        {
+            return Err(AttachError::Changed);
+        }
         let hindrances = state.hindrances(volume, lane.number, holder, step)?;
         if state.has_client_in_the_way(id, lane.number, step) {
             let refusal = match hindrances.attachments.first() {
@@ -218,7 +228,10 @@ impl Turn<'_, '_> {
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }
-        if state.is_doubted(volume, lane.number, door) {
+        let is_plain = !volume.attachments.standing.contains_key(&door) && volume.import.is_none();
+        if state.is_doubted(volume, lane.number, door)
+            || is_plain && self.words.is_some_and(|it| it.doubts_writer(id, volume, lane.number))
+        {
             return Err(AttachError::Barred([Default::default()].into()));
         }
         self.gateways.review_in_format_8(self.world, id, self.commands);
@@ -230,6 +243,11 @@ impl Turn<'_, '_> {
         }
         match standing.get(&door) {
             Some(it) if it.role == Role::Refused => return Err(AttachError::SourceRuns),
+            Some(it)
+                if volume.is_shared() && (it.may_share() || volume.successor() == Some(lane)) =>
+            {
+                self.gateways.displace_rivals(self.world, id, lane, self.commands);
+            }
             Some(it) if it.is_target() => {
                 let verdict = write.judge(self.world, (lane, life), id, door);
                 self.commands.extend(verdict.map(|it| Command::Doors(id, it)));
@@ -287,6 +305,7 @@ impl Leader {
         commands: &mut Vec<Command>,
     ) -> Option<Error> {
         let state = world.state;
+        self.doors.words.note(state, id, order);
         let may_end_some = match order {
             VolumeOrder::Attach { mode, .. } => *mode == AttachMode::Force,
             VolumeOrder::Detach(_) => true,

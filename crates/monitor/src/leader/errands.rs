@@ -170,6 +170,7 @@ impl Leader {
                 .chain(self.gateways.shortages(now))
                 .chain(self.boots.twins.warnings(world))
                 .chain(self.vouching.warning(state))
+                .chain(self.gateways.twins.warnings(world))
                 .chain(self.damaged.warnings(world))
                 .collect(),
         }

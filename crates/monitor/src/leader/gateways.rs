@@ -17,6 +17,7 @@ use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins, Registered};
 
 use super::World;
 use super::boots::Boots;
+use super::gateway_twins::GatewayTwins;
 use super::reminders::{REMIND_EVERY, Reminders};
 use super::stale::StaleGuests;
 use crate::admin::MAX_NAME;
@@ -47,6 +48,7 @@ pub struct Gateways {
     /// When each was welcomed, for as long as that keeps it from being retired.
     welcomed: BTreeMap<Life, Time>,
     pub stale: StaleGuests,
+    pub twins: GatewayTwins,
     /// When each gateway, by name, last said that it lacks descriptors.
     short: BTreeMap<String, Time>,
     /// The proofs that have come since the last decision, by name and gateway.
@@ -222,6 +224,12 @@ impl Gateways {
                 let result = find(state, gateway, &name).map(|(_, volume)| listing(volume));
                 ToGateway::Described { token, result }
             }
+            FromGateway::Boot { nonce, machine_boot, .. }
+                if self.may_be_twin(world, gateway, nonce, machine_boot) =>
+            {
+                self.twins.note_wait(world.now, gateway);
+                return false;
+            }
             request => {
                 self.queue(world.now, gateway, request);
                 return true;
@@ -229,6 +237,17 @@ impl Gateways {
         };
         world.tell_gateway(gateway, reply);
         false
+    }
+
+    fn may_be_twin(&self, world: &World, lane: GatewayId, nonce: u64, boot: Option<u64>) -> bool {
+        let state = world.state;
+        state.lanes_of(lane.number).any(|(other, life)| {
+            let is_elsewhere =
+                state.gateways[&other].machine_boot.zip(boot).is_some_and(|(a, b)| a != b);
+            (is_elsewhere || other == lane && self.twins.is_known(lane, nonce))
+                && state.is_current(other, life)
+                && self.silence(world.now, (other, life)) < LEASE_WITH_MARGIN
+        })
     }
 
     fn queue(&mut self, now: Time, gateway: GatewayId, request: FromGateway) {
@@ -305,7 +324,10 @@ impl Gateways {
                 Some(incarnation) if *replaces != Some(incarnation) => {
                     ToGateway::Occupied { nonce, incarnation }
                 }
-                _ => {
+                occupant => {
+                    if occupant.is_some() {
+                        self.twins.note_boot(gateway, nonce, state.gateways[&gateway].nonce);
+                    }
                     commands.push(Command::BootGateway {
                         gateway,
                         nonce,

@@ -167,6 +167,22 @@ impl Leader {
         )))
     }
 
+    /// Sharing would let such a copy land too.
+    pub(super) fn check_share(&self, world: &World, name: &str) -> Result<(), Error> {
+        let Ok((id, volume)) = world.state.catalogue.find(name) else { return Ok(()) };
+        let is_target =
+            |door| volume.attachments.standing.get(door).is_some_and(Attachment::is_target);
+        let mut writes =
+            self.doors.writes.iter().filter(|((_, of, at), _)| *of == id && is_target(at));
+        match writes.any(|(_, write)| write.may_be_copy() || write.writer == Writer::Mirror) {
+            true => Err(Error::Refused(format!(
+                "a write waits at the target of {name}'s migration that may begin a copy of the disk \
+                 onto itself. Finish that migration or detach its target first"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// One for each write that has waited for a while, with the command that frees it.
     pub(super) fn waiting_writes(&self, world: &World) -> Vec<String> {
         let late = self.doors.writes.iter().filter(|(_, it)| {

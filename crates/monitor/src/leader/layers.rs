@@ -21,6 +21,8 @@ use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volu
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How long any other snapshot is waited for: enough to end a dead holder, and less than a client waits.
 pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(6500);
+/// How long the nodes get to hear of a holder's end, even if that has used up the wait.
+const SPREADS_WITHIN: Duration = Duration::from_secs(1);
 /// How long a flattening stays with a silent gateway, before it is handed to another.
 const MAX_SILENCE: Duration = Duration::from_secs(15);
 /// How often flattenings are handed out, and a round of reclaiming that is not over is added to.
@@ -33,6 +35,8 @@ pub struct Layers {
     /// The latest map that each node is known to have.
     epochs: BTreeMap<NodeId, Epoch>,
     spreading: Option<Spreading>,
+    /// When each pending snapshot last waited for a holder, if that was lately.
+    last_held_up: BTreeMap<VolumeId, Time>,
     /// An order waits for a map to spread.
     pub wants_spread: bool,
     /// The orders whose snapshots are being taken, and have had all their time since they came.
@@ -170,11 +174,19 @@ impl Layers {
         let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
         let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
         let limit = if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT };
-        if waited >= limit || self.overdue.contains(&pending.key) {
+        if !holders.is_empty() {
+            self.last_held_up.insert(volume, now);
+        }
+        self.last_held_up.retain(|_, at| now - *at < SPREADS_WITHIN);
+        let is_spreading = holders.is_empty() && self.last_held_up.contains_key(&volume);
+        if waited >= limit && !is_spreading || self.overdue.contains(&pending.key) {
             let reason = match holders.first() {
                 Some(&(gateway, _)) => {
                     let name = state.name_of(Peer::Gateway(gateway));
                     format!("{name} did not answer, or could not finish the writes under way")
+                }
+                None if is_spreading => {
+                    "one of its gateways was too slow to answer. Try again".into()
                 }
                 None => UNSPREAD.into(),
             };

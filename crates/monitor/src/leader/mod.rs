@@ -14,6 +14,7 @@ mod damaged;
 mod deposits;
 mod doors;
 mod errands;
+mod gateway_twins;
 mod gateways;
 mod groups;
 mod handover;
@@ -46,6 +47,7 @@ mod unheard;
 mod upgrade;
 mod vouching;
 mod waits;
+mod words_in_format_8;
 mod writers;
 
 #[cfg(test)]

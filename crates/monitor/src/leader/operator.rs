@@ -327,6 +327,9 @@ impl Leader {
             Order::Volume { name, order: VolumeOrder::Detach(Some(holder)) } => {
                 self.check_detach(world, name, holder)
             }
+            Order::Volume { name, order: VolumeOrder::Share(true) } => {
+                self.check_share(world, name)
+            }
             Order::Import {
                 volume, step: crate::admin::ImportStep::Begin { base, .. }, ..
             } => world.state.check_import_can_be_undone(volume, *base),

@@ -37,7 +37,7 @@ pub struct Gateway {
     pub last_step: u64,
     /// Its machine's latest boot, if it has named one.
     #[serde(default)]
-    pub(super) machine_boot: Option<u64>,
+    pub machine_boot: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -81,6 +81,11 @@ impl Attachment {
         matches!(self.role, Role::Writer | Role::Heir)
     }
 
+    /// Whether it is a target that becomes a writer if the volume is shared.
+    pub fn may_share(&self) -> bool {
+        self.role == Role::Target && !self.is_domain && !self.may_be_stale && !self.is_suspended
+    }
+
     /// Whether its writes wait for a hand-over.
     pub fn is_target(&self) -> bool {
         matches!(self.role, Role::Target | Role::Heir | Role::Candidate)
@@ -309,12 +314,14 @@ impl State {
         Err(Error::Refused(format!("{name} is attached to {holder}. Detach it first{or_else}")))
     }
 
-    /// The source of a migration has a lease, and its target's write may be stale, so the two never share.
+    /// Sharing makes targets writers, so none may be stale or a domain's. Format 8 would not wait for the source's lease.
     pub fn check_not_migrating(&self, order: &Order) -> Result<(), Error> {
         let Order::Volume { name, order: VolumeOrder::Share(true) } = order else { return Ok(()) };
         let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
         let mut all = volume.attachments.standing.values();
-        let Some(target) = all.find(|it| it.role != Role::Writer && !volume.is_shared()) else {
+        let is_fit =
+            |it: &Attachment| it.role == Role::Writer || it.may_share() && self.has_format_9();
+        let Some(target) = all.find(|it| !is_fit(it) && !volume.is_shared()) else {
             return Ok(());
         };
         Err(Error::Refused(format!(

@@ -167,7 +167,8 @@ impl State {
             return Vec::from_iter(import.token.map(door));
         }
         let is_beside = volume.is_beside(lane);
-        if !is_beside && volume.successor().is_some() {
+        let may_stay = volume.is_shared() && self.has_format_9();
+        if !is_beside && !may_stay && volume.successor().is_some() {
             return Vec::new();
         }
         let door = |(&id, it): (&u64, &Attachment)| Door {
@@ -325,7 +326,15 @@ impl State {
         volume: &Volume,
         is_shared: bool,
     ) -> Vec<(GatewayId, Incarnation)> {
-        let beside = volume.holders.iter().filter(|(_, holder)| holder.is_beside);
+        let will_be_levelled = |lane: GatewayId, life| {
+            let mut all = volume.attachments.standing.values();
+            self.has_format_9()
+                && self.is_current(lane, life)
+                && all.any(|it| it.may_share() && it.gateway == Some(lane.number))
+        };
+        let all = volume.holders.iter();
+        let beside =
+            all.filter(|(lane, it)| it.is_beside && !will_be_levelled(**lane, it.incarnation));
         match (volume.is_shared(), is_shared) {
             (false, true) => beside.map(|(lane, holder)| (*lane, holder.incarnation)).collect(),
             (true, false) => self.ended_holders(volume).collect(),

@@ -4,13 +4,14 @@
 //!
 //! - no life that has ended holds the volume beside a live one of the same gateway;
 //! - an owner that has no rival can write;
+//! - a volume that has been shared during a migration has no sides, once no holder has a lease;
 //! - a snapshot that is being taken pauses the volume if it has two holders.
 //!
 //! A second review changes nothing, so it does not matter which other volumes count as touched.
 
 use ballast_map::{GatewayId, Incarnation, VolumeId};
 
-use super::{State, Volume};
+use super::{Attachment, Role, State, Volume};
 
 impl State {
     pub(super) fn review_touched(&mut self) {
@@ -33,9 +34,23 @@ impl State {
             self.release(lane, id);
         }
         self.review_sides(id);
+        self.level_sides(id);
         if self.volume_mut(id).holders.len() > 1 {
             self.forest.pause(id);
         }
+    }
+
+    fn level_sides(&mut self, id: VolumeId) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        let Some(since) = volume.shared_since else { return };
+        if volume.holders.values().any(|it| !it.is_beside && it.heeded < since) {
+            return;
+        }
+        let beside =
+            Vec::from_iter(volume.holders.keys().copied().filter(|it| volume.is_beside(*it)));
+        let targets = volume.attachments.numbers(Attachment::may_share);
+        beside.into_iter().for_each(|lane| self.step_forward(id, lane));
+        targets.into_iter().for_each(|number| self.set_role(id, number, Role::Writer));
     }
 
     /// The holders that have ended, and whose gateways hold the volume again on another lane. Had it

@@ -47,6 +47,16 @@ impl Takers {
 pub type Doubted = BTreeMap<String, BTreeSet<String>>;
 
 impl Volume {
+    /// Whether it has changed hands in format 7, and another gateway has had it last.
+    pub fn has_moved_from(&self, gateway: u32) -> bool {
+        self.takers.0.len() > 1 && self.takers.would_take(gateway) && !self.is_shared()
+    }
+
+    /// By the rules of format 8.
+    pub fn fits_any_image(&self) -> bool {
+        self.attachments.saved == Saved::Unknown && !self.is_shared()
+    }
+
     /// See [`Grant::taken_at`](ballast_wire::control::Grant::taken_at). An import or a rollback notes no
     /// taker. But whatever outdates a saved guest's memory outdates a waiting guest's too.
     pub(super) fn taken_at(&self, gateway: u32) -> u64 {

@@ -273,6 +273,7 @@ fn a_new_boot_of_its_machine_ends_a_domains_attachment_and_a_restart_of_its_gate
     assert_eq!(boot(quorum, 0, 1).step(quorum, 1, DomainStep::Start), Some(Ok(())));
     boot(quorum, 1, 1);
     assert_eq!(attachments(quorum), ["g1 Writer"]);
+    quorum.run(seconds(5));
     let first = boot(quorum, 0, 2);
     assert!(attachments(quorum).is_empty());
     assert_eq!(first.step(quorum, 1, DomainStep::Start), Some(Ok(())));

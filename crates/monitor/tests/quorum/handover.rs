@@ -1,7 +1,10 @@
 //! A migration's target gets its volume only by an act of its source or of an operator.
 
+use ballast_map::GatewayId;
 use ballast_monitor::admin::{AttachMode, Error, Query, Reply, Request, VolumeOrder};
-use ballast_wire::control::{Arrival, DomainStep, DoorRequest, Grant, Writer};
+use ballast_wire::control::{
+    Arrival, DomainStep, DoorRequest, FromGateway, Grant, ToGateway, Writer,
+};
 
 use crate::attachments::{attachments, is_attached, migration};
 use crate::harness::Quorum;
@@ -203,4 +206,43 @@ fn a_domain_with_no_attachment_frees_its_target_by_departing_unless_it_has_been_
             .for_each(|it| _ = source.step(quorum, it, DomainStep::Depart { was_attached: true }));
         assert_eq!(attachments(quorum), [if is_forgotten { "g3 Writer" } else { "g3 Migrating" }]);
     }
+}
+
+#[test]
+fn a_target_whose_volume_is_shared_writes_once_its_source_has_heard_that_or_lost_its_lease() {
+    for is_heeded in [true, false] {
+        let quorum = &mut cluster();
+        let (source, target, grant) = migration_by_hand(quorum);
+        source.renew_for(quorum, seconds(1));
+        order(quorum, VolumeOrder::Share(true)).unwrap();
+        target.write(quorum, 2, &grant, Writer::Unknown);
+        target.renew_for(quorum, seconds(3));
+        assert_eq!(target.outcome(quorum, 2), None);
+        match is_heeded {
+            true => _ = source.heed(quorum),
+            false => target.renew_for(quorum, seconds(3)),
+        }
+        assert!(target.outcome(quorum, 2).unwrap().unwrap().doors[0].may_write);
+    }
+}
+
+#[test]
+fn a_gateways_twin_on_another_machine_is_kept_out_and_named() {
+    let (quorum, id) = (&mut cluster(), GatewayId { number: 1, lane: 0 });
+    let real = Gateway::boot_on(quorum, id, Some(1));
+    for round in 0..8 {
+        real.renew_for(quorum, seconds(1));
+        let (name, version) = ("g1".into(), Default::default());
+        let boot = FromGateway::Boot {
+            nonce: 7,
+            name,
+            replaces: Some(real.1),
+            version,
+            machine_boot: Some(2),
+        };
+        let twin = Gateway(GatewayId { lane: round % 2, ..id }, real.1);
+        twin.say(quorum, boot);
+        assert!(!twin.heard(quorum).any(|it| matches!(it, ToGateway::Welcome { nonce: 7, .. })));
+    }
+    assert!(warnings(quorum).contains("a second process has started as g1"));
 }

@@ -78,9 +78,10 @@ fn a_source_that_connects_after_its_target_on_one_gateway_writes() {
 }
 
 #[test]
-fn a_volume_is_not_shared_during_a_migration() {
+fn a_volume_is_not_shared_while_its_target_may_be_a_replaced_vms() {
     in_both_formats(|quorum| {
         two_sides(quorum);
+        order(quorum, VolumeOrder::Detach(Some("replaced".into()))).unwrap();
         assert!(matches!(order(quorum, VolumeOrder::Share(true)), Err(Error::Refused(_))));
         order(quorum, VolumeOrder::Detach(Some("target".into()))).unwrap();
         order(quorum, VolumeOrder::Share(true)).unwrap();

@@ -6,10 +6,9 @@ With `plain`, the volume is no clone, and one member of the block's group is on 
 import os
 import sys
 import traceback
-from contextlib import suppress
 
 import nbd
-from rig import B, Cluster, Failed, M, connect, cut, now, say, sleep, until
+from rig import B, Cluster, M, connect, cut, now, say, sleep, until
 
 control, plain = "control" in sys.argv, "plain" in sys.argv
 try:
@@ -31,25 +30,26 @@ try:
         side = [c.gateways[0], *c.acting(name, 0)[2:] * plain]
         with cut(side, c.others(*side) if plain else c.monitors):
             start = now()
-            with suppress(Failed):
-                c.ask("volume", "share", name)
+            c.ask("volume", "share", name)
             say(f"share returned after {now() - start:.2f} s")
+            is_written = False
             try:
                 if control:
                     target = connect(c.gateways[1], c.json("volume", "attach", name, "--holder", "target")["export"])
                 data = nbd.Buffer.from_bytearray(bytearray(b"N" * B))
                 sent = target.aio_pwrite(data, 0)
                 if not until(lambda: target.poll(100) * 0 or target.aio_command_completed(sent), 15, 0):
-                    say("the write of N waits")
-                    continue
+                    print("the write of N still waits after 15 s", flush=True)
+                    os._exit(1)
                 say(f"the write of N was acknowledged after {now() - start:.2f} s")
-                buffer = nbd.Buffer(B)
+                is_written, buffer = True, nbd.Buffer(B)
                 cookie = source.aio_pread(buffer, 0)
                 if until(lambda: source.poll(100) * 0 or source.aio_command_completed(cookie), 5, 0):
                     say("the source then reads", bytes(buffer.to_bytearray()[:4]))
                     stale += buffer.to_bytearray() != b"N" * B
             except nbd.Error as error:
-                say("refused or disconnected:", error.string)
+                assert is_written, error
+                say("the source was disconnected:", error.string)
         source = target = None
         sleep(2)
 except Exception as failure:

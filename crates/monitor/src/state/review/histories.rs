@@ -55,8 +55,12 @@ impl History {
 
     fn apply(&mut self, command: Command) {
         self.commands.push(command.clone());
-        let held_back = self.held_back_from(&command);
+        let mut held_back = self.held_back_from(&command);
+        let may_share = |it: &u64| self.volume().1.attachments.standing[it].may_share();
+        let sharers = Vec::from_iter(held_back.iter().copied().filter(may_share));
         self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
+        // An operator has shared the volume, which takes effect once no holder has a lease.
+        held_back.retain(|it| !(self.volume().1.is_shared() && sharers.contains(it)));
         if self.state.has_format_9() {
             self.check();
             let all = &self.volume().1.attachments.standing;
