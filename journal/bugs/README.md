@@ -234,6 +234,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends9-5](mends9-5-a-migration-after-a-commit.md): a migration after a commit never wrote
 - [mends9-7](mends9-7-a-reader-kept-its-neighbour-out.md): a migrated reader kept its neighbour from starting
 - [mends9-6](mends9-6-a-cold-migration-is-refused.md), which is open: a cold migration is refused while a neighbour migrates
+- [record-3b](record-3b-an-owed-write-without-its-trail.md), which is open: a vhost guest's owed write can still take effect twice
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

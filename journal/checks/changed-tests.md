@@ -9,7 +9,7 @@ A model that had changed none of them compared 62589170 with eb88b0eb, by readin
 | X36, `a_guest_migrates_away_from_a_dead_gateway…` and the other tests of a hand-over | They promise less service. A target writes only after its source has let go or an operator has acted, so leaving a dead gateway needs `volume confirm`. Five tests in the quorum's `attachments` changed to match. | Only another way to report the source's departure would. The changelog records the cost. |
 | The migration back in Cinder's `moves.py` | It was weaker. The source was detached before the target wrote, so the refusal of its late write tested only the detach. | That has been done: the NVMe target's write begins first, and must not land before the detach. |
 | `the_true_state_can_be_put_back…` and `it_can_once_that_node_has_a_blank_disk` | **They are weaker.** They sleep for 5 s where they waited for the node to serve, and do not check whether it did. The second now passes without its wipe, so it no longer tests that remedy. | This has been done. They assert that no early node has served, and the wipe is tested on two that an operator has let in. |
-| The sabotage `mirror-is-refused.patch` | **It is weaker.** It also pretends that the source has closed, which is easier to notice. The seeds need not notice a mirror that is held and never refused. | Add a patch that removes only the refusal, and name a scenario that fails with it. |
+| The sabotage `mirror-is-refused.patch` | **It is weaker.** It also pretends that the source has closed, which is easier to notice. The seeds need not notice a mirror that is held and never refused. | A real test notices. With only the refusal removed, `qemus_mirror_of_a_volume_onto_itself_fails…` had not ended after 90 s, where it passes in 42 s. The simulator still has no such scenario. |
 | The simulator's history checker | **It is slightly weaker.** It excuses a late write from a migration's other side that was fenced between the asking and the answer of an open. The opener's own gateway is checked as before. | Have the open wait for those writes too, and remove `raced`. |
 | `a_disk_that_garbles_every_page_under_load…` | **Its fault is milder.** The label now reads right, so this load no longer meets a disk that garbles everything. | Little is missing. The new `no_page_is_given_up_while_the_label_is_wrong_too` plays that case and demands the data, but lets the store become faulty. |
 | `a_host_that_has_died_with_writes_waiting…` and `so_does_deleting_it_while_the_nodes_are_down` | They no longer demand that a deletion reports success with every node down. The first leaves one node up, and checks that the write still waits. The second accepts the error "has been carried out", and still demands the room. | Nothing should, since a restore could undo such a deletion. |
