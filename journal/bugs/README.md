@@ -405,6 +405,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends8-4](mends8-4-replay-dropped-a-proved-checksum.md): a block that had rotted in one journal gave EIO beside two good copies
 - [mends8-5](mends8-5-a-clones-partial-trims-took-space.md): a clone's trims of sectors took space
 - [X8](X8-a-slow-clock-outlasts-a-lease.md), which is open: a slow clock outlasts a lease
+- [k-97](k-97-five-rules-had-no-test.md): the simulator did not notice the removal of five rules
+- [k-88](k-88-mended-pages-are-not-counted.md), which is open: a scrub does not count the pages of checksums that it mends
 - [core2-1](core2-1-a-zeroed-block-came-back.md): a zeroed block got its old bytes back
 - [core2-3](core2-3-a-clones-trims-took-space.md): a clone's trims of what nobody had written filled the cluster
 - [core1-3](core1-3-a-catch-up-outran-its-notes.md): a catch-up destroyed the old copies for which it had no room to keep notes

@@ -9,6 +9,6 @@
 **Fix.** A store that only lacks space goes on reading. The leader marks its node down only if each of its groups has two other members that can write, and from format 9 on records the true reason.
 The disk is revived only once it has room for a checkpoint and 2 MiB more, since a node that cannot record its start serves nothing. A node that starts on a full file system waits, where it used to end.
 
-**Tests.** The script `full-file-system-stops-reads.py` now reads for half a minute, and checks `status` afterwards. It passed ten times of ten.
+**Tests.** The script `full-file-system-stops-reads.py` now reads for half a minute, and checks `status` afterwards. It passed ten times of ten. In `a-node-ends-for-want-of-space-or-descriptors.py` a node of 0.3 ends as it starts, and one of this release waits. Neither ends for want of descriptors.
 
 **What is left.** A shared volume's reads wait once its group has had to peer, since that takes a write. So do all reads of a node that has restarted meanwhile.

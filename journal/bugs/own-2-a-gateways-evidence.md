@@ -104,3 +104,5 @@ Forged ones, and real ones replayed by another gateway after a split, changed no
 Both tests on real processes fail if the lanes are not given the files' proofs. A cluster that is put back to a copy from before its gateway started is not stopped (`they_stop_no_cluster_…`, which hangs without that rule).
 By reading, one that is put back to a copy from the same life of a gateway is stopped until a salvage, since acknowledged writes are then really gone. Only the gateway's own user can write the files, and a proof in them convicts no copy that has the write. No fleet of full size was tried.
 The argument about gaps was checked, and holds for any fixed room. If nodes refused the writes of lanes that they had not heard, a log would need gaps only for each unheard lane, but there is no limit to those either.
+
+**Read again** with the [reaches](../reaches.md). The argument from two runs holds only where no disk or host has a trace of the write. One member's marker and a damaged disk were such traces, and now count.

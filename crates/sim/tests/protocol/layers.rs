@@ -76,6 +76,7 @@ fn a_snapshot_waits_for_the_writes_that_are_under_way() {
     s.run_for(millis(50));
     read_snapshot(&mut s);
     s.end();
+    assert!(!is_early, "it was taken while a write to its layers was under way");
 }
 
 #[test]

@@ -121,7 +121,9 @@ fn a_refused_promotion_frees_the_primary() {
     let write = s.begin_write(block(0, 0));
     s.until("the learner is known to be down", |it| !it.map().is_alive(c));
     s.mend(request);
+    let asked = s.now();
     s.await_answer(write);
+    assert!(s.now() - asked < millis(500), "it was left to the cure for stalled groups");
     the_end!(s);
 }
 
@@ -194,4 +196,20 @@ fn a_removed_node_is_turned_away_whatever_its_disk_holds() {
     }
     s.read(block(0, 0));
     s.end();
+}
+
+#[test]
+fn a_restarted_node_begins_its_life_only_under_a_map_that_names_it() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    let boots = s.lose(Route::default().only("Boot"));
+    s.restart(c);
+    s.until("it has a map", |it| it.node(c).is_some_and(|node| !node.map().nodes.is_empty()));
+    s.keep_in_the_dark(c);
+    s.mend(boots);
+    s.run_for(seconds(2));
+    let node = s.node(c).expect("it is up");
+    let named = node.map().nodes[&c].incarnation;
+    assert!(named < s.map().nodes[&c].incarnation, "it has not been given a new one");
+    assert_eq!(node.store().mark().incarnation, named);
 }

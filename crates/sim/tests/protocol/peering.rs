@@ -1,8 +1,9 @@
 //! Which log wins, and what becomes of old and empty disks.
 
+use ballast_map::GroupId;
 use ballast_monitor::admin::NodeOrder;
 use ballast_sim::check::Intent;
-use ballast_sim::world::{DiskFault, Route, gateway, millis, name_of, seconds};
+use ballast_sim::world::{Cluster, DiskFault, Route, gateway, millis, name_of, seconds};
 
 use crate::script::{Script, VOLUME, block, the_end};
 
@@ -90,7 +91,14 @@ fn a_tail_that_differs_is_replaced_and_not_extended() {
     let adoption = diverge(&mut s);
     s.restart(c);
     s.until_sent(Route::out_of(c).only("Report"));
+    let tail_of = |it: &Cluster| {
+        let log = it.node(a).and_then(|it| it.store().log(GroupId(0))).expect("it is up");
+        Vec::from_iter(log.tail.iter().map(|entry| entry.position))
+    };
+    let own = tail_of(&s).pop().expect("it has an entry of its own");
     s.mend(adoption);
+    s.until_sent(Route::out_of(a).only("Ack"));
+    assert!(!tail_of(&s).contains(&own), "it has kept its own entry");
     s.until_active(&[a, b, c]);
     s.mend_all();
     s.run_for(seconds(10));

@@ -683,3 +683,15 @@ fn rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block() {
     assert_eq!(after.read(KEY, Span::block(1), Want::Data), first.slice(Span::block(1)));
     assert_eq!(after.read(KEY, Span::block(7), Want::Data), later);
 }
+
+#[test]
+#[should_panic = "known issue core1-1"]
+fn nor_does_rot_in_a_batchs_header() {
+    let mut rig = Rig::tiny();
+    rig.store.sync();
+    let batch = watch(&mut rig, IoClass::Journal, 0)[0];
+    let later = rig.write(KEY, ONE, 1);
+    rig.disk.flip_bit(batch + 20, 0);
+    let found = rig.after_power_cut(0).read(KEY, ONE, Want::Data);
+    assert!(found == later, "known issue core1-1: the write after it has not been replayed");
+}

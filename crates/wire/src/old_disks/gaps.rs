@@ -80,4 +80,16 @@ mod tests {
         assert!([at(3, 11), at(5, 12)].into_iter().all(|it| gaps.contains(it)));
         assert!(![at(2, 4), at(3, 10), at(6, 11)].into_iter().any(|it| gaps.contains(it)));
     }
+
+    #[test]
+    #[should_panic = "known issue core2-4"]
+    fn so_it_does_however_long_a_lane_is_unheard() {
+        let at = |interval, sequence| Position { interval: Epoch(interval), sequence };
+        let mut gaps = Gaps::default();
+        for cut in 1..40 {
+            let (previous, next) = (at(cut, 10 * cut), at(cut + 1, 10 * cut + 1));
+            gaps.note_while_waiting(Restart::Unproved, previous, next, Some(Epoch(1)));
+        }
+        assert!(!gaps.contains(at(2, 15)), "known issue core2-4: a kept write lies in a gap");
+    }
 }
