@@ -35,6 +35,7 @@ The reports proposed only that much, which covers a client's copies but not its 
 
 With the first build, the documented procedure was run eight times on real processes, while monitors were stalled for 0.3 to 8 s or cut off, and daemons of every role were killed. No certificate was revoked in any run, every daemon took each step,
 and the old admin was refused afterwards. One command had to be given again. Two of the runs went on to a restore from before `begin`, and then to a second replacement.
+Three more runs passed once `finish` recorded the retirement itself. So did one replacement in format 8 with nodes of 0.3, which was followed by a downgrade, an upgrade and another replacement.
 
 ## Costs
 

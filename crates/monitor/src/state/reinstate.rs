@@ -46,7 +46,9 @@ impl State {
             held.len() == 1 || !self.has_format_9() || self.tail.pedigree.fenced.contains(serial)
         };
         let remedy = format!("a new one, with `ballast credential issue {role} {name}`");
-        match Vec::from_iter(present.iter().map(|it| it.serial).filter(may_be_meant))[..] {
+        // A leader of release 0.3 records a certificate again each time that a daemon reports it.
+        let meant: BTreeSet<_> = present.iter().map(|it| it.serial).filter(may_be_meant).collect();
+        match Vec::from_iter(meant)[..] {
             [serial] => Ok(serial),
             [] => Err(Error::Refused(format!(
                 "the credential of {name} was revoked by its serial number, or before a restore, so it \
