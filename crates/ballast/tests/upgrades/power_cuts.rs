@@ -7,12 +7,13 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use ballast_map::{BLOCK_SIZE, Epoch, Format, Map, NodeId, Rewrite, Span};
-use ballast_monitor::admin::{Query, Reply, Request};
+use ballast_monitor::admin::{Key, Query, Reply, Request};
 use ballast_monitor::{Inventory, Stored};
 use ballast_store::device::Device;
 use ballast_store::testing::SimDisk;
 use ballast_store::{Config, ReadId, Segment, Store, Want};
 use ballast_verify::cluster::output_of;
+use ballast_wire::control::{FromNode, Heartbeat};
 use ballast_wire::{Blocks, MapMessage, Message};
 use bytes::Bytes;
 use redb::{Database, ReadableTable, TableDefinition};
@@ -100,21 +101,37 @@ fn elect(quorum: &mut Quorum) -> Map {
     panic!("no monitor has come to lead");
 }
 
-/// The first words of two nodes of the crashed cluster, by which they vouch for its monitors.
-static VOUCHERS: LazyLock<[(NodeId, MapMessage); 2]> = LazyLock::new(|| {
+/// The first words of the nodes of the crashed cluster, by which they vouch for its monitors.
+static VOUCHERS: LazyLock<[(NodeId, MapMessage); 4]> = LazyLock::new(|| {
     let record = Record::unpack("crashed");
-    [0, 1].map(|node| {
+    [0, 1, 2, 3].map(|node| {
         let store = open(&mut record.disk(node));
         let seen = store.signature().unwrap().clone();
         (store.label().node, MapMessage::Subscribe { have: Epoch(0), lost: false, seen })
     })
 });
 
-fn volumes(quorum: &mut Quorum, at: u64) -> BTreeSet<String> {
+fn vouch(quorum: &mut Quorum) {
+    let Some(leader) = quorum.leader() else { return };
     for (node, message) in VOUCHERS.clone() {
-        quorum.deliver(quorum.leader().unwrap(), node.into(), Message::Map(message));
+        let incarnation =
+            quorum.seat(leader).monitor.as_ref().unwrap().map().nodes[&node].incarnation;
+        let heartbeat = FromNode::Heartbeat(Heartbeat { incarnation, ..Heartbeat::default() });
+        quorum.deliver(leader, node.into(), Message::Map(message));
+        quorum.deliver(leader, node.into(), Message::FromNode(heartbeat));
     }
-    let answer = quorum.ask(at, Request::Query(Query::Volumes));
+}
+
+fn volumes(quorum: &mut Quorum, at: u64) -> BTreeSet<String> {
+    let key = Key(quorum.random().into());
+    quorum.submit(at, key, Request::Query(Query::Volumes));
+    let answer = loop {
+        vouch(quorum);
+        quorum.run(STEP * 20);
+        if let Some(answer) = quorum.answer(key) {
+            break answer;
+        }
+    };
     let Ok(Reply::Volumes(volumes)) = answer else { panic!("{answer:?}") };
     volumes.into_iter().map(|volume| volume.name).collect()
 }
