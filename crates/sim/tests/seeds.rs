@@ -2,7 +2,7 @@
 
 use ballast_sim::seed::{
     FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED,
-    FIRST_VM_SEED, run, search,
+    FIRST_VARIED_VM_SEED, FIRST_VM_SEED, run, search,
 };
 use ballast_sim::world::Trace;
 
@@ -86,4 +86,13 @@ fn seeds_pass_in_which_replaced_vms_keep_coming_back_and_replay_exactly() {
     }
     let [once, again] = [(); 2].map(|()| run(FIRST_VM_SEED, Trace::default()));
     assert_eq!(once, again);
+}
+
+#[test]
+fn seeds_pass_in_which_vms_meet_reloads_second_lanes_and_sharing() {
+    let summary = search(FIRST_VARIED_VM_SEED..FIRST_VARIED_VM_SEED + 100, cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for deed in ["Reload", "ChangeLanes", "Succeed", "ShareAndMigrate", "StrandAndShutDown"] {
+        assert!(summary.reached.contains_key(&format!("vm {deed}")), "no seed reached {deed}");
+    }
 }

@@ -75,6 +75,9 @@ pub const FIRST_RESERVE_SEED: u64 = FIRST_SHIPPED_SEED / 2;
 /// keep coming back.
 pub const FIRST_VM_SEED: u64 = FIRST_RESERVE_SEED / 2;
 
+/// Those from here on also have two lanes, reloads, clients on TCP, and more deeds.
+pub const FIRST_VARIED_VM_SEED: u64 = FIRST_VM_SEED + 1_000_000_000;
+
 /// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
 
@@ -131,8 +134,13 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         cluster.renumber_at_restarts(address_dice);
     }
     let mut vm_deeds = BTreeSet::new();
+    let is_varied = has_vms && seed % FIRST_SNAPSHOT_SEED >= FIRST_VARIED_VM_SEED;
+    if is_varied {
+        cluster.add_second_lanes();
+    }
     for round in 0..mix.rounds {
         workload.vms = has_vms.then(|| Vms::new(&mut cluster, dice.fork(), round));
+        workload.vms.iter_mut().filter(|_| is_varied).for_each(Vms::vary);
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
         upgrade.iter_mut().for_each(|it| it.begin_round(&cluster, round, mix.round));
         storm(&mut cluster, &mut workload, &mut nemesis, flood, upgrade.as_mut(), mix.round);

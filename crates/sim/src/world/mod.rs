@@ -181,6 +181,11 @@ impl Cluster {
         id
     }
 
+    /// Gives each gateway a second lane, which is a process of its own here.
+    pub fn add_second_lanes(&mut self) {
+        (0..self.spec.gateways).for_each(|number| self.add(GatewayId { number, lane: 1 }.into()));
+    }
+
     /// Starts one more monitor, and returns the order that makes it a member.
     pub fn add_monitor(&mut self) -> Order {
         let id = MonitorId(self.monitors().count() as u64 + 1);

@@ -6,9 +6,9 @@ use ballast_map::Peer;
 
 use super::process::Process;
 
-/// The monitors, the nodes and the gateways, each in the order of their numbers.
+/// The monitors, the nodes, the gateways and their second lanes, each in the order of their numbers.
 #[derive(Default)]
-pub(super) struct Processes([Vec<(Peer, Process)>; 3]);
+pub(super) struct Processes([Vec<(Peer, Process)>; 4]);
 
 impl Processes {
     /// Each role's processes must come in order.
@@ -47,12 +47,12 @@ impl IndexMut<Peer> for Processes {
     }
 }
 
-/// Monitors are numbered from one, and a simulated gateway has one lane.
+/// Monitors are numbered from one, and a simulated gateway has at most two lanes.
 fn place_of(peer: Peer) -> (usize, usize) {
     let (role, number) = match peer {
         Peer::Monitor(id) => (0, id.0.wrapping_sub(1)),
         Peer::Node(id) => (1, id.0.into()),
-        Peer::Gateway(id) if id.lane == 0 => (2, id.number.into()),
+        Peer::Gateway(id) if id.lane < 2 => (2 + usize::from(id.lane), id.number.into()),
         Peer::Gateway(_) => (2, u64::MAX),
     };
     (role, usize::try_from(number).unwrap_or(usize::MAX))

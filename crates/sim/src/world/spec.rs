@@ -172,7 +172,7 @@ pub(super) fn monitor_addresses(count: u32) -> BTreeMap<MonitorId, SocketAddr> {
     (1..=count.into()).map(MonitorId).map(|id| (id, address_of(id.into()))).collect()
 }
 
-/// The only lane of the gateway with this number.
+/// The first lane of the gateway with this number.
 pub const fn gateway(number: u32) -> GatewayId {
     GatewayId { number, lane: 0 }
 }
@@ -197,7 +197,7 @@ pub(super) fn address_of(peer: Peer) -> SocketAddr {
     let (role, number) = match peer {
         Peer::Monitor(id) => (1, id.0.exact::<u32>()),
         Peer::Node(id) => (2, id.0),
-        Peer::Gateway(id) => (3, id.number),
+        Peer::Gateway(id) => (3 + u32::from(id.lane), id.number),
     };
     (Ipv4Addr::from(127 << 24 | role << 16 | number), 7000).into()
 }

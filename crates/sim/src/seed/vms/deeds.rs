@@ -33,6 +33,11 @@ pub enum Deed {
     RollBack,
     /// Deletes or renames the volume, and makes another with its name.
     Recreate,
+    /// A bare VM takes the place of one that is cut off from the same gateway.
+    Succeed,
+    ShareAndMigrate,
+    /// A migration fails with both sides running, and its source is then shut down.
+    StrandAndShutDown,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +59,8 @@ pub enum Step {
     },
     /// Its migration has failed though it runs, so it may never write.
     Strand(VmNumber),
+    /// Whether it cannot reach its gateway from now on.
+    KeepAway(VmNumber, bool),
     /// Nothing may now keep this VM from its volume.
     Entitle(VmNumber),
     /// The deed has come off, and there is nothing to undo if a later step fails.
@@ -65,6 +72,8 @@ pub enum Sign {
     /// Its gateway has handed in the end of the last domain there.
     Room,
     Open,
+    /// It has no connection.
+    Away,
     /// All its requests are answered.
     Idle,
     /// The same, and nobody knows it to have been replaced, if it has a bare name and no hook.
@@ -117,6 +126,10 @@ impl Vms {
         let newest = self.living().next_back().map(|it| it.number);
         let (mut steps, otherwise) = match deed {
             Deed::Migrate | Deed::FailToMigrate | Deed::Mirror => return self.plan_migration(deed),
+            Deed::ShareAndMigrate | Deed::StrandAndShutDown => {
+                return self.plan_odd_migration(deed);
+            }
+            Deed::Succeed => return self.plan_succession(),
             Deed::BootBare => {
                 let (vm, mut steps) = self.add(Kind::Bare, anywhere);
                 steps.extend([
@@ -203,11 +216,16 @@ impl Vms {
     /// Returns the steps that make room for it. Nothing can tell two VMs apart that use one name on
     /// one gateway, so the others end, and the monitors hear of that first.
     pub(super) fn add(&mut self, kind: Kind, gateway: GatewayId) -> (VmNumber, Vec<Step>) {
-        let number = self.all.len();
+        let (number, gateway) =
+            (self.all.len(), *self.lanes.get(&gateway.number).unwrap_or(&gateway));
         let identity = Some(Identity::Process { namespace: 1, pid: number.exact() });
         let local = Origin { boot: Some(0), identity };
         let origin = match kind {
             _ if !self.has_strangers => local,
+            _ if self.is_varied && self.dice.chance(0.5) => Origin {
+                identity: Some(Identity::Peer { service: number.exact(), pid: 0 }),
+                ..local
+            },
             Kind::Domain => self.dice.pick(&[local, local.anonymous()]),
             _ => self.dice.pick(&[local, local.anonymous(), Origin::default()]),
         };
@@ -332,7 +350,7 @@ impl Vms {
         [steps, self.shut_down(target)].concat()
     }
 
-    fn shut_down(&self, vm: VmNumber) -> Vec<Step> {
+    pub(super) fn shut_down(&self, vm: VmNumber) -> Vec<Step> {
         let detach = self.detach(vm).filter(|_| self.all[vm].kind == Kind::Token);
         [Step::End(vm, DomainStep::Release)].into_iter().chain(detach).collect()
     }
@@ -347,7 +365,7 @@ impl Vms {
     }
 
     /// Mostly the newest.
-    fn pick(&mut self, fits: impl Fn(&Vm) -> bool) -> Option<VmNumber> {
+    pub(super) fn pick(&mut self, fits: impl Fn(&Vm) -> bool) -> Option<VmNumber> {
         let all = Vec::from_iter(self.living().filter(|it| fits(it)).map(|it| it.number));
         if self.dice.chance(0.7) { all.last().copied() } else { self.dice.pick_from(all) }
     }
@@ -357,6 +375,6 @@ pub fn delete(name: &str) -> Step {
     Step::Order(Order::Volume { name: name.into(), order: VolumeOrder::Delete }, Ends::Nobody)
 }
 
-fn halt(vm: VmNumber) -> [Step; 2] {
+pub fn halt(vm: VmNumber) -> [Step; 2] {
     [Step::Set(vm, Activity::Halted), Step::Await(vm, Sign::ReadyToLeave, seconds(3))]
 }

@@ -6,6 +6,7 @@
 
 mod deeds;
 mod steps;
+mod varied;
 mod vm;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,6 +48,10 @@ pub(super) struct Vms {
     deeds: Vec<(Deed, u64)>,
     /// Some VMs are no process that their gateway can name.
     has_strangers: bool,
+    is_varied: bool,
+    reloads: Vec<varied::Reload>,
+    /// The lane that has the volume, on each gateway that has been reloaded.
+    lanes: BTreeMap<u32, GatewayId>,
     all: Vec<Vm>,
     writers: Writers,
     /// The VM that nothing may keep from the volume, if one is known.
@@ -82,6 +87,9 @@ impl Vms {
             deeds,
             has_strangers: dice.chance(0.5),
             dice,
+            is_varied: false,
+            reloads: Vec::new(),
+            lanes: BTreeMap::new(),
             all: Vec::new(),
             writers: Writers::default(),
             entitled: None,
@@ -195,7 +203,9 @@ impl Vms {
         let length = self.dice.pick(&[millis(20), millis(500), seconds(3), seconds(12)]);
         let until = cluster.now() + length / 2 + self.dice.up_to(length / 2);
         let id = Peer::from(self.all[vm].gateway);
-        if self.dice.chance(0.5) {
+        if self.is_varied && self.dice.chance(0.4) {
+            self.reload(cluster, self.all[vm].gateway);
+        } else if self.dice.chance(0.5) {
             cluster.note(format_args!("VM {vm} is cut off for up to {length:?}"));
             self.all[vm].cut_off_until = until;
         } else if let Some(remedy) =
@@ -209,6 +219,7 @@ impl Vms {
         for (call, event) in [std::mem::take(&mut self.put_off), cluster.take_heard()].concat() {
             self.hear(cluster, call, event);
         }
+        self.finish_reloads(cluster);
         for number in 0..self.all.len() {
             self.all[number].act(cluster, &mut self.writers, &mut self.dice);
             if let Some(lost) = self.all[number].met_bar.take() {

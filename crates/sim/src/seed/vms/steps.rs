@@ -75,6 +75,7 @@ impl Vms {
                 self.entitled = None;
             }
             Step::Strand(vm) => self.writers.replace(vm, "its migration has failed"),
+            Step::KeepAway(vm, is_kept_away) => self.all[vm].is_kept_away = is_kept_away,
             Step::Entitle(vm) => self.entitled = Some(vm),
             Step::Done(deed) => {
                 self.otherwise.clear();
@@ -112,6 +113,7 @@ impl Vms {
         let (vm, is_replaced) = (&self.all[number], self.writers.is_replaced(number));
         let is_there = match sign {
             Sign::Room => !self.notes.contains_key(&vm.gateway),
+            Sign::Away => vm.link.is_none(),
             Sign::Open => vm.is_open(),
             Sign::ReadyToLeave if is_replaced && vm.kind == Kind::Bare => return Some(false),
             Sign::Idle | Sign::ReadyToLeave => vm.is_idle(),
@@ -148,6 +150,13 @@ impl Vms {
             // A refusal is final for its key, so the order is given anew.
             Some(Err(Error::Refused(why)))
                 if why.contains("has yet to hear") && !why.starts_with("no snapshot") =>
+            {
+                self.progress.order = None;
+                return None;
+            }
+            // Every other deed expects a private volume.
+            Some(Err(_))
+                if matches!(order, Order::Volume { order: VolumeOrder::Share(false), .. }) =>
             {
                 self.progress.order = None;
                 return None;

@@ -7,7 +7,7 @@ use ballast_cast::Cast;
 use ballast_gateway::{Answer, ClientId, Command, CommandError, Event, Opener, Segment};
 use ballast_history::Stamp;
 use ballast_map::{CHUNK_SIZE, GatewayId, Time};
-use ballast_wire::control::{AttachError, Writer};
+use ballast_wire::control::{AttachError, Tenure, Writer};
 use ballast_wire::origin::{Origin, Origins};
 
 use crate::check::{CHUNK_SECTORS, SECTOR_SIZE, VmNumber, Writers, fill, stamps};
@@ -43,6 +43,7 @@ pub struct Link {
     pub call: Call,
     client: ClientId,
     pub is_open: bool,
+    tenure: Option<Tenure>,
     /// The gateway has told it which blocks are holes, as a mirror asks before it copies.
     pub has_mapped: bool,
 }
@@ -59,6 +60,7 @@ pub struct Vm {
     pub start_up: Duration,
     /// It cannot reach its gateway until then.
     pub cut_off_until: Time,
+    pub is_kept_away: bool,
     /// Of its writes, how many have been acknowledged, and how many refused.
     pub written: u64,
     pub denied: u64,
@@ -82,6 +84,7 @@ impl Vm {
             kind,
             gateway,
             export: String::new(),
+            is_kept_away: false,
             origin,
             activity: Activity::Ended,
             link: None,
@@ -113,7 +116,7 @@ impl Vm {
 
     pub fn act(&mut self, cluster: &mut Cluster, writers: &mut Writers, dice: &mut Dice) {
         let (now, id) = (cluster.now(), self.gateway);
-        let is_away = !self.is_alive() || now < self.cut_off_until;
+        let is_away = !self.is_alive() || now < self.cut_off_until || self.is_kept_away;
         match self.link {
             _ if !cluster.is_running(id) => {}
             Some(Link { client, .. }) if is_away => {
@@ -126,12 +129,7 @@ impl Vm {
                 self.breaks += 1;
                 self.lose_link(cluster, dice);
             }
-            None if !is_away && now >= self.next_try => {
-                let (call, client) = cluster.dial(id, |machine, now| {
-                    machine.open_from(now, &self.export, Opener::Newcomer, self.origin)
-                });
-                self.link = Some(Link { call, client, is_open: false, has_mapped: false });
-            }
+            None if !is_away && now >= self.next_try => self.dial(cluster, Opener::Newcomer),
             Some(Link { client, is_open: true, .. })
                 if now >= self.next_request && self.activity != Activity::Halted =>
             {
@@ -141,6 +139,22 @@ impl Vm {
             }
             _ => {}
         }
+    }
+
+    fn dial(&mut self, cluster: &mut Cluster, opener: Opener) {
+        let (call, client) = cluster.dial(self.gateway, |machine, now| {
+            machine.open_from(now, &self.export, opener, self.origin)
+        });
+        self.link = Some(Link { call, client, is_open: false, tenure: None, has_mapped: false });
+    }
+
+    /// Its gateway has been reloaded. Returns what it resumes, if it has kept its connection.
+    pub fn resume_on(&mut self, cluster: &mut Cluster, lane: GatewayId) -> Option<Tenure> {
+        self.gateway = lane;
+        let tenure = self.link.take()?.tenure.filter(|_| self.is_idle());
+        self.outstanding.clear();
+        self.dial(cluster, Opener::Resumed(tenure?));
+        tenure
     }
 
     pub fn ask_for_map(&mut self, cluster: &mut Cluster) {
@@ -161,7 +175,8 @@ impl Vm {
     ) -> Option<Event> {
         let (number, link) = (self.number, self.link.as_mut().expect("the event is for it"));
         match event {
-            Event::Opened { result: Ok(_), .. } => {
+            Event::Opened { result: Ok(opened), .. } => {
+                link.tenure = Some(opened.tenure);
                 (link.is_open, self.has_been_served) = (true, true);
                 cluster.note(format_args!("VM {number} is served"));
             }
