@@ -29,7 +29,7 @@ We first believed that nothing tells one TCP client from another, since they sen
 | `/proc/net/tcp` | Not built. It lists every socket, and lacks the control group. |
 | **Know a client by its address, or on loopback by its user, control group and process** | Built, in `peer.rs`. `sock_diag` gives the first two to any user, so the packaged gateway has them. The process is seen only by root or the same user. Its one request is written by hand, to spare the gateway a netlink library. |
 
-Such a *peer* may be a tunnel or a machine with several clients. So its return does not undo its loss, as a process's on a Unix socket does: the loss becomes anonymous, and still bars the gateway. Nothing is admitted that was refused before.
+Such a *peer* may be a tunnel or a machine with several clients. So its return does not undo its loss, as a process's on a Unix socket does: a process's loss becomes anonymous and still bars the gateway, and any other stays. Our first version made them all anonymous, which was [mends11-3](bugs/mends11-3-a-look-from-its-machine.md). Nothing is admitted that was refused before.
 
 For [guests-8b](bugs/guests-8b-a-proxy-hides-a-death.md) we built two defaults that refuse.
 

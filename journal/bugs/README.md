@@ -36,6 +36,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md), which is open: a confirmation outlasts a write or a start
 - [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
+- [mends11-2](mends11-2-a-client-from-before-the-upgrade.md), which is open: a TCP client from before `upgrade finish` stays anonymous
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
@@ -280,6 +281,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md): a snapshot that ended a dead holder failed, and blamed a stalled group
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
+- [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served
+- [mends11-3](mends11-3-a-look-from-its-machine.md): a look from its machine let a replaced client back in
 - [k-76](k-76-a-target-waited-in-silence.md): a target's write waited for an operator in silence
 - [leads-2, k-60](leads-2-a-mirror-wiped-what-both-ends-may-write.md): QEMU's mirror wiped a volume that both ends could write
 - [leads-3](leads-3-migrate-disks-copied-a-shared-volume.md): `--migrate-disks` copied a shared volume onto itself

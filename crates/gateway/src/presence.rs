@@ -22,6 +22,8 @@ use crate::volume::Volume;
 pub struct Presence {
     /// The clients that have not left. One that the volume no longer has is lost.
     origins: BTreeMap<ClientId, Origin>,
+    /// Of those on TCP.
+    services: BTreeMap<ClientId, u64>,
     /// What the monitors have as present, but for the report that is under way.
     known: Origins,
     /// Lost since the last report began.
@@ -77,7 +79,13 @@ impl Presence {
         }
     }
 
-    fn add(&mut self, client: ClientId, origin: Origin) {
+    fn add(&mut self, client: ClientId, mut origin: Origin) {
+        self.services.retain(|it, _| self.origins.contains_key(it));
+        self.services.extend(origin.service().map(|it| (client, it)));
+        // A process may change its user or its control group.
+        if let Some(Identity::Peer { service, pid: 1.. }) = &mut origin.identity {
+            *service = 0;
+        }
         let all: Origins = self.origins.values().copied().collect();
         let is_full = all.len() >= MAX_IDENTIFIED && !all.contains(&origin);
         self.origins.insert(client, if is_full { origin.anonymous() } else { origin });
@@ -85,12 +93,9 @@ impl Presence {
 
     /// The older clients on loopback that belong to another service than this one.
     pub fn foreign_to(&self, client: ClientId) -> Vec<ClientId> {
-        let Some(own) = self.origins.get(&client).and_then(|it| it.service()) else {
-            return Vec::new();
-        };
-        let is_foreign =
-            |it: &Origin| it.boot.is_some() && it.service().is_some_and(|it| it != own);
-        self.origins.range(..client).filter(|it| is_foreign(it.1)).map(|it| *it.0).collect()
+        let Some(own) = self.services.get(&client) else { return Vec::new() };
+        let local = self.origins.range(..client).filter(|it| it.1.boot.is_some()).map(|it| *it.0);
+        local.filter(|it| self.services.get(it).is_some_and(|it| it != own)).collect()
     }
 
     /// If the bare name does not open here, nobody is present, and whoever was is lost.

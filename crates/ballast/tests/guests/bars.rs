@@ -377,6 +377,9 @@ fn so_is_another_machine_until_its_guests_are_forgotten() {
     let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
     let _old = from_afar().unwrap();
     restart(&cluster, Cluster::kill);
+    let mut tool = from_afar().unwrap();
+    tool.send(&header(raw::DISCONNECT, 0, 0, 0));
+    tool.assert_closed();
     assert_eq!(open(&cluster).write(0, b"new"), 0);
     assert!(from_afar().is_err());
     cluster.run("volume forget-guests disk").unwrap();

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ballast_map::{GatewayId, Incarnation, Rewrite, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
 use ballast_wire::holders::hash_of_name as hash;
-use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
+use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
 pub use self::restored::LostNames;
@@ -68,9 +68,12 @@ impl Lost {
         self.origins.entry(origin).and_modify(|only_with| *only_with = None).or_insert(with);
     }
 
-    /// One that can be recognised has returned. A peer on TCP may have had another client, which is still lost.
+    /// One that can be recognised has returned. A process on TCP may be a tunnel, whose other client is still
+    /// lost. A machine or a control group shows nothing by having some client here.
     fn note_returns(&mut self, present: &Origins) {
-        for origin in present.iter().filter(|it| it.identity.is_some()) {
+        let is_one =
+            |it: &&Origin| !matches!(it.identity, None | Some(Identity::Peer { pid: 0, .. }));
+        for origin in present.iter().filter(is_one) {
             if let (Some(with), Some(_)) = (self.origins.remove(origin), origin.service()) {
                 let known = self.origins.entry(origin.anonymous()).or_insert(with);
                 *known = with.filter(|_| *known == with);

@@ -120,11 +120,23 @@ impl State {
         self.tail.replaced.forget_lane(id, lane);
     }
 
+    /// The lost clients that can be recognised, but for those that may have returned.
+    fn absentees(&self, volume: &Volume) -> Vec<Loser> {
+        let mut lost = self.bars.recognisable(&volume.name);
+        lost.retain(|(gateway, origin)| {
+            let Some((id, _)) = self.catalogue.find_export(&volume.name) else { return true };
+            let mut own =
+                self.users_of(volume).filter(|it| self.name_of_gateway(it.number) == *gateway);
+            !own.any(|lane| self.bars.present_on(id, lane.number).any(|it| it == *origin))
+        });
+        lost
+    }
+
     fn losers_to(&self, volume: &Volume, lane: GatewayId) -> Vec<Loser> {
         let preceding = self.tail.replaced.preceding.iter().filter(|((id, at), _)| {
             *at == lane && self.catalogue.get(*id).is_some_and(|it| it.name == volume.name)
         });
-        let mut losers = self.bars.recognisable(&volume.name);
+        let mut losers = self.absentees(volume);
         losers.extend(self.unrecalled(&volume.name));
         losers.retain(|loser| match volume.is_shared() {
             _ if !self.has_format_9() => false,
@@ -150,7 +162,7 @@ impl State {
         let has_returned = |it: &Loser| it.0 == gateway && report.present.contains(&it.1);
         let are_all_new = self.bars.present_on(id, lane.number).next().is_none()
             && !self.has_lost_any(&volume.name, lane.number, &report.present);
-        let mut lost = BTreeSet::from_iter(self.bars.recognisable(&volume.name));
+        let mut lost = BTreeSet::from_iter(self.absentees(volume));
         // A client on TCP can go to another gateway, and does not replace itself by that.
         lost.retain(|(_, it)| it.service().is_none() || !report.present.contains(it));
         lost.extend(self.unrecalled(&volume.name));

@@ -1,0 +1,13 @@
+# mends11-3: a look from its machine let a replaced client back in
+
+**Found by** the independent check of the refusals over TCP (mends11).
+
+**How it showed.** A tool on a lost VM's machine read the volume. A successor elsewhere was then overwritten.
+
+**Cause.** Any client of that address counted as the lost one's return.
+
+**Fix.** An address or a control group stays lost, and is spared only while it has a client. It is still refused only by the gateway that lost it.
+
+**Test.** `so_is_another_machine_until_its_guests_are_forgotten`.
+
+**Cost.** A machine whose client did return needs `volume forget-guests` once that has left and another has written.
