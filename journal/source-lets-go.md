@@ -67,3 +67,6 @@ The simulator's VMs meet no restore of the monitors, and share a volume only bet
 
 Of 1,500 new seeds with VMs, none let a replaced VM, a mirror or a stranded target write. Seven never converged, each in an order that its operator kept repeating. By reading, the order had been refused, and a refusal is now final for its key.
 The operator now gives it anew. Those seven then passed, but on a later commit, where a seed is another run.
+
+We then gave the VMs second lanes, reloads, peers on TCP, successors on one gateway and sharing, in a range of seeds of their own. Two of the first 100 failed, because our reload reported its clients as kept before they were open again, which the daemon does not.
+With that corrected, 400 passed. We have not shown that these seeds fail without the fixes.

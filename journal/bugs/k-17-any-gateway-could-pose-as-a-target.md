@@ -9,3 +9,5 @@
 **Fix.** A target gets the volume [only by an act of its source or an operator](../source-lets-go.md). The impostor can still stand as a target, which keeps the domain from migrating until its credential is revoked or it is released.
 
 **Test.** `a_domains_target_waits_whatever_it_says_until_its_source_has_departed` in `crates/monitor/tests/quorum/handover.rs`.
+
+The script that first showed it, under real libvirt, no longer does at 69f43d58.

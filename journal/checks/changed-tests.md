@@ -26,3 +26,4 @@ The rest are as strict or stricter. `explain::a_history_outlives…` now ignores
 - The script of record-2 fails if the target's write waits or is refused.
 - A failed migration's source may be stopped, and NBD on TCP needs an attachment only where two clients share an address or a tunnel. What is left of both has tests that are expected to fail.
 - X36 no longer excuses any lost write, as it did at 62589170. It promises less service, because [no rule can give both](../source-lets-go.md#a-close-is-no-proof).
+- The history checker still has `raced`.
