@@ -19,4 +19,7 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends7](mends7.md) | the fixes of keys, orders and restores |
 | [mends8](mends8.md) | the fixes of markers, trims, rebuilds and salvage |
 | [mends9](mends9.md) | the fixes of the hand-over, the hook and Cinder's evacuation |
+| [mends10](mends10.md) | the fixes of receipts, vouching and revocations |
+| [mends11](mends11.md) | the fixes of clients on TCP, shared volumes' migrations and the gateway's hangs |
+| [mends12](mends12.md) | the fixes of last copies and of reports of lost blocks |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |
