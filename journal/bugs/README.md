@@ -109,6 +109,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends7-4](mends7-4-a-restore-let-a-replaced-nvme-host-in.md): A restore let a replaced NVMe host in
 - [mends7-5](mends7-5-a-restore-barred-all-sharers-from-0-2.md): A restore barred all sharers from 0.2
 - [mends7-3](mends7-3-an-export-mishandled-signals.md): An export mishandled signals
+- [mends10-1](mends10-1-a-second-restore-let-a-replaced-sharer-in.md): A second restore let a replaced sharer in
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at

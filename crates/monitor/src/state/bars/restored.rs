@@ -65,6 +65,11 @@ impl LostNames {
     }
 }
 
+/// No gateway can have this name.
+fn all_lost_before(restore: Epoch) -> Loser {
+    (format!("@{restore}"), Default::default())
+}
+
 impl State {
     /// A backup knows nothing of the clients that have been lost since. The nodes know of the bars.
     pub(in crate::state) fn doubt_all_names(&mut self, missed: &Rewrites) {
@@ -123,9 +128,6 @@ impl State {
                 _ => {}
             }
         }
-        // Those stood for the clients of an earlier restore.
-        lost.replaced.retain(|(_, client)| *client != hash_of(&Loser::default()));
-        self.tail.replaced.clients.values_mut().for_each(|all| _ = all.remove(&Loser::default()));
         self.catalogue.after(None).for_each(|volume| _ = lost.known.remove(&hash(&volume.name)));
     }
 
@@ -145,9 +147,13 @@ impl State {
             return;
         }
         let (restored_in, is_snapshot) = (lost.restored_in, name != volume);
-        let has_successor = self.has_replaced_unrecalled(&name);
-        for &Registered { origin, volume, .. } in all.iter().filter(|it| it.epoch < restored_in) {
-            if (volume != id || has_successor) && (origin.identity.is_some() || is_snapshot) {
+        let mut restores = self.map.rewrites.restores().into_keys().chain([restored_in]);
+        let succeeded = restores.rfind(|it| self.has_replaced_unrecalled(&name, *it));
+        for &Registered { origin, volume, epoch } in all.iter().filter(|it| it.epoch < restored_in)
+        {
+            if (volume != id || Some(epoch) < succeeded)
+                && (origin.identity.is_some() || is_snapshot)
+            {
                 self.replace(&name, (gateway.clone(), origin));
             } else {
                 self.bars.edit(&name, &gateway, |lost| lost.add(origin, None));
@@ -177,12 +183,15 @@ impl State {
     /// Stands for the lost clients of a shared volume whose gateways have yet to speak, so that a
     /// newcomer's write replaces them too.
     pub(in crate::state) fn unrecalled(&self, name: &str) -> Option<Loser> {
-        let is_due = self.bars.doubted.contains_key(name) && !self.has_replaced_unrecalled(name);
-        is_due.then(Loser::default)
+        let restore = self.tail.lost_names.restored_in;
+        (self.bars.doubted.contains_key(name) && !self.has_replaced_unrecalled(name, restore))
+            .then(|| all_lost_before(restore))
     }
 
-    fn has_replaced_unrecalled(&self, name: &str) -> bool {
-        self.tail.replaced.clients.get(name).is_some_and(|all| all.contains(&Loser::default()))
+    fn has_replaced_unrecalled(&self, name: &str, restore: Epoch) -> bool {
+        let loser = all_lost_before(restore);
+        self.tail.replaced.clients.get(name).is_some_and(|all| all.contains(&loser))
+            || self.tail.lost_names.replaced.contains(&(hash(name), hash_of(&loser)))
     }
 
     /// Volumes have just been made under these names.
