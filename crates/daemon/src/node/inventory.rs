@@ -41,6 +41,7 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         logs.partition(|(_, log)| log.state == CopyState::Complete && !store.was_damaged());
     let remnants = unsound.iter().filter(|(_, log)| log.commit > Position::ZERO);
     let remnants = remnants.map(|(group, log)| (*group, log.state, log.commit)).collect();
+    let has_blank_copies = unsound.iter().any(|(_, log)| log.state == CopyState::Blank);
     let boot = Boot {
         nonce: rand::random(),
         inquiry: 0,
@@ -88,5 +89,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         last_volume: store.signature().map(|it| it.reach().volume).unwrap_or_default(),
         top_layers,
         serial: Some(identity.serial),
+        has_blank_copies,
     })
 }

@@ -63,3 +63,15 @@ fn so_does_one_that_two_disks_which_are_now_blank_may_have_dropped_since() {
         blank(it)
     }));
 }
+
+#[test]
+fn even_if_those_two_have_joined_since_the_backup() {
+    let mut all = inventories(&cluster());
+    all[..2].iter_mut().for_each(|it| it.copies.retain(|(group, _)| group.0 > 0));
+    for node in [3, 4].map(NodeId) {
+        let boot = boot_of(node, Mark::default(), 2);
+        all.push(Inventory { node, boot, copies: Vec::new(), ..all[0].clone() });
+    }
+    let (state, _) = restore_from(cluster(), &all, RestoreOptions::default()).unwrap();
+    assert_eq!(state.stranded().count(), 1);
+}
