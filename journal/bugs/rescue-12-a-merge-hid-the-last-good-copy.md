@@ -14,8 +14,13 @@ If no member has the checksum, the copy merges that block itself, and keeps the 
 
 **Cost.** The layers of one chunk are caught up one after another, if the node holds them already.
 
-**A flattened clone.** The returning node also freed a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. From format 9 on the monitors keep the parent until each of the clone's groups
-has had three sound members, and flatten the clone once more if it loses a copied block before then (`monitor/src/state/recopy.rs`). That block gives EIO until the second flattening reaches it.
-To hold the first flattening back would have been simpler, but none could then end while a node of three is down. `damage::a_clone_that_was_flattened_onto_two_copies_…` failed before.
+**Still open: a flattened clone.** The returning node frees a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. `damage::a_clone_that_was_flattened_onto_two_copies_…` is expected to fail.
 
-That costs a deleted parent's space for as long as the clone has a degraded group. And a flattening now reads only the parent, so one that resumes can stop at a lost block which it had already copied.
+4ed7ee10 kept the parent until each of the clone's groups had had three sound members, and flattened the clone again if it lost a copied block before then. That story and 1,000 seeds with snapshots passed.
+But an independent check of it found three bugs, of which one takes only plain use, so it was undone.
+
+- **mends12-1.** The second flattening rewrote every block, so an old copy that had been accepted in the parent replaced a sound block of the clone.
+- **mends12-2.** The clone read through its parent again meanwhile, and got EIO for its own holes where the parent had lost its checksums.
+- **mends12-3.** While the parent was kept, the clone's trims of nothing took space: 195 MiB for 1,008 of them, with one node of three down.
+
+Another try should copy only the lost blocks, and keep the parent in a way that no view of the clone can see.

@@ -118,9 +118,6 @@ impl Layering {
             let is_trim = matches!(write, Write::Zero(_));
             (path.depth, path.then) = (is_trim.into(), Some(Box::new(write.clone())));
             piece.work = Work::Read { sums_only: is_trim, salvage: None };
-        } else if through::is_flattening(lane, &piece) && path.has_more() {
-            // What it has copied before may be what has been lost.
-            path.depth = 1;
         }
         self.read_from(lane, in_flight, now, piece, path);
     }

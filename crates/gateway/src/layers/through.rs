@@ -185,7 +185,7 @@ impl Layering {
 }
 
 /// A flattening passes the cache by. It reads each block once, and nodes must be able to hold it back.
-pub(super) fn is_flattening(lane: &Lane, piece: &Piece) -> bool {
+fn is_flattening(lane: &Lane, piece: &Piece) -> bool {
     lane.volumes[piece.volume].backlog.is_background
 }
 

@@ -93,13 +93,6 @@ impl Groups {
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }
 
-    pub fn has_three_sound_copies(&self, state: &State, id: GroupId) -> bool {
-        let group = &state.map.groups[id.0 as usize];
-        group.acting.is_full()
-            && self.reports.is_active(id, group)
-            && self.reports.heard_of(id, group).is_some_and(|heard| !heard.needs_mending)
-    }
-
     /// The groups that are not known to be active, though all their members are alive.
     pub fn count_peering(&self, state: &State, alive: &FxHashSet<NodeId>) -> u32 {
         let idle = state.map.all_groups().filter(|(id, group)| !self.reports.is_active(*id, group));

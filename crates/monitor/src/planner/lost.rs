@@ -31,8 +31,6 @@ type Layers = (ChunkKey, Vec<(u32, u32)>);
 pub struct Lost {
     /// As of the last review.
     pub blocks: Vec<LostBlock>,
-    /// The volumes that have lost a block of layer 0, where a flattened clone has its parent's.
-    pub in_bottom_layers: BTreeSet<VolumeId>,
     is_cut_short: bool,
     covers: BTreeMap<Layers, Cover>,
     questions: u64,
@@ -70,7 +68,7 @@ impl Lost {
 
     /// It goes by the word of members alone, since the last heartbeat of a node that is down never changes.
     pub fn review(&mut self, world: &mut World, progress: &Progress) {
-        let (state, mut reported) = (world.state, BTreeMap::<ChunkKey, BTreeSet<_>>::new());
+        let (state, mut reported) = (world.state, BTreeMap::<_, BTreeSet<_>>::new());
         self.is_cut_short = false;
         for &node in state.nodes.keys() {
             let Some(Heartbeat { lost_blocks, .. }) = progress.heartbeat(state, node) else {
@@ -81,8 +79,6 @@ impl Lost {
                 reported.entry(key).or_default().insert(block);
             }
         }
-        self.in_bottom_layers =
-            reported.keys().filter(|key| key.layer == 0).map(|key| key.volume).collect();
         let mut all = Vec::new();
         for (name, offsets) in self.readers(state, reported) {
             all.extend(offsets.into_iter().enumerate().map(|(rank, offset)| (rank, name, offset)));

@@ -5,7 +5,6 @@
 //! proposes only facts that do no harm when they are late, and never an acting set.
 
 mod activity;
-mod copies;
 mod groups;
 mod growth;
 mod lost;
@@ -104,7 +103,6 @@ pub struct Planner {
     remarks: Remarks,
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
-    copies: copies::Copies,
     lost: lost::Lost,
     progress: progress::Progress,
     quotas: quotas::Quotas,
@@ -160,6 +158,5 @@ impl Planner {
         self.rebuild.decide(world, commands);
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
-        self.copies.decide(world.state, &self.groups, &self.lost, commands);
     }
 }

@@ -96,10 +96,6 @@ pub enum LayerCommand {
     /// Begin a new round of reclaiming. Every group has done the one that is `finished`, but for
     /// some volumes.
     Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
-    /// Each of this flattened clone's groups has had three sound members. From format 9 on.
-    ConfirmCopy(VolumeId),
-    /// It has lost a copied block before that. From format 9 on.
-    CopyAgain(VolumeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

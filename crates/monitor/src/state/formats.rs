@@ -23,7 +23,6 @@ pub struct Tail {
     pub unvouched: Option<super::Takeover>,
     pub salvage: super::salvage::Salvage,
     pub(super) replaced: super::replaced::Replaced,
-    pub copies: super::recopy::Copies,
 }
 
 impl State {

@@ -39,7 +39,6 @@ mod plain;
 mod plan;
 mod readers;
 mod recall;
-mod recopy;
 mod reinstate;
 mod replaced;
 mod replay;

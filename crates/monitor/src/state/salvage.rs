@@ -299,7 +299,6 @@ impl State {
     }
 
     pub(super) fn restart_flattenings(&mut self) {
-        self.confirm_all_copies();
         let mut clones = Vec::new();
         for id in Vec::from_iter(self.forest.flattening.keys().copied()) {
             let export = self.catalogue.get(id).expect("a flattening is an export");

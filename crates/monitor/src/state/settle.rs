@@ -44,8 +44,6 @@ impl State {
                 }
             }
             LayerCommand::Reclaim { finished } => self.begin_round(finished),
-            LayerCommand::ConfirmCopy(clone) => self.confirm_copy(clone),
-            LayerCommand::CopyAgain(clone) => self.copy_again(clone),
         }
     }
 
@@ -89,9 +87,7 @@ impl State {
             has_spread.then_some(Move::Forget(id))
         } else if !is_heeded() {
             None
-        } else if tree.parent.is_some_and(|parent| parent.is_copied)
-            && !self.tail.copies.unconfirmed.contains(&volume)
-        {
+        } else if tree.parent.is_some_and(|parent| parent.is_copied) {
             has_spread.then_some(Move::Unlink)
         } else if tree.has_garbage {
             has_spread.then_some(Move::Plan)
@@ -110,7 +106,6 @@ impl State {
                     self.unlink(volume);
                     self.forest.trees.remove(&volume);
                     self.forest.plans.remove(&volume);
-                    self.tail.copies.forget(volume);
                     self.forest.unsettled.remove(&volume);
                     self.change(Change::DeleteVolume(volume));
                     self.note_if_headless(volume);

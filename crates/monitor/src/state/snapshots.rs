@@ -249,9 +249,6 @@ impl State {
         let volume = self.catalogue.get(export).expect("a flattening is an export");
         let Some(clone) = volume.owner.filter(|_| done >= volume.size) else { return };
         self.note_rewrite(Rewrite::Flattened(clone));
-        if self.has_format_9() {
-            self.tail.copies.note_made(clone, self.forest.giving_up_lost.contains(&export));
-        }
         self.finish_flattening(clone);
     }
 
@@ -263,11 +260,7 @@ impl State {
             }
             self.remove_export(export);
         }
-        self.set_is_copied(clone, true);
-    }
-
-    pub(super) fn set_is_copied(&mut self, clone: VolumeId, is_copied: bool) {
-        self.forest.tree_mut(clone).parent.as_mut().expect("it is a clone").is_copied = is_copied;
+        self.forest.tree_mut(clone).parent.as_mut().expect("it is a clone").is_copied = true;
         for member in self.forest.family(clone) {
             self.exports_of(member).into_iter().for_each(|id| self.revise(id));
         }

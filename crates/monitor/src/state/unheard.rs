@@ -45,12 +45,17 @@ impl State {
         if !self.has_format_9() || self.policy.trust_disks {
             return;
         }
+        // Or this wait would count as the same one as theirs.
+        let awaited: BTreeSet<_> = self.map.awaited_lanes().collect();
+        self.stop_awaiting(|lane| !awaited.contains(&lane));
         let mut unheard = self.map.cautions.unheard.clone();
         let held =
             self.gateways.iter().flat_map(|(lane, it)| it.volumes.iter().map(|it| (*lane, *it)));
         let written = held.filter_map(|(lane, export)| Some((lane, self.written_through(export)?)));
         for (lane, volume) in written.chain(self.tail.unmarked.0.keys().copied()) {
-            unheard.entry(lane).or_default().insert(volume);
+            if !self.map.deleted.contains(volume) {
+                unheard.entry(lane).or_default().insert(volume);
+            }
         }
         if !unheard.is_empty() {
             self.change(Change::Caution(CautionChange::Doubted));
