@@ -37,4 +37,4 @@ Orders that can change the count go one to an entry. A refusal first waits up to
 - A disk is known to hang only after a second. An order in that second is like one that came just before the fault.
 - `monitor ok-to-stop` reserves nothing, so two operators who ask at once can both hear yes.
 - After a restore, a certificate that was signed after the backup is on no record until a daemon starts with it. So a revocation by name misses a thief's, and that of a gateway which has not been restarted (k-70).
-  A person's is covered, since the API asks the leader about the name too.
+  A person's is covered, since [it bears a generation](bugs/mends10-2-a-restore-locked-out-a-renewed-person.md). A first try kept a list of names instead, which locked out the innocent and did not outlast a restore.

@@ -78,6 +78,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-69](k-69-two-keys-cannot-be-replaced.md), which is open: the keys for passes and for the map cannot be replaced
 - [k-70](k-70-a-revocation-left-descendants.md), which is partly open: a revocation left what had come of the credential
 - [k-72](k-72-many-addresses-kept-commands-out.md), which is partly open: strangers with many addresses kept commands out
+- [mends10-2](mends10-2-a-restore-locked-out-a-renewed-person.md): a restore locked out a person who had renewed
+- [mends10-3](mends10-3-a-second-restore-undid-a-revocation.md): a second restore undid a person's revocation
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md): a group on one copy keeps changing its substitute, and those that were given up go on copying

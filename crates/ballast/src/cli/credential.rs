@@ -240,6 +240,11 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
     let mut held: Vec<Certificate> = client.get(&["credentials"])?;
     held.retain(|it| it.name == name && role.is_none_or(|role| it.role == role));
     client.order_with(Method::DELETE, &["holders", name], &[("role", role)])?;
+    if held.is_empty() {
+        return options.done(format!(
+            "No credential of {name} is on record, so check the name. Any that exists is revoked."
+        ));
+    }
     report_revocation(options, &held)
 }
 

@@ -243,7 +243,7 @@ async fn certify(
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
     let (number, serial) = match (api.ask)(super::new_key(), request).await? {
         Reply::Enrolled(Enrolled { number, serial }) => (number.into(), serial),
-        _ => (0, serial),
+        _ => (api.generation_of(role.as_str(), &name).await?, serial),
     };
     let holder = Identity { cluster: authority.cluster(), role, number, name, serial };
     let certificates = authority.certify(&public_key, &holder, CREDENTIAL_LIFETIME)?;

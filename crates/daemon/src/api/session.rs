@@ -134,8 +134,8 @@ impl Session {
         let retirement =
             is_old.then(|| Query::IsRevoked { serial: signer.serial_for(Demotion::Retired) });
         let Identity { serial, role, name, number, .. } = identity.clone();
-        let own = if self.api.has_format_9() && number != trust::KEY_HOLDER {
-            Query::IsPersonRevoked { serial, role: role.to_string(), name }
+        let own = if self.api.has_format_9() {
+            Query::IsEitherRevoked([serial, admin::generation_serial(role.as_str(), &name, number)])
         } else {
             Query::IsRevoked { serial }
         };

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::hmac;
-use ballast_monitor::admin::{Order, Query, Reply, Request};
+use ballast_monitor::admin::{Order, Query, Reply, Request, generation_serial, generations};
 use ballast_runtime::trust::{Anchor, Authority, Credential, Demotion};
 
 use super::error::ApiError;
@@ -42,9 +42,23 @@ impl Api {
         Ok(authority)
     }
 
-    /// By the leader's word.
     async fn has_demoted(&self, key: &Anchor, how: Demotion) -> Result<bool, ApiError> {
-        let query = Query::IsRevoked { serial: key.serial_for(how) };
+        self.is_revoked(key.serial_for(how)).await
+    }
+
+    /// The number for a person's next certificate.
+    pub(super) async fn generation_of(&self, role: &str, name: &str) -> Result<u64, ApiError> {
+        for number in generations() {
+            if !self.is_revoked(generation_serial(role, name, number)).await? {
+                return Ok(number);
+            }
+        }
+        unreachable!("there is always another generation")
+    }
+
+    /// By the leader's word.
+    async fn is_revoked(&self, serial: u64) -> Result<bool, ApiError> {
+        let query = Query::IsRevoked { serial };
         Ok((self.ask)(super::new_key(), Request::Query(query)).await? != Reply::IsRevoked(false))
     }
 }

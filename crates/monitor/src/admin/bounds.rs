@@ -113,7 +113,7 @@ impl Query {
             }
             Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
             Self::OkToStop { nodes } => check_places(nodes),
-            Self::IsPersonRevoked { role, name, .. } => check_length(role).and(check_length(name)),
+            Self::IsEitherRevoked(_) => Ok(()),
             Self::IsShutOut { name, .. } => check_length(name),
             Self::FindEvents(filter) => {
                 // A snapshot's name has two parts.

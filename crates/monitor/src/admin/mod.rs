@@ -172,15 +172,8 @@ pub enum Query {
         /// The hash of a token, from a machine that is joining.
         token: [u8; 32],
     },
-    /// As [`Query::IsRevoked`], for a person's certificate that may be on no record. Only from format 9 on.
-    IsPersonRevoked {
-        /// Its serial number.
-        serial: u64,
-        /// The role in it.
-        role: String,
-        /// The name in it.
-        name: String,
-    },
+    /// As [`Query::IsRevoked`], for either of two serial numbers. Only from format 9 on.
+    IsEitherRevoked([u64; 2]),
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.
@@ -492,6 +485,18 @@ pub fn first_serial(name: &str) -> u64 {
     let hash: [u8; 32] = Sha256::digest(name).into();
     // 53 bits survive a trip through JSON in any language.
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer than a number")) >> 11
+}
+
+/// The numbers that the monitors put in a person's certificates. Each revocation by name begins the next.
+pub fn generations() -> impl Iterator<Item = u64> {
+    // The number 1 is that of the signing key's holder.
+    (0..).step_by(2)
+}
+
+/// The serial number whose revocation ends all of a person's certificates that have this number, even
+/// those that a restore has forgotten. No certificate has one so large.
+pub fn generation_serial(role: &str, name: &str, number: u64) -> u64 {
+    1 << 63 | first_serial(&format!("{role}/{number}/{name}"))
 }
 
 /// A volume that is to be made.

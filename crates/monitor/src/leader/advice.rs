@@ -51,8 +51,8 @@ impl Leader {
                 state.check_token(world.unix_ms, token)?;
                 Reply::IsRevoked(state.is_shut_out(name, token))
             }
-            Query::IsPersonRevoked { serial, role, name } => {
-                Reply::IsRevoked(state.is_person_revoked(*serial, role, name))
+            Query::IsEitherRevoked(both) => {
+                Reply::IsRevoked(both.iter().any(|it| state.is_revoked(*it)))
             }
             Query::IsRevoked { serial } => Reply::IsRevoked(state.is_revoked(*serial)),
             Query::Backup { .. } => Reply::BackupDue { index: world.consensus.applied() },

@@ -129,7 +129,7 @@ impl Leader {
                     query @ (Query::Backup { even_if_outdated: true }
                     | Query::Certificates
                     | Query::LastRestore
-                    | Query::IsPersonRevoked { .. }
+                    | Query::IsEitherRevoked(_)
                     | Query::IsRevoked { .. }),
                 ) => leader.answer(world, key, query),
                 Request::Order(order) if order.is_revocation() => leader

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::admin::{Certificate, Error, EventKind, Order, first_serial};
+use crate::admin::{
+    Certificate, Error, EventKind, Order, first_serial, generation_serial, generations,
+};
 
 const PEOPLES_ROLES: [&str; 2] = ["admin", "read-only"];
 
@@ -16,8 +18,6 @@ pub struct Pedigree {
     parents: BTreeMap<u64, u64>,
     /// Those that were good until their holder was last revoked by name.
     pub(super) fenced: BTreeSet<u64>,
-    /// The people who have ever been revoked by name, each with its role first.
-    people: BTreeSet<(String, String)>,
 }
 
 /// Of one holder's certificates, the last that it is known to have used, and all later ones.
@@ -50,13 +50,6 @@ impl State {
     pub fn present_certificates(&self, monitor: &str) -> Vec<Certificate> {
         since_last_shown(&self.certificates_held_by(monitor, Some("monitor")).unwrap_or_default())
             .to_vec()
-    }
-
-    /// Once a person has been revoked by name, a certificate that a restore has forgotten goes too.
-    pub fn is_person_revoked(&self, serial: u64, role: &str, name: &str) -> bool {
-        self.is_revoked(serial)
-            || self.tail.pedigree.people.contains(&(role.into(), name.into()))
-                && self.certificates_of(name).iter().all(|it| it.serial != serial)
     }
 
     /// The serial numbers that `order` would revoke.
@@ -140,7 +133,9 @@ impl State {
                 _ => self.certificates_held_by(name, None)?.swap_remove(0).role,
             };
             if PEOPLES_ROLES.contains(&role.as_str()) {
-                self.tail.pedigree.people.insert((role, name.clone()));
+                let mut all = generations().map(|number| generation_serial(&role, name, number));
+                let present = all.find(|serial| !self.is_revoked(*serial));
+                self.change_settings(|settings| settings.revoked.extend(present));
             }
             let good = &serials - &self.map.settings.revoked;
             if !good.is_empty() {

@@ -14,7 +14,7 @@ pub const ANY_MONITOR: &str = "monitor.ballast";
 pub(super) const ANY_DAEMON: &str = "metrics.ballast";
 
 /// The number of an admin who has signed its own certificate with the cluster's key. The monitors give
-/// every person the number zero.
+/// every person an even number.
 pub const KEY_HOLDER: u64 = 1;
 
 /// What a certificate's holder may act as.
