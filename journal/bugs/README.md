@@ -240,6 +240,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends9-7](mends9-7-a-reader-kept-its-neighbour-out.md): a migrated reader kept its neighbour from starting
 - [mends9-6](mends9-6-a-cold-migration-is-refused.md), which is open: a cold migration is refused while a neighbour migrates
 - [record-3b](record-3b-an-owed-write-without-its-trail.md), which is open: a vhost guest's owed write can still take effect twice
+- [mends11-4](mends11-4-a-replaced-sharer-escaped.md): a replaced sharer still escaped by migrating
+- [mends11-5](mends11-5-a-migration-stopped-its-neighbours.md): a migration stopped its neighbours' writes
+- [mends11-6](mends11-6-a-moved-disk-is-read-only.md), which is open: a disk that moves between domains after a restart is read-only
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)

@@ -10,6 +10,6 @@
 
 **Tests.** `leads/a-failed-migrations-target-writes-a-shared-volume.py`, which failed in that check, and `a_sharer_whose_source_cannot_depart_waits_for_the_command_that_status_names`.
 
-**Cost.** As on a private volume, writes wait for the end of a post-copy migration, and for an operator if the source's gateway is dead. So do those of a client that comes to the target's gateway meanwhile.
+**Cost.** As on a private volume, writes wait for the end of a post-copy migration, and for an operator if the source's gateway is dead. So do those of a tool that comes to the target's gateway meanwhile.
 
 **What is left.** Nothing waits if the target's gateway already has a client of the volume, which would be stopped for the whole migration. The script shows that with `neighbour`. Nor does anything for a domain that began before format 9, or whose disk was plugged in.

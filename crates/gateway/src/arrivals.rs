@@ -135,8 +135,10 @@ impl Gateway {
 
     /// Tells the leader of the newcomers elsewhere that no write here is ahead of any more.
     pub(crate) fn report_made_way(&mut self, incarnation: Incarnation, slot: VolumeSlot) {
-        let Volume { arrivals, drain, .. } = &mut self.lane.volumes[slot];
-        let is_clear = |_: &_, it: &mut Other| it.behind.is_some_and(|it| drain.is_done_below(it));
+        let Volume { arrivals, drain, presence, clients, .. } = &mut self.lane.volumes[slot];
+        let is_alive = |it| clients.contains(&it) && presence.is_on_unix_socket(it);
+        let is_clear =
+            |_: &_, it: &mut Other| it.behind.is_some_and(|it| drain.is_done_below(it, is_alive));
         let clear: Vec<_> = arrivals.others.extract_if(.., is_clear).collect();
         for (newcomer, Other { token, .. }) in clear {
             let arrival = Arrival { incarnation: newcomer, token };

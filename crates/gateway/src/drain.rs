@@ -43,9 +43,10 @@ impl Drain {
         self.guards.entry(write.serial).and_modify(|guard| guard.parked_at = None);
     }
 
-    /// Whether every guarded write with a lower serial has ended.
-    pub fn is_done_below(&self, serial: u64) -> bool {
-        self.guards.range(..serial).next().is_none()
+    /// Whether every guarded write with a lower serial has ended. One that still waits for its door does
+    /// not count if its client `is_alive`, which could as well send it later.
+    pub fn is_done_below(&self, serial: u64, is_alive: impl Fn(ClientId) -> bool) -> bool {
+        self.guards.range(..serial).all(|(_, it)| it.parked_at.is_some() && is_alive(it.client))
     }
 
     /// Holds the command behind the newest write that it must follow, and says whether there is one.

@@ -60,6 +60,13 @@ impl Presence {
         identity(one).zip(identity(other)).is_some_and(|(one, other)| one != other)
     }
 
+    /// The end of such a client is seen at once.
+    pub fn is_on_unix_socket(&self, client: ClientId) -> bool {
+        self.origins
+            .get(&client)
+            .is_some_and(|it| matches!(it.identity, Some(Identity::Process { .. })))
+    }
+
     /// Whether the monitors know that no client is here.
     pub fn is_clear(&self) -> bool {
         self.known.is_empty() && self.under_way.is_none()

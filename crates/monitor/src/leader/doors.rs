@@ -252,7 +252,12 @@ impl Turn<'_, '_> {
                 let verdict = write.judge(self.world, (lane, life), id, door);
                 self.commands.extend(verdict.map(|it| Command::Doors(id, it)));
             }
-            None if volume.sharer_held_at(lane, door).is_some() => {}
+            None if volume.sharer_held_at(lane, door).is_some() => {
+                let is_news = volume.is_sharers_wait_news(lane.number);
+                self.commands.extend(
+                    is_news.then_some(Command::Doors(id, DoorCommand::Write { lane, life, door })),
+                );
+            }
             None if volume.is_mere_target(lane) => {
                 let domain = state.reader_on(volume, lane.number).unwrap_or_default();
                 return Err(AttachError::Attached(format!(

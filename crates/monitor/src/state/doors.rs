@@ -34,6 +34,11 @@ pub enum DoorCommand {
 }
 
 impl Volume {
+    /// Whether it has yet to be recorded that a held sharer's write waits on this gateway.
+    pub fn is_sharers_wait_news(&self, gateway: u32) -> bool {
+        self.attachments.saved.is_sharers_wait_news(gateway)
+    }
+
     /// The domain for whose source a write at this door of a shared volume waits.
     pub fn sharer_held_at(&self, lane: GatewayId, door: u64) -> Option<&str> {
         self.attachments
@@ -249,8 +254,10 @@ impl State {
     fn let_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
         let volume = self.catalogue.get(id).expect("it is held");
         let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
+        if volume.sharer_held_at(lane, door).is_some() {
+            return self.volume_mut(id).attachments.saved.note_sharers_wait(lane.number);
+        }
         if !is_shut
-            || volume.sharer_held_at(lane, door).is_some()
             || self.is_doubted(volume, lane.number, door)
             || !volume.in_the_way_of_write(lane, door).is_empty()
         {

@@ -122,6 +122,15 @@ impl Saved {
         if let Self::Recorded(_, runs) = self { runs.held_on(gateway) } else { None }
     }
 
+    /// See [`Runs::is_wait_news`].
+    pub fn is_sharers_wait_news(&self, gateway: u32) -> bool {
+        matches!(self, Self::Recorded(_, runs) if runs.is_wait_news(gateway))
+    }
+
+    pub(super) fn note_sharers_wait(&mut self, gateway: u32) {
+        self.recorded().1.note_wait(gateway);
+    }
+
     /// See [`Runs::end_on`].
     pub(super) fn end_runs_on(&mut self, gateway: u32) {
         if let Self::Recorded(_, runs) = self {
@@ -287,11 +296,13 @@ impl State {
             return self.volume_mut(id).attachments.track_images_in_format_8(step, gateway);
         }
         self.change_runs(id, |runs| runs.has_held());
+        let name = self.volume_mut(id).name.clone();
+        let replaced = self.replaced_on(&name, gateway);
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
         if step.begins_to_write() || !step.begins_to_read() && matches!(saved, Saved::Recorded(..))
         {
-            saved.recorded().1.follow(domain, gateway, step);
+            saved.recorded().1.follow(domain, gateway, step, &replaced);
         }
         match (step, Image::of(step)) {
             (_, image) if step.begins_to_read() => saved.note_reader(domain, image),

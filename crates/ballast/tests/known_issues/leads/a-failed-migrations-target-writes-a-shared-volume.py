@@ -10,7 +10,7 @@ import socket
 import struct
 import sys
 
-from rig import CONTROL, DIR, Cluster, Later, connect, verdict
+from rig import CONTROL, DIR, Cluster, Later, connect, sleep, verdict
 from virt import NBD, disk, hypervisors, write
 
 FINISH = 306  # REMOTE_PROC_DOMAIN_MIGRATE_FINISH3_PARAMS
@@ -38,9 +38,12 @@ source = here.boot(own)
 neighbour = "neighbour" in sys.argv and connect(cluster.unix("vm1", 1))
 listener = socket.create_server(str(DIR / "proxy"), family=socket.AF_UNIX)
 cut = Later(lambda: proxy(listener))
-there.uri = f"qemu+unix:///session?socket={DIR}/proxy"
+direct, there.uri = there.uri, f"qemu+unix:///session?socket={DIR}/proxy"
 assert here.migrate(there, own).returncode != 0 and cut.wait(5) == "cut"
 source.run(write("source"))
 there.console().attempt(write("target"), 10)
+connect(cluster.unix("vm1")).shutdown()
+there.uri = direct
+there.run("destroy vm1"), sleep(2)
 found = source.run("dd if=/dev/vda bs=4k count=1 iflag=direct status=none | head -n 1")
 verdict(found != "source", f"the migration failed, and the source's block reads {found!r}")

@@ -4,9 +4,10 @@
 //! been replaced from that of its successor. Nor does anything else keep a migration's target from
 //! writing before its source has departed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_wire::control::DomainStep;
+use ballast_wire::origin::Origins;
 use serde::{Deserialize, Serialize};
 
 use super::MAX_RECORDS;
@@ -22,10 +23,12 @@ struct Run {
     gateway: Option<u32>,
     /// The gateways to which some instance is migrating, perhaps one that has been replaced.
     targets: BTreeSet<u32>,
-    /// Those of all its instances that are not known to have ended.
-    live: BTreeSet<u32>,
+    /// Those of all its instances that are not known to have ended, each with the clients that had been
+    /// replaced there before it came. It may be any that is replaced later.
+    live: BTreeMap<u32, Origins>,
     /// Those on which the bare name may not be written, since an instance has arrived without its source's word.
-    held: BTreeSet<u32>,
+    /// Each says whether a write has waited for that.
+    held: BTreeMap<u32, bool>,
     /// That of its latest migration's target.
     last_target: Option<u32>,
 }
@@ -38,7 +41,7 @@ impl Runs {
 
     /// The gateways on which an instance before the latest may still run.
     pub fn earlier(&self, domain: &str) -> Vec<u32> {
-        let live = self.0.iter().filter(|it| it.domain == domain).flat_map(|it| &it.live);
+        let live = self.0.iter().filter(|it| it.domain == domain).flat_map(|it| it.live.keys());
         live.copied().filter(|it| !self.is_latest(domain, *it)).collect()
     }
 
@@ -53,12 +56,30 @@ impl Runs {
 
     /// Follows an arrival. A domain that is not known may come from a hypervisor with no hook.
     pub fn hold(&mut self, domain: &str, gateway: u32) -> bool {
-        self.0.iter_mut().find(|it| it.domain == domain).is_some_and(|it| it.held.insert(gateway))
+        self.0
+            .iter_mut()
+            .find(|it| it.domain == domain)
+            .is_some_and(|it| it.held.insert(gateway, false).is_none())
     }
 
-    /// A domain for whose sake this gateway's writes wait.
+    /// A domain for whose sake this gateway's writes wait. Until it has tried to write, its migration may
+    /// last for long, and must not stop a neighbour that runs there.
     pub fn held_on(&self, gateway: u32) -> Option<&str> {
-        self.0.iter().find(|it| it.held.contains(&gateway)).map(|it| &*it.domain)
+        let runs_there =
+            |it: &Run| it.live.contains_key(&gateway) && !it.held.contains_key(&gateway);
+        let holds = |has_waited: &bool| *has_waited || !self.0.iter().any(runs_there);
+        self.0.iter().find(|it| it.held.get(&gateway).is_some_and(holds)).map(|it| &*it.domain)
+    }
+
+    /// Whether a write on this gateway can only be that of one held domain, and is its first.
+    pub fn is_wait_news(&self, gateway: u32) -> bool {
+        self.0.iter().filter_map(|it| it.held.get(&gateway)).eq([&false])
+    }
+
+    pub fn note_wait(&mut self, gateway: u32) {
+        if self.is_wait_news(gateway) {
+            self.0.iter_mut().filter_map(|it| it.held.get_mut(&gateway)).for_each(|it| *it = true);
+        }
     }
 
     pub fn has_held(&self) -> bool {
@@ -68,13 +89,14 @@ impl Runs {
     /// An operator says that the domain's latest target is the rightful one. Returns whether that was held.
     pub fn free(&mut self, domain: &str) -> bool {
         let Some(run) = self.0.iter_mut().find(|it| it.domain == domain) else { return false };
-        let freed = run.last_target.filter(|it| run.held.remove(it));
+        let freed = run.last_target.filter(|it| run.held.remove(it).is_some());
         run.gateway = freed.or(run.gateway);
         run.targets.retain(|it| Some(*it) != freed);
         freed.is_some()
     }
 
-    pub fn follow(&mut self, domain: &str, gateway: u32, step: DomainStep) {
+    /// `replaced` are the clients that this gateway refuses the volume.
+    pub fn follow(&mut self, domain: &str, gateway: u32, step: DomainStep, replaced: &Origins) {
         if step.begins_to_write() {
             let earlier = self.0.extract_if(.., |it| it.domain == domain).next();
             let Run { live, held, .. } = earlier.unwrap_or_default();
@@ -88,15 +110,16 @@ impl Runs {
             self.0.drain(..self.0.len().saturating_sub(MAX_RECORDS));
         }
         let Some(run) = self.0.iter_mut().find(|it| it.domain == domain) else { return };
-        match step.is_end() {
+        let replaced_before = match step.is_end() {
             true => run.live.remove(&gateway),
-            false => run.live.insert(gateway),
+            false => run.live.insert(gateway, replaced.clone()),
         };
-        let was_held = run.held.remove(&gateway);
+        let was_rightful = run.held.remove(&gateway).is_none()
+            && replaced.is_subset(&replaced_before.unwrap_or_default());
         match step {
             DomainStep::Arrive => run.last_target = Some(gateway),
-            DomainStep::Depart { .. } if !was_held => {
-                run.held.retain(|it| Some(*it) != run.last_target)
+            DomainStep::Depart { .. } if was_rightful => {
+                run.held.retain(|it, _| Some(*it) != run.last_target);
             }
             _ => {}
         }
