@@ -56,7 +56,11 @@ impl History {
     fn apply(&mut self, command: Command) {
         self.commands.push(command.clone());
         let mut held_back = self.held_back_from(&command);
-        let may_share = |it: &u64| self.volume().1.attachments.standing[it].may_share();
+        let may_share = |number: &u64| {
+            let it = &self.volume().1.attachments.standing[number];
+            it.role == crate::state::Role::Target
+                && !(it.is_domain || it.may_be_stale || it.is_suspended)
+        };
         let sharers = Vec::from_iter(held_back.iter().copied().filter(may_share));
         self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
         // An operator has shared the volume, which takes effect once no holder has a lease.
