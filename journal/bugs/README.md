@@ -439,6 +439,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [stalls2-2, stalls2-3, stalls2-4](stalls2-2-a-gateways-claims-hindered-cures.md): one gateway's claims hindered the cure of real faults
 - [health-1](health-1-down-behind-a-full-link.md): a live node behind a full link was declared down
 - [health-2](health-2-a-new-leaders-first-verdict.md): a new leader took up to 160 ms to drop a dead node
+- [health-3b](health-3b-a-lossy-link-is-sometimes-felt.md), which is open: a slightly lossy link is still felt in some runs
 - [health-3](health-3-a-slightly-lossy-link.md): a link that lost 1% was felt for up to 10 s and more
 - [health-4](health-4-how-long-load-excuses.md): load excused a sick disk for too long, and a hot node not long enough
 - [health-5](health-5-a-return-fills-a-narrow-link.md): a node that returned was sent all that it had missed at once
