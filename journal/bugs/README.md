@@ -167,6 +167,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends8-2](mends8-2-a-salvage-passed-over-later-zeroes.md): a salvage took groups in which another node had later zeroes
 - [k-81](k-81-a-restore-ends-a-forgotten-attachment.md), which is open: a restore ends an attachment that the backup and the nodes have both missed
 - [mends10-4](mends10-4-later-nodes-had-dropped-a-copy.md): a restore served a copy that later nodes had dropped
+- [mends5-1b](mends5-1b-an-empty-interval-outranked-a-write.md): a salvage of the current disk lost its last write
 - [restores-3](restores-3-a-node-served-under-a-wrong-restore.md): a node that had served under an outdated restore stopped the true state
 - [restores-4](restores-4-a-half-built-copy-was-salvaged.md): `status` advised salvaging a copy that had hardly been rebuilt
 - [marks-3](marks-3-a-restore-revived-void-proofs.md): a restore made void proofs good again, and healthy groups stopped

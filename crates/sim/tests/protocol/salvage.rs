@@ -32,9 +32,11 @@ fn a_flattening_does_not_end_while_a_group_has_no_current_copy() {
     for ends_while_they_are_down in [false, true] {
         let mut s = Script::exclusive();
         s.write(block(0, 0));
+        let before = s.now();
         for order in [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["clone".into()])] {
             s.order(Order::Snapshot { volume: VOLUME.into(), name: "s".into(), order });
         }
+        let taken = before..s.now();
         let images = image_members(&mut s);
         let progress = s.lose(Route::default().only("Flattening"));
         s.order(Order::Volume { name: "clone".into(), order: VolumeOrder::Flatten });
@@ -50,6 +52,10 @@ fn a_flattening_does_not_end_while_a_group_has_no_current_copy() {
         s.run_for(seconds(5));
         let store = s.node(images[0].0).expect("it is up").store();
         assert_eq!(store.chunks(ballast_map::GroupId(0), None).count(), 2, "the clone has a hole");
+        s.history.genealogy.note_snapshot(&format!("{VOLUME}@s"), taken);
+        let guest = s.open(ballast_sim::world::gateway(0), "clone");
+        let read = s.perform(guest, Intent::Read, block(0, 0)).to_string();
+        assert!(read.contains("saw 8 of #1"), "{read}");
     }
 }
 

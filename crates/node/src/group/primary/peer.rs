@@ -302,11 +302,21 @@ fn candidates(reports: &[(NodeId, Report)], commit: Position) -> Vec<(NodeId, Re
             return is_sound(report, commit);
         }
         report.cut_at_rot();
+        cut_empty_intervals(report);
         holds(report, commit)
     });
     // Of equal logs the last wins.
     all.sort_by_key(|(_, report)| report.state == CopyState::Complete);
     all
+}
+
+/// An old copy that has led for a moment has only begun an interval, which must not outrank a write.
+fn cut_empty_intervals(report: &mut Report) {
+    while let Some(last) = report.tail.pop() {
+        if last.interval == report.last().interval {
+            return report.tail.push(last);
+        }
+    }
 }
 
 /// The log that the interval starts from, of some `sound` ones that all hold `commit`.
