@@ -499,10 +499,16 @@ fn no_other_client_writes_through_a_running_domains_attachment() {
     let mut machine = host.boot(&cluster, example("vhostuser"));
     for word in ["one", "two"] {
         machine.run(&write(word));
-        let mut tool = Raw::open(&cluster.uri(0, "vm1")).unwrap();
-        assert_ne!(tool.write(0, b"tool"), 0);
-        tool.assert_holds(0, word.as_bytes());
-        cluster.kill("gateway-0").unwrap();
+        // Each is a process of its own, since one that the gateway has lost is not let in again.
+        let (uri, gateway) = (cluster.uri(0, "vm1"), cluster.process("gateway-0").unwrap().pid);
+        let tool = format!(
+            "import os
+h.set_strict_mode(0)
+try: h.pwrite(b'tool', 0); os._exit(1)
+except nbd.Error: assert h.pread(3, 0) == b'{word}'
+os.kill({gateway}, 9)"
+        );
+        sh(&cluster, &format!("/usr/bin/python3 -m nbd -u {uri} -c \"{tool}\""));
         cluster.restart("gateway-0").unwrap();
     }
 }
