@@ -18,24 +18,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools1-2](tools1-2-a-list-of-changes-mixed-two-bases.md): a list of changes mixed two bases
 - [mends3-8](mends3-8-a-join-destroyed-another-programs-key.md): a join destroyed another program's key
 - [mends3-3, mends3-4](mends3-3-the-wrong-record-was-taken-to-leave.md): the wrong record was taken to leave
-- [core1-7](core1-7-one-lost-block-keeps-a-lone-survivor.md), which is open: one lost block keeps a lone survivor from its second copy, so the group takes no write
-- [tools1-8](tools1-8-a-disks-sixteenth-enlargement-is-ignored-in.md), which is open: a disk's sixteenth enlargement is ignored in silence
-- [mends4-4](mends4-4-a-mirror-wipes-a-volume-through-attachments.md), which is open: a mirror wipes a volume through attachments
-- [mends4-5](mends4-5-a-mirror-wipes-a-shared-volume-before.md), which is open: a mirror wipes a shared volume before `upgrade finish`
-- [mends4-6](mends4-6-a-look-at-a-lost-sources-disk.md), which is open: a look at a lost source's disk frees its target
-- [mends4-7](mends4-7-a-vhost-sources-crash-frees-its-target.md), which is open: a vhost source's crash frees its target
-- [mends4-1](mends4-1-a-migrated-guest-with-no-attachment-never.md), which is open: a migrated guest with no attachment never writes
-- [mends4-3](mends4-3-a-closed-source-does-not-free-its.md), which is open: a closed source does not free its target
 - [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md): a replaced sharer's image was restored
 - [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md): one read during a domain's start let strangers write
 - [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md): a confirmation outlasted a write or a start
 - [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md): a domain that started under 0.3 kept no stranger out
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md): a neighbour's leftover record defeated an evacuation
-- [mends6-2](mends6-2-a-replaced-sharers-image-is-restored.md), which is open: a replaced sharer's image is restored
-- [mends6-3](mends6-3-one-read-during-a-domains-start-lets.md), which is open: one read during a domain's start lets strangers write
-- [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md), which is open: a confirmation outlasts a write or a start
-- [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md), which is open: a domain that started under 0.3 keeps no stranger out
-- [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), which is open: a neighbour's leftover record defeats an evacuation
 - [mends11-2](mends11-2-a-client-from-before-the-upgrade.md), which is open: a TCP client from before `upgrade finish` stays anonymous
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
@@ -45,8 +32,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md): `drain --wait` says "Drained, and safe to remove" after an `undrain`
 - [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md): a refused `node remove A B` has removed and revoked A, and does not say so
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md): `up` forgets a node that was added while it waited
-- [field-10](field-10-nbd-does-not-list-the-context-of.md), which is open: NBD does not list the context of changes
-- [steps-9](steps-9-up-forgets-a-node-that-was-added.md), which is open: `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md): NBD did not list the context of changes
 - [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
 - [mons-4](mons-4-two-confirmed-orders-undo-each-other.md): two confirmed orders undo each other
@@ -81,7 +66,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends10-2](mends10-2-a-restore-locked-out-a-renewed-person.md): a restore locked out a person who had renewed
 - [mends10-3](mends10-3-a-second-restore-undid-a-revocation.md): a second restore undid a person's revocation
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
-- [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md), which is open: a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md): a group on one copy keeps changing its substitute, and those that were given up go on copying
 - [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
 - [busy-3](busy-3-with-one-node-dead-short-lags-set.md): with one node dead, short lags set off needless rescues
@@ -112,6 +96,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends7-5](mends7-5-a-restore-barred-all-sharers-from-0-2.md): A restore barred all sharers from 0.2
 - [mends7-3](mends7-3-an-export-mishandled-signals.md): An export mishandled signals
 - [mends10-1](mends10-1-a-second-restore-let-a-replaced-sharer-in.md): A second restore let a replaced sharer in
+- [ci-7](ci-7-two-set-ups-relied-on-what-had-been-mended.md): Two set-ups relied on what had been mended
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
@@ -453,7 +438,6 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds3-3](seeds3-3-the-check-ignored-the-tail.md): the check of a damaged disk ignored its tail
 - [own-12](own-12-a-repair-hid-behind-its-own-lags.md): a repair that made nodes lag was excused by those lags
 - [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
-- [ci-5](ci-5-linux-raises-sigpipe.md): open: Linux's NVMe host killed a reader with SIGPIPE
 - [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
 - [cinder-1 to cinder-4](cinder-1-a-forced-off-host-came-back.md): a host that Cinder had forced off wrote to the reverted volume, and smaller faults
 - [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md): a busy NVMe host lost its controller for want of a keep-alive

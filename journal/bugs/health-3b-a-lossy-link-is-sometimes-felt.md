@@ -6,7 +6,7 @@
 
 **Cause.** Probably chance: a volume counts from 300 requests on, and four late ones then decide its p99. Tenants feel the node each time that it returns from a suspension.
 
-**Test.** That test demanded under twice in four runs of four. It now plays 16, demands a verdict and a fleet's p99 under 1.25 times in each, and lets two miss, so it is looser for any one run. It fails without the fix of health-3.
-Pooling the four runs was tried first, and passed without that fix.
+**Test.** That test is unchanged, and is now expected to fail. It passed at 26b0c632, and a new draw may make it pass again with nothing mended. `such_a_link_is_hidden_in_most_runs` plays 16 runs, and lets two miss. It fails without the fix of health-3.
+Pooling four runs was tried first, and passed without that fix.
 
-**No fix has been tried.** A suspension that follows closely on another could last twice as long.
+**One fix has failed.** A suspension that followed closely on another was made twice as long. Seed 2 then gave 3.1 times, and the other 15 at most 1.12, so that was undone.

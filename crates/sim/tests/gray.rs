@@ -288,9 +288,21 @@ fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_tw
     }
 }
 
+#[test]
+#[should_panic = "known issue health-3b"]
+fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
+    let shape = SHAPES.iter().find(|shape| shape.name == "slightly lossy link").unwrap();
+    (2..6).into_par_iter().for_each(|seed| {
+        let profile = Profile { requests_per_second: 4000.0, ..Profile::default() };
+        let outcome = Rig::new(Hardware::Fast, seed, 9, profile).suffer(shape, seconds(10));
+        assert!(outcome.caught == 1, "seed {seed}: {outcome:?}");
+        assert!(outcome.p99_ratio < 2.0, "known issue health-3b, seed {seed}: {outcome:?}");
+    });
+}
+
 /// As few as four late requests decide a quiet volume's p99, so some runs miss by chance (health-3b).
 #[test]
-fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
+fn such_a_link_is_hidden_in_most_runs() {
     let shape = SHAPES.iter().find(|shape| shape.name == "slightly lossy link").unwrap();
     let is_felt = |&seed: &u64| {
         let profile = Profile { requests_per_second: 4000.0, ..Profile::default() };

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use ballast_map::{BLOCK_SIZE, CHUNK_SIZE, ChunkKey, NodeId};
-use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
+use ballast_monitor::admin::{NewVolume, NodeOrder, Order, Request, Setting};
 use ballast_store::testing::areas;
 
 use super::heal::{come_to_rest, insist, revive, scrub_undisturbed, wait};
@@ -61,7 +61,7 @@ pub(super) fn outlive_rot(cluster: &mut Cluster, mut dice: Dice) {
     cluster.note(format_args!("one node has the only good copy of some blocks"));
     let rebuild_after = dice.pick(&[millis(100), seconds(1), seconds(300)]);
     insist(cluster, Request::Order(Order::Set(Setting::RebuildAfter(rebuild_after))));
-    cluster.create_volume(VOLUME, CHUNKS * CHUNK_SIZE, false);
+    create_volume(cluster);
     let guest = cluster.open(gateway(0), VOLUME);
     let nodes = cluster.map().nodes.keys().copied().collect();
     let keeper = dice.pick(&home_of(cluster, 0));
@@ -69,6 +69,15 @@ pub(super) fn outlive_rot(cluster: &mut Cluster, mut dice: Dice) {
     play.write_and_rot();
     play.meddle();
     play.check();
+}
+
+/// While links are still held up, the nodes' receipts may not arrive in time. The volume must be made anyway.
+fn create_volume(cluster: &mut Cluster) {
+    let new = NewVolume { name: VOLUME.into(), size: CHUNKS * CHUNK_SIZE, shared: false };
+    if let Err(error) = cluster.ask(Request::Order(Order::CreateVolumes(vec![new]))) {
+        let is_held_up = cluster.ledger.links_clear_at(|_| true) > cluster.now();
+        assert!(is_held_up && error.to_string().contains("has been carried out"), "{error}");
+    }
 }
 
 fn blocks() -> impl Iterator<Item = Range<u64>> {
