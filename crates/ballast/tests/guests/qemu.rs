@@ -85,17 +85,23 @@ fn a_guest_that_cannot_reconnect_keeps_its_files_through_reloads() {
 #[test]
 fn a_guest_on_vhost_user_blk_migrates_live_to_another_gateway() {
     let share = |cluster: &Cluster| cluster.run("volume share disk").map(|_| "disk".into());
-    migrate_live(|cluster| share(cluster).unwrap(), "volume unshare disk");
+    migrate_live(|cluster| share(cluster).unwrap(), None, "volume unshare disk");
 }
 
 #[test]
 fn a_guest_on_vhost_user_blk_migrates_live_to_an_attachment() {
     let attach = "volume attach disk --holder there --migrating";
-    migrate_live(|cluster| cluster.run(attach).unwrap(), "volume attach disk --holder there");
+    // The source has no attachment to end, and its end looks like a crash.
+    let confirm = Some("volume confirm disk --holder there");
+    migrate_live(
+        |cluster| cluster.run(attach).unwrap(),
+        confirm,
+        "volume attach disk --holder there",
+    );
 }
 
-/// `prepare` returns the name that the target opens. The order `finish` must succeed afterwards.
-fn migrate_live(prepare: impl Fn(&Cluster) -> String, finish: &str) {
+/// `prepare` returns the name that the target opens, and `free` lets it write. The order `finish` must succeed afterwards.
+fn migrate_live(prepare: impl Fn(&Cluster) -> String, free: Option<&str>, finish: &str) {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     let mut source = Machine::boot(&cluster, &vhost_device(&export(&cluster, 256 * MIB)));
     source.begin_writing();
@@ -118,6 +124,7 @@ fn migrate_live(prepare: impl Fn(&Cluster) -> String, finish: &str) {
     let outcome = lines.find(|line| line.contains("Migration status")).unwrap();
     assert!(outcome.contains("completed"), "{outcome}");
     drop(source);
+    free.map(|order| eventually(order, || cluster.run(order).ok()));
 
     target.run(AWAIT_PROGRESS);
     eventually("the source to let go", || cluster.run(finish).ok());
