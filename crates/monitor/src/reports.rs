@@ -20,6 +20,7 @@ pub struct Reports {
     /// By group.
     heard: Vec<Heard>,
     changed: BTreeSet<GroupId>,
+    once_active: BTreeSet<GroupId>,
 }
 
 impl Reports {
@@ -36,6 +37,7 @@ impl Reports {
 
     /// Keeps a copy up to date with [`Reports::take_changes`] of the original.
     pub fn follow(&mut self, changes: Vec<(GroupId, Heard)>) {
+        self.once_active.extend(changes.iter().filter(|(_, it)| it.active).map(|(id, _)| *id));
         changes.into_iter().for_each(|(id, heard)| *self.place_of(id) = heard);
     }
 
@@ -60,9 +62,9 @@ impl Reports {
         self.heard_of(id, group).filter(|heard| heard.active).map_or(Epoch(0), |it| it.interval)
     }
 
-    /// Whether the group's last word, of whichever interval, is that it was active.
-    pub fn was_active(&self, id: GroupId) -> bool {
-        self.heard.get(id.0 as usize).is_some_and(|heard| heard.active)
+    /// Whether a copy has ever been told that the group was active.
+    pub fn has_been_active(&self, id: GroupId) -> bool {
+        self.once_active.contains(&id)
     }
 
     pub fn is_active(&self, id: GroupId, group: &Group) -> bool {

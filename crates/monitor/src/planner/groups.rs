@@ -76,6 +76,12 @@ impl Groups {
         }
     }
 
+    /// Whether it was active at one of the last two looks, or has been since.
+    fn has_just_been_active(&self, id: GroupId) -> bool {
+        self.reports.has_been_active(id)
+            && self.stalls.get(&id).is_none_or(|(since, _)| *since == self.last_asked)
+    }
+
     fn has_just_lagged(&self, state: &State, node: NodeId) -> bool {
         state.map.is_lagging(node) || state.map.leaves.touched(node) > self.asked_in[0]
     }
@@ -126,9 +132,9 @@ impl Groups {
                 && live > 1
                 && group.interval > self.asked_in[0]
                 && state.doubts[id.0 as usize].unproved.is_empty()
-                && self.reports.heard_of(id, group).is_none()
-                && (self.reports.was_active(id)
-                    || group.nodes().any(|node| self.has_just_lagged(state, node)));
+                && (self.has_just_been_active(id)
+                    || self.reports.heard_of(id, group).is_none()
+                        && group.nodes().any(|node| self.has_just_lagged(state, node)));
             counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);
         }
