@@ -97,6 +97,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends7-3](mends7-3-an-export-mishandled-signals.md): An export mishandled signals
 - [mends10-1](mends10-1-a-second-restore-let-a-replaced-sharer-in.md): A second restore let a replaced sharer in
 - [ci-7](ci-7-two-set-ups-relied-on-what-had-been-mended.md): Two set-ups relied on what had been mended
+- [mends13-1](mends13-1-a-reading-guest-hid-a-copy.md): A reading guest hid a copy
+- [mends13-2](mends13-2-a-lost-reader-stops-a-migrated-sharer.md), which is open: A lost reader stops a migrated sharer
+- [mends13-3](mends13-3-a-machine-that-had-returned-is-refused.md), which is open: A machine that had returned is refused
+- [mends13-4](mends13-4-a-refused-forced-deletion-ends-an-attachment.md), which is open: A refused forced deletion ends an attachment
+- [mends14-1](mends14-1-an-unstarted-node-strands-a-current-copy.md), which is open: An unstarted node strands a current copy
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
 - [operator-1, layers-2, operator-17](operator-1-data-went-through-the-wrong-gateway.md): `import`, `export` and `bench` used volumes that they had not been pointed at
@@ -542,6 +547,13 @@ It was taken once more after all but the last few fixes, again for 12 s and with
 | writes' p99 at that peak, in ms | 11.3; 7.0; 7.1 | 7.0; 7.1; 7.3 |
 | `rebuild-weak-20`: the worst window's p99, against healthy | not run again | 1.60; 1.64; 1.67 |
 | and the seconds until it is clean | not run again | 78; 83; 77 |
+
+The fixes of 0.4 were measured with `--nodes 9 --size 64M --duration 8s --warm-up 2s`, four runs of each build in turn, without LTO. The median peak is 3.7% lower, which is below the range of 0.3's runs.
+A whole run, with its set-up, takes 0.9 s longer. Which fix costs that has not been traced, and vhost and NVMe were not measured.
+
+| | 62589170 | 9826788d |
+| --- | --- | --- |
+| small requests a second, at the peak | 180,954; 171,407; 170,856; 180,246 | 171,048; 167,459; 167,209; 172,019 |
 
 These are the costs that an operator is most likely to meet.
 

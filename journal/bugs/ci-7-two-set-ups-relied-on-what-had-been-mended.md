@@ -9,3 +9,8 @@
 **Fix.** Each tool is a process of its own, and is still connected as the gateway is killed. The seed accepts that one answer, and only while some link is held up. Its timing and checks are the same.
 
 **Test.** Those two.
+
+**Two more followed.** `a_guest_on_vhost_user_blk_migrates_live_to_an_attachment` hung, since its source has no attachment and its end no longer frees the target (mends4-7). It now gives `volume confirm`, so it demands less service.
+`questions_that_wait_for_stalled_groups…` created a volume with no node up (k-64), and now changes a setting.
+
+**An [independent reading](../checks/mends13.md)** found that last test slightly weaker, since its order is about no volume. So is the seed's set-up, since any link that is held up excuses it.

@@ -10,6 +10,6 @@ An independent check found it, and this is that check's entry. Its paths are und
 - **A fix to try:** Give that grace to every new interval whose members are all alive and proved.
 - **Script:** `health-fails-when-data-begins-to-move.py`
 
-**Fix.** A new interval is also excused if the group last said that it was active. As before, its members must be alive and proved, and the excuse ends within two seconds.
+**Fix.** A new interval is also excused if the group has been active within the last two seconds. The first try also demanded that the new interval had not been reported on, and failed in CI. On one core it gave 4 or 5 false reports in 10 orders, in three runs, and this gives none in six. As before, its members must be alive and proved, and the excuse ends within two seconds.
 
 **Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.

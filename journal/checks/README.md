@@ -22,5 +22,7 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends10](mends10.md) | the fixes of receipts, vouching and revocations |
 | [mends11](mends11.md) | the fixes of clients on TCP, shared volumes' migrations and the gateway's hangs |
 | [mends12](mends12.md) | the fixes of last copies and of reports of lost blocks |
+| [mends13](mends13.md) | the fixes of copies, processes on TCP and sharers, and five changed tests |
+| [mends14](mends14.md) | the last fixes of restores, and a record of requests under faults, at e1314aa9 |
 | [changed-tests-2](changed-tests-2.md) | the tests and promises that changed from 26b0c632 to 077f8b46, by reading only. The commits that follow it restore several. |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |

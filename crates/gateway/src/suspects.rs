@@ -104,9 +104,10 @@ impl Gateway {
         };
         let (volume, range) = (&self.lane.volumes[slot], command.range());
         let is_data = matches!(command, Command::Write { .. });
+        let is_private = volume.grant().is_some_and(|it| it.exclusive);
         // Sharers write beside each other, and one of them may be making a backup.
         let may_be_copy = self.door_of(client).is_some_and(|door| !door.is_target)
-            && volume.grant().is_some_and(|it| it.exclusive || range.end - range.start >= GRAIN);
+            && (is_private || range.end - range.start >= GRAIN);
         let sources = self.older_writers(client).filter(|(other, entry)| {
             let are_apart =
                 volume.precedence.is_single(client) || volume.presence.are_apart(*other, client);
@@ -116,7 +117,7 @@ impl Gateway {
             may_be_copy
                 && are_apart
                 && entry.last_mapping > client.0
-                && volume.doors.looks.iter().any(is_followed)
+                && (is_private || volume.doors.looks.iter().any(is_followed))
         });
         let sources = Vec::from_iter(sources);
         if sources.iter().any(|(_, entry)| entry.has_written()) {
