@@ -13,3 +13,5 @@ An independent check found it, and this is that check's entry. Its paths are und
 **Fix.** A new interval is also excused if the group has been active within the last two seconds. The first try also demanded that the new interval had not been reported on, and failed in CI. On one core it gave 4 or 5 false reports in 10 orders, in three runs, and this gives none in six. As before, its members must be alive and proved, and the excuse ends within two seconds.
 
 **Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.
+
+The second try also excused a group that leaves had held up for a second, which `a_group_that_leaves_have_held_up…` caught. Such a report is now believed, unless it was sent for a copy.

@@ -126,10 +126,16 @@ impl Groups {
             counts.degraded += u32::from(live < ballast_map::COPIES || needs_mending);
             counts.no_copy += u32::from(live == 0);
             counts.one_copy += u32::from(live == 1);
+            // An interval that a leave has begun is reported only for a copy, or if something is wrong.
+            let is_stuck = self
+                .reports
+                .heard_of(id, group)
+                .is_some_and(|it| it.interval > group.planned_interval() && it.copying.is_empty());
             // A change of members takes milliseconds, but the news that it is over may be batched.
             // A group whose members have restarted may be waiting for a witness instead.
             let is_changing = live == group.acting.len()
                 && live > 1
+                && !is_stuck
                 && group.interval > self.asked_in[0]
                 && state.doubts[id.0 as usize].unproved.is_empty()
                 && (self.has_just_been_active(id)
