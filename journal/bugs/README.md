@@ -3,6 +3,8 @@
 One page for each bug, or for several with one cause: how it showed, what caused it, how it was mended, which test shows it, and what that cost.
 Those that are still open are in the [known issues](../../README.md#known-issues).
 
+- [ci-8](ci-8-an-export-made-litter-after-clearing-up.md): an export made litter after it had cleared up
+- [C34](C34-restarts-put-scrubs-off.md): restarts put the weekly scrub off for ever
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

@@ -26,3 +26,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends14](mends14.md) | the last fixes of restores, and a record of requests under faults, at e1314aa9 |
 | [changed-tests-2](changed-tests-2.md) | the tests and promises that changed from 26b0c632 to 077f8b46, by reading only. The commits that follow it restore several. |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |
+| [contradictions](contradictions.md) | the pages of 0.3 that disagreed, and the bugs that only notes named. The outcomes are our own. |

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use ballast_map::MonitorId;
 use ballast_wire::Marker;
@@ -24,6 +25,8 @@ pub struct Config {
     pub machine_addresses: Vec<IpAddr>,
     /// The monitors to ask until it has a map.
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
+    /// How long after 1970 its clock showed zero. This only says when each copy is scrubbed.
+    pub clock_began: Duration,
     /// Drawn at random at each start.
     pub nonce: u64,
     /// The last that [`Node::marker`](crate::Node::marker) gave for this disk, if the host still has it.

@@ -2,6 +2,7 @@
 //! serve them all. Each part owns its state, and knows nothing of this or of the groups.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ballast_map::{
     ChunkKey, Epoch, Group, GroupId, Incarnation, Map, NodeId, NodeState, Peer, Span, Time,
@@ -39,6 +40,8 @@ use crate::writers::Writers;
 
 pub(crate) struct Context {
     pub now: Time,
+    /// See [`Config::clock_began`].
+    pub clock_began: Duration,
     pub id: NodeId,
     pub incarnation: Incarnation,
     /// The disk has forgotten nothing that it made durable in this epoch or later.
@@ -79,6 +82,7 @@ impl Context {
     pub fn new(store: Store, config: &Config) -> Self {
         Self {
             now: Time(0),
+            clock_began: config.clock_began,
             id: store.label().node,
             incarnation: Incarnation(0),
             unbroken_since: Epoch(u64::MAX),

@@ -8,7 +8,6 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::str::FromStr;
-use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -243,14 +242,13 @@ impl Export {
         delete.args(["snapshot", "delete", "--yes", &snapshot.to_string()]);
         delete.stdin(Stdio::null()).stdout(io::stderr()).process_group(0);
         let words = format!("The export is unfinished. Deleting its snapshot, {snapshot}.");
-        let (creating, created) = mpsc::channel::<()>();
-        litter.add(move || {
-            _ = created.recv();
+        let mut chores = litter.chores();
+        chores.push(Box::new(move || {
             _ = delete.spawn();
             note(words);
-        });
+        }));
         snapshot.order(client, &SnapshotOrder::Create)?;
-        drop(creating);
+        drop(chores);
         let export = Self { snapshot, file, from: None, by_name: false, gateway };
         let outcome = export.run(options, client, &litter);
         let deleted = patiently(|| export.snapshot.order(client, &SnapshotOrder::Delete));
@@ -275,9 +273,11 @@ impl Export {
         let cannot = || format!("cannot write {}", file.display());
         ensure!(!file.exists(), "{} already exists", file.display());
         let folder = std::path::absolute(file)?.parent().with_context(cannot)?.to_owned();
+        let mut chores = litter.chores();
         let mut draft = tempfile::NamedTempFile::new_in(&folder).with_context(cannot)?;
         let path = draft.path().to_owned();
-        litter.add(|| _ = fs::remove_file(path));
+        chores.push(Box::new(|| _ = fs::remove_file(path)));
+        drop(chores);
         let outcome = export(&mut draft)?;
         draft.as_file().sync_all().with_context(cannot)?;
         draft.persist_noclobber(file).with_context(cannot)?;

@@ -11,7 +11,7 @@ use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use ballast_map::{Epoch, NodeId, Time};
@@ -124,6 +124,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     let revival = Revival::new(disk.try_clone()?, store.label(), sizes, &reactor);
     let disk = DiskQueue::new(disk, &reactor, injector);
     tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
+    let date = UNIX_EPOCH.elapsed().unwrap_or_default();
     let node_config = ballast_node::Config {
         name: identity.name,
         host: config.host.clone(),
@@ -132,6 +133,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         address,
         machine_addresses: machine_addresses(address.ip()),
         monitors,
+        clock_began: date.saturating_sub(ballast_runtime::now() - Time(0)),
         nonce: rand::random(),
         marker,
         reaches: reach_file.iter().flat_map(ReachFile::read).collect(),

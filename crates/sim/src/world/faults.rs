@@ -64,7 +64,8 @@ impl Cluster {
                 );
                 let config = process.seat.apply_to(spec.node_config(id, monitors, dice));
                 let reaches = process.reaches.values().copied().collect();
-                let config = ballast_node::Config { marker, reaches, ..config };
+                let clock_began = spec.date + (self.now - Time(0)) - (local - Time(0));
+                let config = ballast_node::Config { clock_began, marker, reaches, ..config };
                 let node = machine.insert(Box::new(Node::new(config, store)));
                 node.order_lag(self.ledger.ordered_to_lag.get(&id) == Some(&true));
             }

@@ -35,6 +35,8 @@ pub struct Spec {
     pub store: ballast_store::Config,
     /// How much each node keeps for copies that are absent.
     pub max_retained_bytes: usize,
+    /// How long after 1970 the run begins.
+    pub date: Duration,
     /// How long each disk takes.
     pub disk: DiskModel,
     /// How long a monitor's disk takes to save.
@@ -71,6 +73,7 @@ impl Default for Spec {
             sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
             max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
+            date: Duration::from_hours(7 * 24),
             disk: DiskModel::default(),
             save: Latency::around(micros(500)),
             link: Latency::around(micros(50)),
@@ -112,6 +115,7 @@ impl Spec {
             address: address_of(id.into()),
             machine_addresses: Vec::new(),
             monitors: monitor_addresses(monitors),
+            clock_began: self.date,
             nonce: dice.any(),
             marker: None,
             reaches: Vec::new(),

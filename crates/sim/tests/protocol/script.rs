@@ -71,6 +71,10 @@ impl Script {
         Self::of(false, Spec { seed: 1, ..Spec::default() })
     }
 
+    pub fn on(date: Duration) -> Self {
+        Self::of(false, Spec { date, ..Spec::default() })
+    }
+
     pub fn shared() -> Self {
         Self::new(true, 0)
     }

@@ -84,6 +84,25 @@ fn and_so_does_one_that_lags() {
 }
 
 #[test]
+fn a_restart_does_not_put_the_weekly_scrub_off() {
+    let week = 7 * 24 * 3600;
+    let turn = ChunkKey::new(VolumeId(0), 1).hash() % week;
+    let mut s = Script::on(seconds(3000 * week + turn - 30));
+    let [a, ..] = s.cast;
+    s.write(block(0, 0));
+    s.run_for(seconds(2));
+    s.rot(a, 1);
+    for _ in 0..3 {
+        s.restart(a);
+        s.run_for(seconds(20));
+    }
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let scrub = progress(&mut s);
+    assert_eq!((scrub.nodes_left, scrub.checked, scrub.corrupt), (0, 3, 0), "it has been mended");
+}
+
+#[test]
 fn the_weekly_scrub_does_not_reopen_an_operators() {
     let mut cluster =
         Cluster::serving(Spec { nodes: 3, max_copies_per_node: 180, ..Spec::default() });

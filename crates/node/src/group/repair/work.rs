@@ -59,10 +59,16 @@ fn is_due_for_scrubs(cx: &Context, group: GroupId) -> bool {
         || layout.involves(cx.id) && cx.map().state_of(cx.id) == NodeState::Up
 }
 
+/// Each group has its own second of the calendar's week, so that a restart does not put it off.
+fn next_turn(cx: &Context, group: GroupId) -> Time {
+    let week = SCRUB_EVERY.as_secs();
+    let turn = ChunkKey::new(VolumeId(group.0.into()), 1).hash() % week;
+    let date = (cx.clock_began + (cx.now - Time(0))).as_secs();
+    cx.now + Duration::from_secs(week - (date + week - turn) % week)
+}
+
 impl Work {
     pub fn new(cx: &Context, group: GroupId) -> Self {
-        let stagger = ChunkKey::new(VolumeId(group.0.into()), 1).hash() % SCRUB_EVERY.as_secs();
-        let next_scrub = cx.now + Duration::from_secs(stagger);
         let seeks_damage = cx.store.log(group).is_some_and(|log| log.has_damage);
         let mut damage = Damage::default();
         // After a split, some are the sibling's.
@@ -77,7 +83,7 @@ impl Work {
             strays: Vec::new(),
             horizon: Position::ZERO,
             slow_source: None,
-            next_scrub,
+            next_scrub: next_turn(cx, group),
             owed_scrub: seeks_damage.then_some(Owed::Unasked),
             log_lacks_room: false,
         }
@@ -277,7 +283,7 @@ impl Work {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, group: GroupId) -> bool {
         if cx.now >= self.next_scrub {
-            self.next_scrub = cx.now + SCRUB_EVERY;
+            self.next_scrub = next_turn(cx, group);
             self.owed_scrub.get_or_insert(Owed::Unasked);
         }
         let is_complete = || cx.store.log(group).is_some_and(|it| it.state == CopyState::Complete);
