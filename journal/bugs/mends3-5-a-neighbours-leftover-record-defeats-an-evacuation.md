@@ -12,4 +12,18 @@
 
 **Cost.** A cold migration makes the same calls as an evacuation, so it is refused while the last neighbour is in a live migration.
 
-**What is left.** If a neighbour really stays, the evacuated instance can write through their one connection until that has gone too. The gateway sees one NVMe host, and cannot tell whose write it gets. To cut the host off would take the disk from a running neighbour at every cold migration. To refuse would stop both evacuations, each for the other's sake. The same script shows that with `stays`, as mends3-5b.
+## mends3-5b: a neighbour that really stays
+
+The evacuated instance could write through their one connection. The gateway sees one NVMe host, and cannot tell whose write it gets.
+
+| option | outcome |
+| --- | --- |
+| An attachment for each instance | Not built. A host would have two subsystems for one volume, and by our reading Nova disconnects only when the last instance leaves. |
+| Cut the host off if its gateway is silent | Not built. A restart during a cold migration would end a running neighbour, and a host whose gateway lives would be missed. |
+| **Ask Nova whether it is an evacuation** | Built, in `evacuations.py`. It replaces the guess above. |
+
+Nova evacuates only from a host that it holds to be down, so the whole host is then cut off. If Nova cannot be asked, or the detach is forced, it is refused, and the refusal names the command that cuts the host off.
+
+**Test.** The same script with `stays`, which failed before, and with `stays nova`. Cinder's own client asks a stand-in there. A real Nova has not been run.
+
+**Cost.** Without an account in `[nova]`, a cold migration beside a neighbour is refused. A neighbour that is not evacuated must have its volume attached again.

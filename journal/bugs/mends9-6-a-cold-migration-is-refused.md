@@ -6,6 +6,6 @@
 
 **Cause.** The calls and records are just those of an evacuation beside a leftover record. Only the records' ages could differ, and an age must not allow a write.
 
-**Why the fix stays.** The old bug lost data, and this loses none.
+**Fix.** The driver [asks Nova](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md), and no longer guesses from the records.
 
-**Test.** `field/a-cold-migration-fails-while-a-neighbour-migrates.py` is expected to fail.
+**Test.** `field/a-cold-migration-fails-while-a-neighbour-migrates.py`, which failed before the fix. It now has a stand-in for Nova's list of migrations.

@@ -20,7 +20,7 @@ from oslo_config import cfg
 from oslo_log import log
 from oslo_utils import units
 
-from ballast_cinder import client
+from ballast_cinder import client, evacuations
 from ballast_cinder.records import Connector, Records, tag
 
 LOG = log.getLogger(__name__)
@@ -295,8 +295,7 @@ class BallastDriver(driver.VolumeDriver):
             self._cut_off(volume, None)
         elif not (host := connector.get("nqn") or self._host_called(volume, connector)):
             LOG.info("%s is attached to no host.", volume.name)
-        elif self._is_needed(volume, host, connector):
-            _check_is_really_needed(volume, host, connector, is_forced=kwargs.get("force", False))
+        elif self._is_needed(volume, host, connector) and not self._is_lost(volume, host, connector, kwargs.get("force", False)):
             # Two of a host's instances share one connection, which the last to leave ends.
             threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
         else:
@@ -315,6 +314,23 @@ class BallastDriver(driver.VolumeDriver):
             return bool(records.staying_on(host, is_only_host, leaving))
 
         return has_users(_once_recorded(volume, has_users))
+
+    def _is_lost(self, volume: objects.Volume, host: str, leaving: Connector, is_forced: bool) -> bool:
+        """Whether Nova has given up a host that still has other instances. The one that leaves could write through their connection."""
+        records = Records(volume)
+        staying = records.staying_on(host, is_only_host=False, leaving=leaving)
+        if host not in set().union(*self._hosts(volume)):
+            return True
+        why = "a detach that is forced does not show that its instance has stopped"
+        if not (is_forced and staying):
+            try:
+                return any(evacuations.is_under_way(it) for it in records.awaited_elsewhere(host, leaving))
+            except client.Conflict as error:
+                why = f"{error}. Check the [nova] section of cinder.conf"
+        raise client.Conflict(
+            f"{host} could still write {volume.name}, for the sake of {', '.join(it.id for it in staying)}, and {why}. If those "
+            f"attachments are left over, delete them. To cut the whole host off, run `ballast volume detach {volume.name} --holder {host}`"
+        )
 
     def _watch_departures(self, volume, host):
         """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
@@ -414,18 +430,6 @@ def _check_is_migration(volume: objects.Volume, host: str) -> None:
     else:
         return
     raise client.Conflict(f"{volume.name} {why}. Delete the attachment that is left over, with `openstack volume attachment delete`")
-
-
-def _check_is_really_needed(volume: objects.Volume, host: str, leaving: Connector, *, is_forced: bool) -> None:
-    """An instance that is evacuated or forced off may still run. A neighbour with a newer record may be migrating, or long gone."""
-    records = Records(volume)
-    staying = records.staying_on(host, is_only_host=False, leaving=leaving)
-    may_still_run = is_forced or records.may_be_evacuated(host, leaving)
-    if may_still_run and staying and all(records.has_arrived_elsewhere(it, host) for it in staying):
-        raise client.Conflict(
-            f"{host} could still write {volume.name}, for the sake of instances that seem to have moved. Wait for their migrations, "
-            f"or if those have ended, run `openstack volume attachment delete` for {', '.join(it.id for it in staying)}"
-        )
 
 
 def _limits(volume_type_id):

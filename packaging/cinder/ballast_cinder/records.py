@@ -49,13 +49,10 @@ class Records:
         gone = {it.id for it in self._ended_by(leaving, host)} if leaving else set()
         return [it for it in here if it.id not in gone]
 
-    def may_be_evacuated(self, host: str, leaving: Connector) -> bool:
-        """Nova reserves an instance's next record before it ends the last, and connects it afterwards."""
+    def awaited_elsewhere(self, host: str, leaving: Connector) -> set[str]:
+        """The leaving instances that may be evacuated. Nova then reserves the next record before it ends the last."""
         later = {it.id for record in self._ended_by(leaving, host) for it in self._after(record)}
-        return any(it.id in later for it in self.pending)
-
-    def has_arrived_elsewhere(self, record: Record, host: str) -> bool:
-        return self._is_moving(record, host) and any(it.connector for it in self._after(record))
+        return {_instance(it) for it in self.pending if it.id in later}
 
     def _after(self, record: Record) -> list[Record]:
         """Its instance's later records."""

@@ -7,7 +7,7 @@ Both should arrive with no operator, and host 0 should be cut off. With `control
 
 import uuid
 
-from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type
+from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
 from rig import CONTROL, finish
 
 instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -17,6 +17,7 @@ disk.write("at first")
 moved = connect(attach(volume, 1, neighbour), 1)
 if CONTROL:
     detach(volume, other)
+start_nova((instance, "evacuation", "done"), (instance, "migration", "migrating"), (neighbour, "live-migration", "running"))
 reserved = API.attachment_create(ADMIN, volume, instance)
 try:
     detach(volume, own)

@@ -129,5 +129,11 @@ def admin_action(volume, name, body):
     volume.refresh()
 
 
+def start_nova(*moves):
+    import nova
+
+    nova.serve(*moves)
+
+
 def holders(volume):
     return [(it["holder"][-1], it["state"]) for it in cluster.get(f"volume info {volume.name}")["attachments"]]
