@@ -25,4 +25,4 @@ A client is refused if it had another volume or snapshot under that name. Otherw
 
 An open and a close each read and write one small file in memory. That was not timed. The message needs format 9.
 
-The register ends with its machine's boot, as local clients do. A remote one outlives it, so one that had not yet been replaced is still forgotten if its gateway's machine reboots and the monitors are restored. So is a client that may only read since it has read beside an attachment, and all but the latest 32 clients of a name.
+Each file has a copy on disk ([tools2-3b](bugs/tools2-3-a-restore-gave-a-reader-another-snapshot.md)). A client that has not yet been replaced is forgotten if its gateway loses both, and the monitors are restored. So is a client that may only read since it has read beside an attachment, and all but the latest 32 clients of a name.

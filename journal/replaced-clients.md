@@ -15,7 +15,7 @@ An identity may refuse a client, and never admits one. The monitors already hear
 | **Replace them at another's first write** | Chosen. |
 | Replace anonymous origins too | Not built. That shuts out all of loopback or all remote clients, and still fails if the successor is one of them. |
 | On a shared volume, any write replaces the lost | Not built. Each restart of a gateway would end its guests while their peers write. |
-| **There, only a gateway whose clients are all newcomers does** | Chosen. A successor beside an older peer on one gateway is missed. |
+| **There, only a gateway whose clients are all newcomers does** | Chosen at first. It missed a successor beside an older peer, so [each client now has its own door](own-doors.md). |
 | Raise the revision when a lost client returns | Rejected. A vhost guest whose keeper was killed is vouched for by that revision. |
 
 ## Clients on TCP
@@ -45,6 +45,10 @@ In each of these, the gateway sees just what it would in a case that it has prom
 - **k-61: the old client and its successor are one peer.** The gateway restarts, the successor writes, the gateway restarts again, and the old client connects. That is also one guest that outlives two restarts, which P116 serves.
 - **guests-8b: both come through one tunnel on loopback.** That is also one program with two connections, which P29 serves.
 
-On a shared volume, a successor beside an older client of its gateway replaces nobody, since a door cannot say which of them writes. A door for each origin would mend that, and was not tried.
+So it is in three more.
+
+- **X47: a client resends on a connection that was already open,** and its first copy comes later. That is also a program that overwrites through one connection what it wrote through another, which a test demands.
+- **X48: a proxy holds a dead sharer's write,** and its successor uses another gateway. That is also a live sharer that overwrites a block, which P30 serves. `behind-proxy` refuses both.
+- **X61: an NVMe host is allowed again,** and its old controller reconnects. That sends what a new one does, and the order was given to admit the new one.
 
 After a restore of the monitors, [the gateways' registers](register.md) stand in for what those have forgotten.

@@ -25,7 +25,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends6-4](mends6-4-a-confirmation-outlasts-a-write-or-a.md): a confirmation outlasted a write or a start
 - [mends6-5](mends6-5-a-domain-that-started-under-03-keeps.md): a domain that started under 0.3 kept no stranger out
 - [mends3-5](mends3-5-a-neighbours-leftover-record-defeats-an-evacuation.md): a neighbour's leftover record defeated an evacuation
-- [mends11-2](mends11-2-a-client-from-before-the-upgrade.md), which is open: a TCP client from before `upgrade finish` stays anonymous
+- [mends11-2](mends11-2-a-client-from-before-the-upgrade.md): a TCP client from before `upgrade finish` stays anonymous
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
 - [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
@@ -100,9 +100,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends10-1](mends10-1-a-second-restore-let-a-replaced-sharer-in.md): A second restore let a replaced sharer in
 - [ci-7](ci-7-two-set-ups-relied-on-what-had-been-mended.md): Two set-ups relied on what had been mended
 - [mends13-1](mends13-1-a-reading-guest-hid-a-copy.md): A reading guest hid a copy
-- [mends13-2](mends13-2-a-lost-reader-stops-a-migrated-sharer.md), which is open: A lost reader stops a migrated sharer
+- [mends13-2](mends13-2-a-lost-reader-stops-a-migrated-sharer.md): A lost reader stops a migrated sharer
 - [mends13-3](mends13-3-a-machine-that-had-returned-is-refused.md), which is open: A machine that had returned is refused
-- [mends13-4](mends13-4-a-refused-forced-deletion-ends-an-attachment.md), which is open: A refused forced deletion ends an attachment
+- [mends13-4](mends13-4-a-refused-forced-deletion-ends-an-attachment.md): A refused forced deletion ends an attachment
 - [mends14-1](mends14-1-an-unstarted-node-strands-a-current-copy.md), which is open: An unstarted node strands a current copy
 - [ci-1](ci-1-records-shared-their-markers.md): two tests of recorded disks convicted each other's
 - [store-1, copies-1a, copies-1b, copies-1c](store-1-equal-crcs.md): equal CRCs were taken for equal bytes
@@ -231,11 +231,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends9-2](mends9-2-a-restart-forgot-the-first-domain.md): a restart let a second domain have a plugged volume
 - [mends9-5](mends9-5-a-migration-after-a-commit.md): a migration after a commit never wrote
 - [mends9-7](mends9-7-a-reader-kept-its-neighbour-out.md): a migrated reader kept its neighbour from starting
-- [mends9-6](mends9-6-a-cold-migration-is-refused.md), which is open: a cold migration is refused while a neighbour migrates
+- [mends9-6](mends9-6-a-cold-migration-is-refused.md): a cold migration is refused while a neighbour migrates
 - [record-3b](record-3b-an-owed-write-without-its-trail.md), which is open: a vhost guest's owed write can still take effect twice
 - [mends11-4](mends11-4-a-replaced-sharer-escaped.md): a replaced sharer still escaped by migrating
 - [mends11-5](mends11-5-a-migration-stopped-its-neighbours.md): a migration stopped its neighbours' writes
-- [mends11-6](mends11-6-a-moved-disk-is-read-only.md), which is open: a disk that moves between domains after a restart is read-only
+- [mends11-6](mends11-6-a-moved-disk-is-read-only.md): a disk that moves between domains after a restart is read-only
 - [leads-5](leads-5-another-machines-gateway.md): the hook did not see another machine's gateway (k-63)
 - [leads-7](leads-7-a-domains-start-lifted-every-bar.md): a domain's start lifted the bar on another client
 - [leads-8](leads-8-a-successor-on-the-same-gateway.md): a replaced VM overwrote its successor on the same gateway (k-61)
@@ -280,6 +280,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md): a gateway's twin shared its attachments
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md): a snapshot that ended a dead holder failed, and blamed a stalled group
+- [seeds4-1](seeds4-1-a-target-took-its-sources-place.md): a target took the place of its source's ended lane
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served
 - [mends11-3](mends11-3-a-look-from-its-machine.md): a look from its machine let a replaced client back in

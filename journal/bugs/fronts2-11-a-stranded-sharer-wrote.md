@@ -12,4 +12,4 @@
 
 **Cost.** As on a private volume, writes wait for the end of a post-copy migration, and for an operator if the source's gateway is dead. So do those of a tool that comes to the target's gateway meanwhile.
 
-**What is left.** Nothing waits if the target's gateway already has a client of the volume, which would be stopped for the whole migration. The script shows that with `neighbour`. Nor does anything for a domain that began before format 9, or whose disk was plugged in.
+**The first fix missed** a target whose gateway already had a client of the volume, a domain that began before format 9, and a disk that was plugged in. The target now waits at [a door of its own](../own-doors.md), and its neighbours go on. The same script failed with `neighbour` before that.

@@ -8,6 +8,6 @@
 
 **Fix.** A QEMU only reads a private volume that a QEMU with another UUID already has open, until it lets go of that (`gateway/domains/plugged.rs`).
 
-**What is left.** The gateway must see both processes, which it cannot over TCP or from inside a container.
+**Test.** `leads/two-domains-write-one-plugged-volume.py`, which failed before the fix. So did `two-qemus-write-one-private-volume.py tcp`, until the rule also covered a process that can be seen on loopback.
 
-**Test.** `leads/two-domains-write-one-plugged-volume.py`, which failed before the fix.
+**What is left.** The gateway must see both processes' arguments. Otherwise they are just two processes with one private volume, like two jobs of fio, and P29 promises to serve those. [A default that closed such connections](../replaced-clients.md#clients-on-tcp) was built, and killed three of four jobs. The second script is expected to fail with `container`.

@@ -12,4 +12,6 @@
 
 **Cost.** An image that was saved before format 9 needs its snapshots confirmed too.
 
-**What is left.** sysfs does not say which server is behind `/dev/nbdN`, so that case is open. To refuse all such devices would stop domains that have nothing to do with Ballast. Showing it takes a block device of the kernel, which the suite does not make. An image that comes through a pipe is not checked if only headers name the domain's volumes.
+**The second fix.** sysfs does not say which server is behind `/dev/nbdN`. The hook now refuses every writable disk on such a device, unless its alias begins with `ua-unchecked`. That costs one edit to a domain whose device has nothing to do with Ballast. The same made-up sysfs tests it.
+
+**What is left.** An image that comes through a pipe is not checked if only headers name the domain's volumes. A host's device is one client to Ballast, so two domains that are both given one with an attachment both write it, as they would any disk of the host. libvirt's own locks are for that.

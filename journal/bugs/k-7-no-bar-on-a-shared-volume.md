@@ -13,3 +13,5 @@
 **Cost.** A rightful sharer that is disconnected while a new one begins to write needs `volume forget-guests`. Attachments avoid that.
 
 **The first fix missed** a client whose gateway was dead when the newcomer arrived (mends6-1). That client counted as present until the arrival had ended its gateway, which was after the newcomer's report. The report now waits for the arrival, which costs a shared volume's opening one more round trip. `a_sharer_is_replaced_by_a_newcomer_that_comes_while_its_gateway_is_dead` shows it.
+
+**The second missed** a newcomer beside an older client of its gateway. Each newcomer now has [a door of its own](../own-doors.md). `and_by_one_that_comes_beside_an_older_sharer` failed before that.

@@ -1,9 +1,11 @@
 # mends11-2: a TCP client from before `upgrade finish` stays anonymous
 
-**This bug is open.** The independent check of the refusals over TCP (mends11) found it.
+**Found by** the independent check of the refusals over TCP (mends11).
 
-**How it shows.** A client that had connected in format 8 is lost and replaced in format 9, and overwrites its successor.
+**How it showed.** A client that had connected in format 8 was lost and replaced in format 9, and overwrote its successor.
 
-**Cause.** Format 8 has no place for its identity, and nothing looks it up again.
+**Cause.** Format 8 has no place for its identity, and nothing looked it up again.
 
-**Fix to try.** Identify each seated connection again once the format rises, and report it.
+**Fix.** The lane keeps the identity to itself, and reports it when the format rises. A reload looks up each connection that is handed over without one.
+
+**Test.** `a-vm-on-tcp-from-0.3-overwrites-its-successor.py`, which failed before the fix.

@@ -12,6 +12,4 @@
 
 **Test.** `leads/a-replaced-sharer-still-escapes-by-migrating.py`, in both modes, which failed in that attempt.
 
-**Cost.** The next migration of a rightful neighbour on that gateway needs `volume confirm`.
-
-**What is left** is what is left of [fronts2-11](fronts2-11-a-stranded-sharer-wrote.md), where no target waits.
+**Cost.** The next migration of a rightful neighbour on that gateway needed `volume confirm`, until [mends13-2](mends13-2-a-lost-reader-stops-a-migrated-sharer.md) was mended.

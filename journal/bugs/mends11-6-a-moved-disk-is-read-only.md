@@ -6,6 +6,8 @@
 
 **Cause.** The first QEMU had not connected again, so the gateway heard nothing of the unplugging. It sees just what it saw in mends9-2, which lost data.
 
-**Fix to try.** Note the inode of QEMU's socket, and ask the kernel whether that still exists. But QEMU also closes it once it notices the restart.
+**Fix.** The note has the inode of QEMU's socket. QEMU also closes that when it notices the restart, but it then connects at once. So a note goes only if the socket was open when the new gateway began to listen, is closed now, and that QEMU has not called. Should it call after all, it is the second, and only reads.
 
-**Test.** `leads/a-disk-that-has-moved-is-read-only.py` is expected to fail.
+**Test.** `leads/a-disk-that-has-moved-is-read-only.py`, which failed before the fix.
+
+**Cost.** Each connection to the Unix socket asks the kernel one question. A disk that is unplugged while the gateway is away still leaves its note.

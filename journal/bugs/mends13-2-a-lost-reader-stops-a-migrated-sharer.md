@@ -4,8 +4,8 @@
 
 **How it showed.** A tool that only read was lost in a gateway's restart. After the next migration, a rightful sharer's writes waited, in 3 runs of 3.
 
-**Cause.** The fix of mends11-4 cannot tell that tool from a replaced domain. It is kept, since the old bug lost data.
+**Cause.** The fix of mends11-4 could not tell that tool from a replaced domain.
 
-**Fix.** None has been tried. **This bug is open.**
+**Fix.** The gateway [says which client each domain is](../own-doors.md), and only that client's replacement counts against its departure.
 
-**Test.** `a-lost-backup-stops-a-migrated-sharer.py` is expected to fail.
+**Test.** `a-lost-backup-stops-a-migrated-sharer.py`, which failed before the fix.

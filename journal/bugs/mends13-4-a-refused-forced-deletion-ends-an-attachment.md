@@ -6,6 +6,6 @@
 
 **Cause.** It is what is left of leads-24. The check before the detach does not see another client on the VM's own gateway.
 
-**Fix.** None has been tried. **This bug is open.**
+**Fix.** In format 9 those commands detach with the order `vacate`, which the monitors refuse while the bare name has a client with no attachment. One that comes between the two orders can still have the second refused, and the command then says what it has done.
 
-**Test.** `a-delete-refused-for-a-neighbour-ends-the-attachment.py` is expected to fail.
+**Test.** `a-delete-refused-for-a-neighbour-ends-the-attachment.py`, which failed before the fix.

@@ -9,3 +9,5 @@
 **Fix.** A lane also reports that whenever it is asked about its source. Format 8 has no such message, so the refusal remains until `upgrade finish`, and names the command to run.
 
 **Test.** The script `a-trim-keeps-a-closed-source-attached.py`.
+
+**The second fix** covers format 8. There the report travels as a loss, followed by the answer to a question that nobody has asked, which release 0.3 ignores. The same script failed with `unfinished` before that.

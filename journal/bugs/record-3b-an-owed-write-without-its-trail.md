@@ -10,4 +10,6 @@
 
 **What was not built.** Reading the blocks first would not have spared that lone guest. Only the guest's memory reaches the target, and a slot of the used ring has about 45 spare bits. Those could name the request of a write with one piece, and that is the fix left to try. It changes the ring's format, and a wrong match would skip a write. For a lost `/dev/shm`, QEMU could keep the ledger as vhost-user's in-flight region.
 
+**Why the ring is not enough.** A request is named by two numbers of 64 bits, and a write has one for each piece. The trail must also be changed for each retry and refusal before the next request goes, while slots move as others are answered. The spare bits include the mark by which release 0.3 and its keepers know an owed slot, so a guest that migrated to such a host would lose the write altogether. That risks an unwritten block in plain use, to prevent a repeat that only a sharer without locks can see.
+
 **Test.** `nor_if_its_guest_migrates_while_its_gateway_is_dead` is expected to fail.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{Format, Incarnation, Time, VolumeId};
+use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Grant, Limits, Tenure, split_token};
 
 use crate::desertion::Request;
@@ -322,7 +322,8 @@ impl Gateway {
             }
             let door = volume.door_for(key.as_deref()).expect("it is ready");
             let mut others = volume.clients.iter().map(|it| self.lane.volumes.clients[it].entry);
-            let entry = Entry::new(door, others.any(|it| it.door == door.id).then_some(revision));
+            let joined_at = others.any(|it| it.door == door.id).then_some(revision);
+            let entry = Entry::new(door.id, volume.lets_write(client, door.id), joined_at);
             volume.clients.push(client);
             self.lane.volumes.clients.insert(client, Client::new(slot, entry));
             self.lane.events.push_back(Event::Opened { client, result: Ok(opened) });
@@ -333,11 +334,10 @@ impl Gateway {
 
     fn ask_monitor(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         let token = self.lane.next_number();
-        let has_format_9 = self.lane.feed.map().settings.format >= Format::NINE;
         let volume = &mut self.lane.volumes.all[slot.0];
-        if let Some(request) = volume.news_of_source(has_format_9).filter(|_| volume.is_unused()) {
+        if let Some(request) = volume.news_of_source().filter(|_| volume.is_unused()) {
             self.lane.volumes.due = self.lane.volumes.due.min(now + ASK_AGAIN);
-            return self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+            return self.tell_of_source(incarnation, request);
         }
         match &volume.state {
             State::Detached if !volume.is_unused() => {

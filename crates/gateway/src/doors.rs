@@ -61,7 +61,7 @@ struct Asking {
 #[derive(Clone, Copy)]
 pub struct Entry {
     pub door: u64,
-    /// As its door has it, unless it is [suspected](crate::suspects).
+    /// As [`Volume::lets_write`] has it.
     pub may_write: bool,
     /// The revision under which it opened the volume, if its door had another client then.
     pub joined_at: Option<u64>,
@@ -76,10 +76,9 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(door: &Door, joined_at: Option<u64>) -> Self {
-        let Door { id, may_write, .. } = *door;
+    pub fn new(door: u64, may_write: bool, joined_at: Option<u64>) -> Self {
         Self {
-            door: id,
+            door,
             may_write,
             joined_at,
             last_write: 0,
@@ -115,6 +114,26 @@ impl Volume {
 
     pub fn door(&self, id: u64) -> Option<&Door> {
         self.grant()?.doors.iter().find(|door| door.id == id)
+    }
+
+    /// The door at which a write waits, if its client has come in by the one with this number. A target's
+    /// own comes first, since nothing may be put on record for its write.
+    pub fn shut_door(&self, client: ClientId, entered: u64) -> Option<&Door> {
+        let own = self.own_door(client, entered);
+        own.filter(|it| it.is_target).or(self.door(entered).filter(|it| !it.may_write)).or(own)
+    }
+
+    /// A token's clients have none.
+    pub fn own_door(&self, client: ClientId, entered: u64) -> Option<&Door> {
+        self.door(entered).filter(|it| it.is_bare)?;
+        self.presence.own_door(client, self.grant()?)
+    }
+
+    /// Whether such a write need not wait.
+    pub fn lets_write(&self, client: ClientId, entered: u64) -> bool {
+        self.door(entered).is_some()
+            && self.shut_door(client, entered).is_none()
+            && !self.doors.suspects.contains_key(&client)
     }
 
     /// Takes a grant that answers a request, unless a later one is here. An end raises no revision.
@@ -153,13 +172,12 @@ impl Gateway {
     pub(crate) fn follow_doors(&mut self, now: Time, slot: VolumeSlot, old: &[Door]) {
         for client in self.lane.volumes[slot].clients.clone() {
             self.lead_to_plain_door(slot, client, old);
-            let Some(may_write) = self.door_of(client).map(|door| door.may_write) else {
+            let Some(door) = self.door_of(client).map(|door| door.id) else {
                 self.close(now, client);
                 self.lane.events.push_back(Event::Dropped { client });
                 continue;
             };
-            let may_write =
-                may_write && !self.lane.volumes[slot].doors.suspects.contains_key(&client);
+            let may_write = self.lane.volumes[slot].lets_write(client, door);
             self.lane.volumes.clients.entry(client).and_modify(|it| it.entry.may_write = may_write);
         }
         self.note_readers(slot);
@@ -175,8 +193,7 @@ impl Gateway {
     pub(crate) fn ask_to_write(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         for parked in std::mem::take(&mut self.lane.volumes[slot].doors.parked) {
             let volume = &mut self.lane.volumes[slot];
-            let may_go = volume.door(parked.door).is_some_and(|door| door.may_write)
-                && !volume.doors.suspects.contains_key(&parked.client);
+            let may_go = volume.lets_write(parked.client, parked.door);
             if may_go && volume.doors.draining.is_empty() || self.commands.has_failed(parked.job) {
                 self.commands.enqueue_unless_held(&mut self.lane, parked.job);
             } else {
@@ -184,14 +201,18 @@ impl Gateway {
             }
         }
         let (token, volume) = (self.lane.next_number(), &mut self.lane.volumes.all[slot.0]);
-        let shut = |it: &Parked| Some((*it, volume.door(it.door).filter(|it| !it.may_write)?));
+        let shut = |it: &Parked| Some((*it, volume.shut_door(it.client, it.door)?));
         // A target may wait for long, and must not keep a source on the same lane from asking.
         let first = volume.doors.parked.iter().filter_map(shut).min_by_key(|it| it.1.is_target);
-        let (Some((first, &Door { is_target, .. })), Some(&Grant { volume: id, size, .. })) =
-            (first, volume.grant())
+        let (
+            Some((first, &Door { id: door, is_target, .. })),
+            Some(&Grant { volume: id, size, .. }),
+        ) = (first, volume.grant())
         else {
             return volume.doors.asking = None;
         };
+        // A sharer's witness is asked about it as a suspect.
+        let is_target = is_target && door == first.door;
         let Doors { parked, asking, .. } = &mut volume.doors;
         asking.take_if(|it| it.first.client != first.client);
         let asking = asking.get_or_insert_with(|| {
@@ -202,8 +223,8 @@ impl Gateway {
         });
         if let Some(writer) = asking.writer.filter(|_| now >= asking.due) {
             asking.due = now + ASK_AGAIN;
-            let (token, door) = (asking.token, first.door);
-            let only_zeroes = parked.iter().all(|it| it.door != door || it.is_zeroes);
+            let token = asking.token;
+            let only_zeroes = parked.iter().all(|it| it.door != first.door || it.is_zeroes);
             let (range, marks) = (&self.commands.job(first.job).whole, Vec::new());
             let is_bulk = range.end - range.start >= BULK.min(size)
                 && self.lane.feed.map().settings.format >= Format::NINE;
@@ -259,12 +280,8 @@ impl Gateway {
         let request = DoorRequest::Source { target, still_runs, last_write, has_closed };
         self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
         // A lane that serves the target too never lets the volume go.
-        if !has_closed
-            && self.has_source_closed(VolumeSlot(slot))
-            && self.lane.feed.map().settings.format >= Format::NINE
-        {
-            let request = DoorRequest::SourceWrote(id);
-            self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        if !has_closed && self.has_source_closed(VolumeSlot(slot)) {
+            self.tell_of_source(incarnation, DoorRequest::SourceWrote(id));
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct Job {
     /// Rises in the order of submission.
     pub serial: u64,
     pub client: ClientId,
-    /// The one by which that client came in.
+    /// The one by which that client came in, or its own if it is a sharer that is held.
     pub door: u64,
     /// It is a write that waits for its door to open.
     pub is_parked: bool,

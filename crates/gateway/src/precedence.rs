@@ -257,7 +257,7 @@ impl Gateway {
         let (volume, clients) = (&mut self.lane.volumes.all[slot.0], &self.lane.volumes.clients);
         let Some(Grant { doors, exclusive: true, .. }) = volume.grant() else { return };
         let has_writer = doors.iter().any(|it| it.token.is_some() && it.may_write);
-        let plain = doors.iter().find(|it| has_writer && it.token.is_none());
+        let plain = doors.iter().find(|it| has_writer && it.is_bare && it.token.is_none());
         let Some(plain) = plain.map(|it| it.id) else { return };
         let beside = volume.clients.iter().filter(|it| clients[*it].entry.door == plain);
         volume.precedence.readers.extend(beside);

@@ -22,6 +22,8 @@ use crate::volume::Volume;
 pub struct Presence {
     /// The clients that have not left. One that the volume no longer has is lost.
     origins: BTreeMap<ClientId, Origin>,
+    /// What is known of some of them, and format 8 has no place for.
+    withheld: BTreeMap<ClientId, Origin>,
     /// Of those on TCP.
     services: BTreeMap<ClientId, u64>,
     /// What the monitors have as present, but for the report that is under way.
@@ -54,6 +56,19 @@ impl Presence {
         })
     }
 
+    /// The client's [own door](Door::of_client), if this grant has that shut. One with no origin may be a
+    /// queue of any NVMe host here.
+    pub fn own_door<'a>(&self, client: ClientId, grant: &'a Grant) -> Option<&'a Door> {
+        let may_be = |origin: &&Origin| match self.origins.get(&client) {
+            Some(own) => own == *origin,
+            None => matches!(origin.identity, Some(Identity::NvmeHost(_))),
+        };
+        let mut shut = grant.doors.iter().filter(|it| Door::is_of_client(it.id));
+        shut.find(|door| {
+            self.origins.values().filter(may_be).any(|it| Door::of_client(*it).id == door.id)
+        })
+    }
+
     /// Whether these two connections are known to be of different processes.
     pub fn are_apart(&self, one: ClientId, other: ClientId) -> bool {
         let identity = |client| self.origins.get(&client)?.identity;
@@ -74,7 +89,12 @@ impl Presence {
 
     /// What is left when the hold on the volume is over, and the monitors have drawn their conclusions.
     pub fn of_next_hold(self) -> Self {
-        Self { origins: self.origins, earlier: self.earlier, ..Self::default() }
+        Self {
+            origins: self.origins,
+            withheld: self.withheld,
+            earlier: self.earlier,
+            ..Self::default()
+        }
     }
 
     /// One that the monitors have never heard of has never been served.
@@ -86,16 +106,23 @@ impl Presence {
         }
     }
 
-    fn add(&mut self, client: ClientId, mut origin: Origin) {
+    fn add(&mut self, client: ClientId, origin: Origin) {
         self.services.retain(|it, _| self.origins.contains_key(it));
         self.services.extend(origin.service().map(|it| (client, it)));
-        // A process may change its user or its control group.
-        if let Some(Identity::Peer { service, pid: 1.. }) = &mut origin.identity {
-            *service = 0;
-        }
-        let all: Origins = self.origins.values().copied().collect();
+        let origin = origin.steady();
+        let all: Origins = self.origins.values().chain(self.withheld.values()).copied().collect();
         let is_full = all.len() >= MAX_IDENTIFIED && !all.contains(&origin);
         self.origins.insert(client, if is_full { origin.anonymous() } else { origin });
+    }
+
+    /// Makes each origin as exact as the cluster's format allows.
+    fn follow_format(&mut self, format: Format) {
+        let mut withheld = mem::take(&mut self.withheld);
+        for (&client, origin) in &mut self.origins {
+            let exact = withheld.remove(&client).unwrap_or(*origin);
+            *origin = if format >= Format::NINE { exact } else { exact.without_peer() };
+            self.withheld.extend((*origin != exact).then_some((client, exact)));
+        }
     }
 
     /// The older clients on loopback that belong to another service than this one.
@@ -128,7 +155,9 @@ impl Volume {
         let is_open = |it: &Grant| it.doors.iter().any(|door| door.is_bare && door.may_write);
         let is_shutting = self.grant().is_some_and(is_open)
             && self.offered.as_ref().is_some_and(|it| !is_open(it));
+        let is_shut = |it: &Grant| self.presence.own_door(client, it).is_some();
         self.presence.covers(client)
+            && (self.grant().is_some_and(is_shut) || !self.offered.as_ref().is_some_and(is_shut))
             && !(is_shutting && self.presence.origins.contains_key(&client))
     }
 
@@ -198,6 +227,16 @@ impl Gateway {
             .then(|| volume.presence.origins.range(..client).map(|it| *it.1).collect())
     }
 
+    /// The origin by which the monitors know this client, if they must hear which domain it is.
+    pub fn sharers_origin(&self, client: ClientId) -> Option<Origin> {
+        self.door_of(client).filter(|it| !it.is_target)?;
+        let volume = &self.lane.volumes[self.lane.volumes.clients[&client].volume];
+        let is_sharer = !volume.grant()?.exclusive
+            && !volume.layers.is_read_only()
+            && self.lane.feed.map().settings.format >= Format::NINE;
+        volume.presence.origins.get(&client).copied().filter(|_| is_sharer)
+    }
+
     /// This client only reads from now on.
     pub fn note_reader(&mut self, client: ClientId) {
         if let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) {
@@ -250,7 +289,8 @@ impl Gateway {
     pub(crate) fn lead_to_plain_door(&mut self, slot: VolumeSlot, client: ClientId, old: &[Door]) {
         let (volume, clients) = (&self.lane.volumes.all[slot.0], &mut self.lane.volumes.clients);
         if let Some(Grant { doors, exclusive: false, .. }) = volume.grant()
-            && let Some(plain) = doors.iter().find(|it| it.token.is_none()).map(|it| it.id)
+            && let Some(plain) =
+                doors.iter().find(|it| it.is_bare && it.token.is_none()).map(|it| it.id)
             && let Some(entry) = clients.get_mut(&client).map(|it| &mut it.entry)
             && volume.presence.origins.contains_key(&client)
             && old.iter().any(|it| it.id == entry.door && !it.is_target)
@@ -268,13 +308,10 @@ impl Gateway {
         let held = volume.grant().filter(|_| !volume.is_deserted);
         let Some(id) = held.map(|grant| grant.volume) else { return };
         let has_door = volume.door_for(None).is_some();
-        let early = if self.lane.feed.map().settings.format >= Format::NINE {
-            // An arrival ends the gateways that are dead, and only then are their clients lost.
-            volume.unannounced()
-        } else {
-            volume.presence.origins.values_mut().for_each(|it| *it = it.without_peer());
-            Vec::new()
-        };
+        let format = self.lane.feed.map().settings.format;
+        volume.presence.follow_format(format);
+        // An arrival ends the gateways that are dead, and only then are their clients lost.
+        let early = if format >= Format::NINE { volume.unannounced() } else { Vec::new() };
         if volume.presence.under_way.is_none()
             && let Some(report) = volume.presence.next_report(has_door, &early)
         {

@@ -5,7 +5,8 @@
 //! which leaves nothing that the target's guest could have missed. The lane says so only if it has
 //! watched the source for all that time. It counts one as lost that has died or lost its connection.
 
-use ballast_wire::control::{DoorRequest, Grant};
+use ballast_map::Incarnation;
+use ballast_wire::control::{DoorRequest, FromGateway, Grant};
 
 use crate::Gateway;
 use crate::doors::Entry;
@@ -77,12 +78,12 @@ impl Volume {
     }
 
     /// What the monitors must hear before the lane lets the volume go, or that would free the target.
-    pub(crate) fn news_of_source(&self, has_format_9: bool) -> Option<DoorRequest> {
+    pub(crate) fn news_of_source(&self) -> Option<DoorRequest> {
         let (grant, source) = (self.grant().filter(|it| it.watches_source)?, &self.doors.source);
         match source.closed {
             Some(_) if source.is_unchanged() => None,
-            Some(_) if has_format_9 => Some(DoorRequest::SourceWrote(grant.volume)),
-            _ => Some(DoorRequest::SourceLost(grant.volume)),
+            Some(_) => Some(DoorRequest::SourceWrote(grant.volume)),
+            None => Some(DoorRequest::SourceLost(grant.volume)),
         }
     }
 }
@@ -94,6 +95,12 @@ impl Source {
 }
 
 impl Gateway {
+    pub(crate) fn tell_of_source(&mut self, incarnation: Incarnation, news: DoorRequest) {
+        for request in news.in_format(self.lane.feed.map().settings.format) {
+            self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
+        }
+    }
+
     /// Whether it has closed the volume, and has written nothing that its target may have missed.
     pub(crate) fn has_source_let_go(&self, slot: VolumeSlot) -> bool {
         self.has_source_closed(slot) && self.lane.volumes[slot].doors.source.is_unchanged()

@@ -179,16 +179,16 @@ impl Gateway {
 
     /// With no suspicion, it clears the client.
     pub(crate) fn suspect(&mut self, client: ClientId, suspicion: Option<Suspicion>) {
-        let is_open = self.door_of(client).is_some_and(|door| door.may_write);
         let Some(own) = self.lane.volumes.clients.get_mut(&client) else { return };
-        own.entry.may_write = is_open && suspicion.is_none();
-        let doors = &mut self.lane.volumes.all[own.volume.0].doors;
+        let volume = &mut self.lane.volumes.all[own.volume.0];
+        let doors = &mut volume.doors;
         match suspicion {
             Some(suspicion) => doors.suspects.insert(client, suspicion),
             None => doors.suspects.remove(&client),
         };
+        own.entry.may_write = volume.lets_write(client, own.entry.door);
         if suspicion == Some(Suspicion::Copy) {
-            let parked = doors.parked.iter().filter(|it| it.client == client);
+            let parked = volume.doors.parked.iter().filter(|it| it.client == client);
             parked.for_each(|it| self.commands.deny(it.job));
         }
     }

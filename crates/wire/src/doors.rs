@@ -1,9 +1,13 @@
 //! The names by which a lane may serve a volume, and how it asks to write through them.
 
-use ballast_map::{Incarnation, VolumeId};
+use ballast_map::{Format, Incarnation, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Arrival, Grant};
+use crate::origin::Origin;
+
+/// The upper half of the number of each [`Door::of_client`].
+const OF_CLIENT: u64 = 1 << 62;
 
 /// One name by which a lane may serve a volume. Each client comes in by one door, and is cut off
 /// when that leaves the [`Grant`](crate::control::Grant).
@@ -27,6 +31,18 @@ impl Door {
     /// The bare name of a volume that has no attachment.
     pub fn plain() -> Self {
         Self { id: 0, token: None, host: None, is_bare: true, may_write: true, is_target: false }
+    }
+
+    /// One that no name leads to, and that a client of the bare name must pass as well as that name's. A grant
+    /// has it only while it is shut. If two clients' numbers collide, both wait. Format 9 only.
+    pub fn of_client(client: Origin) -> Self {
+        let id = OF_CLIENT | u64::from(crate::holders::hash_of(&client));
+        Self { id, is_bare: false, may_write: false, ..Self::plain() }
+    }
+
+    /// Whether this is the number of such a door.
+    pub fn is_of_client(id: u64) -> bool {
+        id >> 32 == OF_CLIENT >> 32
     }
 
     /// Whether a name with this token, or with none, leads here.
@@ -96,6 +112,8 @@ pub enum DomainStep {
     StartToRead,
     /// As [`DomainStep::Depart`], for a disk that it only reads. Format 9 only.
     DepartAsReader,
+    /// This client of a shared volume may be its QEMU. The gateway says so itself. Format 9 only.
+    Connect(Origin),
 }
 
 /// What the hook knows of a domain's save, and of one of its disks.
@@ -227,6 +245,36 @@ pub enum DoorRequest {
     /// As [`DoorRequest::SourceLost`], for a source that has closed the volume itself, but has written
     /// since its target was attached. Format 9 only.
     SourceWrote(VolumeId),
+}
+
+/// No lane has this life.
+const NOBODY: Incarnation = Incarnation(!0);
+
+impl DoorRequest {
+    /// What to send in its place. Format 8 carries [`DoorRequest::SourceWrote`] as a loss, followed by the
+    /// answer to a question that nobody has asked, which release 0.3 ignores.
+    pub fn in_format(self, format: Format) -> Vec<Self> {
+        match self {
+            Self::SourceWrote(volume) if format < Format::NINE => {
+                let target = Arrival { incarnation: NOBODY, token: volume.0 };
+                let closed =
+                    Self::Source { target, still_runs: false, last_write: 0, has_closed: true };
+                vec![Self::SourceLost(volume), closed]
+            }
+            request => vec![request],
+        }
+    }
+
+    /// The reverse of [`DoorRequest::in_format`].
+    #[must_use]
+    pub fn in_full(self) -> Self {
+        match self {
+            Self::Source { target: Arrival { incarnation: NOBODY, token }, .. } => {
+                Self::SourceWrote(VolumeId(token))
+            }
+            request => request,
+        }
+    }
 }
 
 /// The target of a migration would write, so the source is asked whether its guest still runs.

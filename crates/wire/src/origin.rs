@@ -53,6 +53,20 @@ impl Origin {
         Some(service)
     }
 
+    /// Leaves out what may change while the client runs: a process's user and control group.
+    #[must_use]
+    pub fn steady(mut self) -> Self {
+        if let Some(Identity::Peer { service, pid: 1.. }) = &mut self.identity {
+            *service = 0;
+        }
+        self
+    }
+
+    /// Whether it names one process or host, and not just a place that many clients may have.
+    pub fn is_one_client(self) -> bool {
+        !matches!(self.identity, None | Some(Identity::Peer { pid: 0, .. }))
+    }
+
     /// Keeps only an identity that stands for one client, as all those of format 8 do.
     #[must_use]
     pub fn without_peer(self) -> Self {

@@ -3,6 +3,7 @@
 //! That cannot be undone. So they first look for whatever else would have the order refused, and say
 //! what they have done if it is refused all the same.
 
+use ballast_map::Format;
 use ballast_monitor::admin::{SnapshotSummary, VolumeDetail, VolumeOrder, split_number};
 
 use super::volume::patiently;
@@ -21,7 +22,12 @@ pub fn detach_and(
     order: impl Fn() -> Result<(), ClientError>,
 ) -> Result<(), ClientError> {
     let detail = patiently(|| check_other_clients(client, volume, needs))?;
-    patiently(|| client.order(&["volumes", volume], &VolumeOrder::Detach(None)))?;
+    // Only the monitors know of a client that shares a holder's gateway.
+    let detach = match detail.attachments.is_empty() || client.status()?.format < Format::NINE.0 {
+        true => VolumeOrder::Detach(None),
+        false => VolumeOrder::Vacate,
+    };
+    patiently(|| client.order(&["volumes", volume], &detach))?;
     patiently(order).map_err(|error| match error {
         ClientError::Conflict(why) if !detail.attachments.is_empty() => ClientError::Conflict(
             format!("the attachments of {} have been ended, but {why}", detail.name),

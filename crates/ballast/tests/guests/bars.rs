@@ -437,7 +437,6 @@ fn a_sharer_is_replaced_by_a_newcomer_that_comes_while_its_gateway_is_dead() {
 }
 
 #[test]
-#[should_panic = "known issue k-7"]
 fn and_by_one_that_comes_beside_an_older_sharer() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     cluster.run("volume create disk --size 1M --shared").unwrap();
@@ -446,5 +445,17 @@ fn and_by_one_that_comes_beside_an_older_sharer() {
     let _peer = Raw::open(&cluster.uri(1, "disk")).unwrap();
     let old = Sleeper::lost(&cluster);
     assert!(Sleeper(idle_process_at(&format!("path={socket}"))).wake());
-    assert!(!old.wake(), "known issue k-7: the old client has written");
+    assert!(!old.wake(), "the old client has written");
+}
+
+#[test]
+fn and_by_an_nvme_host() {
+    let cluster = start();
+    let host = nvme::export(&cluster, MIB);
+    cluster.run("volume share disk").unwrap();
+    cluster.run("snapshot create disk@old").unwrap();
+    let old = Sleeper::lost(&cluster);
+    let (_admin, mut queue) = host.open().unwrap();
+    nvme::write(&mut queue, 0, &[1; 4096]).unwrap();
+    assert!(!old.wake());
 }

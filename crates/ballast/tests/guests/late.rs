@@ -309,6 +309,18 @@ fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successor
     }
 }
 
+/// A live sharer's write looks the same.
+#[test]
+#[should_panic = "known issue X48"]
+fn nor_on_that_of_a_successor_on_another_gateway() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    let mut proxy = Raw::open_from_afar(&cluster.uri(0, "disk")).unwrap();
+    assert_eq!(Raw::open(&cluster.uri(1, "disk")).unwrap().write(0, b"new"), 0);
+    proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+    assert!(proxy.receive(16).is_err(), "known issue X48: the late write was answered");
+}
+
 #[test]
 fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
     let cluster = start();

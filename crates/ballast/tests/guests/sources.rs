@@ -6,7 +6,7 @@ use ballast_verify::cluster::Cluster;
 
 use crate::attachments::{attach, attachments, open, start, write_in_vain};
 use crate::keeper::ask_for_size;
-use crate::raw::{DISCONNECT, Raw, TRIM, header};
+use crate::raw::{DISCONNECT, Raw, TRIM, WRITE, header};
 use crate::{eventually, noise, path_of};
 
 fn close(cluster: &Cluster, mut source: Raw) {
@@ -37,6 +37,20 @@ fn a_source_that_has_written_and_is_shut_down_keeps_its_volume() {
     let mut target = stranded_target(cluster);
     write_in_vain(cluster, &mut target, &noise(1, 4096));
     open(cluster, 0, &attach(cluster, "source")).assert_holds(0, b"newer");
+}
+
+#[test]
+fn a_source_that_is_resumed_after_the_hand_over_writes_nothing() {
+    let cluster = &start();
+    let export = attach(cluster, "source");
+    let mut source = open(cluster, 0, &export);
+    let mut target = open(cluster, 1, &attach(cluster, "target --migrating"));
+    assert_eq!(source.write(0, b"old"), 0);
+    cluster.run("volume detach disk --holder source").unwrap();
+    assert_eq!(target.write(0, b"new"), 0);
+    source.assert_closed();
+    assert!(Raw::open(&cluster.uri(0, &export)).is_err());
+    target.assert_holds(0, b"new");
 }
 
 /// That detach is also the last step of a migration that has completed.
@@ -70,6 +84,24 @@ fn a_look_at_a_dead_sources_disk_frees_no_target() {
     await_release(cluster);
     close(cluster, open(cluster, 0, &export));
     write_in_vain(cluster, &mut target, &noise(1, 4096));
+}
+
+#[test]
+fn nor_does_its_gateways_crash_if_the_target_then_opens_the_volume_there() {
+    let cluster = &start();
+    let mut source = open(cluster, 0, "disk");
+    assert_eq!(source.write(0, b"newer"), 0);
+    let other = cluster.create_volume("other", 1 << 20).unwrap();
+    cluster.kill("gateway-0").unwrap();
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || Raw::open(&other).ok());
+    let mut target = open(cluster, 0, &attach(cluster, "target --migrating"));
+    target.send(&[header(WRITE, 0, 0, 4096), noise(1, 4096)].concat());
+    let status = || String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+    eventually("the wait", || {
+        assert_eq!(attachments(cluster), ["target migrating"]);
+        status().contains("confirm disk --holder target").then_some(())
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener, Parting}
 use ballast_map::{Epoch, Incarnation, Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
 use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
-use ballast_wire::control::{AttachError, DomainStep, Grant, Listing};
+use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
 use ballast_wire::old_disks::KeptProofs;
 use ballast_wire::origin::{Origin, Origins};
 use tokio::sync::{Mutex, oneshot, watch};
@@ -28,7 +28,7 @@ use super::latencies::Historian;
 use super::ledger::Ledgers;
 use super::origin;
 use super::probe::Route;
-use super::register::Register;
+use super::register::{self, Register};
 use super::reload::Standing;
 use super::writer::Writer;
 use crate::config::GatewayConfig;
@@ -57,6 +57,7 @@ pub enum OpenError {
 }
 
 pub struct Lanes {
+    register: register::Files,
     pub identity: Identity,
     pub gate: Gate,
     pub ledgers: Ledgers,
@@ -64,7 +65,7 @@ pub struct Lanes {
     pub historian: Historian,
     keyring: Keyring,
     /// Where libvirt's hook leaves its notes.
-    vhost: Option<PathBuf>,
+    pub vhost: Option<PathBuf>,
     lane_handles: Vec<LaneHandle>,
     /// Held from asking where a volume is until its lane has been told to open it.
     choosing: Mutex<()>,
@@ -106,6 +107,7 @@ impl Lanes {
         let historian = Historian::start(&keyring.identity(), path)?;
         let may_get_help = super::cores() >= PROCESSORS_FOR_HELP * usize::from(count);
         let pool = Pool::default();
+        let register = register::Files::open(&keyring.identity(), path, &config.credential);
         let complain = |error: &std::io::Error| {
             tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
         };
@@ -119,7 +121,7 @@ impl Lanes {
                 pool.clone(),
                 route,
                 files.next(),
-                (historian.clone(), Register::new(&keyring.identity(), path)),
+                (historian.clone(), Register::new(register.clone())),
             )
         });
         Ok(Self {
@@ -132,6 +134,7 @@ impl Lanes {
             lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
             choosing: Mutex::new(()),
             historian,
+            register,
         })
     }
 
@@ -272,6 +275,13 @@ impl Lanes {
         drop(choosing);
         let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
+        if opener == Opener::Newcomer {
+            self.report_domains(&name, &place).await?;
+            // Only a client on another machine outlives a power cut.
+            if origin.is_some_and(|it| it.boot.is_none()) && split_token(&name).1.is_none() {
+                self.register.await_copy(&name).await;
+            }
+        }
         // Behind a proxy all clients look alike.
         let notes = self.vhost.as_ref().filter(|_| self.route == Route::Direct);
         let relation =
@@ -300,6 +310,17 @@ impl Lanes {
         let standing =
             Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };
         Ok(Claim { size, standing, grant, place })
+    }
+
+    /// Tells the monitors which domains a new client of a shared volume may be.
+    async fn report_domains(&self, name: &str, place: &Place) -> Result<(), AttachError> {
+        let (Some(directory), Some(client)) = (&self.vhost, place.client) else { return Ok(()) };
+        let origin = place.lane_handle.ask(move |lane, _| lane.gateway.sharers_origin(client));
+        let Ok(Some(origin)) = origin.await else { return Ok(()) };
+        for domain in clients::candidates(directory, name, origin) {
+            self.domain_step(name, &domain, DomainStep::Connect(origin)).await?;
+        }
+        Ok(())
     }
 
     /// Runs `question` on every lane's thread, and gathers the answers in lane order.

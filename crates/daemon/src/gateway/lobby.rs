@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::changes::{self, Changes};
+use super::domains::plugged;
 use super::gate::Pass;
 use super::lanes::{Claim, Lanes, OpenError};
 use super::nbd::{Connection, Manner};
@@ -310,9 +311,13 @@ async fn negotiate(
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
-                let is_bare = split_token(&name).1.is_none() && !name.contains('@');
-                let origin = if is_bare { caller.identify().await } else { caller.origin };
-                let opened = lanes.open(name.clone(), origin).await;
+                let origin = caller.identify(&name).await;
+                let note = |socket| {
+                    lanes.vhost.as_ref().map(|it| plugged::note_socket(it, &name, origin, socket))
+                };
+                note(None);
+                let opened =
+                    lanes.open(name.clone(), origin).await.inspect(|_| _ = note(caller.socket));
                 let size = opened.map(|it| claim.insert(it).size);
                 let mut size = size.map_err(|error| refusal(split_token(&name).0, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {

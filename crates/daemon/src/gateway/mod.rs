@@ -119,6 +119,9 @@ async fn serve(
     let lobby = Lobby::bind(setup, start)?;
     let mut exports =
         start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
+    if let (Some(directory), Start::Fresh) = (&config.vhost, start) {
+        domains::plugged::note_sleepers(directory);
+    }
     let inheritance = guests.unwrap_or_default();
     let monitors = config.monitors.clone().into_iter().chain(inheritance.monitors.clone());
     let seeded = GatewayConfig { monitors: monitors.collect(), ..config.clone() };

@@ -43,12 +43,21 @@ pub fn of_host(socket: &impl AsFd, route: Route, host: &str) -> Origin {
 
 /// The command line of its process, if that can be seen.
 pub fn arguments(origin: Origin) -> Option<Vec<String>> {
-    let Identity::Process { namespace, pid } = origin.identity? else { return None };
+    let pid = pid_of(origin)?;
     let line = fs::read(format!("/proc/{pid}/cmdline")).ok().filter(|it| !it.is_empty())?;
     // A `/proc` from another namespace has other numbers.
     let is_own = fs::read_link("/proc/self").ok()? == Path::new(&std::process::id().to_string());
     let words = String::from_utf8_lossy(&line).split('\0').map(str::to_owned).collect();
-    (is_own && Some(namespace) == *PID_NAMESPACE).then_some(words)
+    is_own.then_some(words)
+}
+
+/// The number of its process, if that can be seen.
+pub fn pid_of(origin: Origin) -> Option<u32> {
+    match origin.identity? {
+        Identity::Process { namespace, pid } if Some(namespace) == *PID_NAMESPACE => Some(pid),
+        Identity::Peer { pid: pid @ 1.., .. } => Some(pid),
+        _ => None,
+    }
 }
 
 /// Whether no client of this origin can ever connect again.

@@ -3,7 +3,7 @@
 //! What is found only ever refuses a client. One of which nothing is found is anonymous.
 
 use std::fs;
-use std::io::Read;
+use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use ballast_cast::Cast;
+use ballast_wire::control::split_token;
 use ballast_wire::origin::{Identity, Origin};
 use bytes::{Buf, BufMut};
 use socket2::{Domain, Protocol, SockRef, Socket, Type};
@@ -21,7 +22,10 @@ use super::probe::Route;
 
 // These are from sock_diag(7).
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const REQUEST_LEN: u32 = 72;
+const HEADER_LEN: usize = 16;
+const FIRST_KIND_AT: usize = 34;
+const UDIAG_SHOW_PEER: u32 = 4;
+const UNIX_DIAG_PEER: u16 = 2;
 const USER_AT: usize = 80;
 const INET_DIAG_CGROUP_ID: u16 = 21;
 const ROOT_CGROUP: u64 = 1;
@@ -33,6 +37,8 @@ static LAST_FOUND: AtomicU32 = AtomicU32::new(0);
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub origin: Origin,
+    /// The inode of its end of the connection, if that is a Unix socket.
+    pub socket: Option<u32>,
     /// Its end of the connection and ours, if that is TCP and no declared proxy's.
     ends: Option<(SocketAddr, SocketAddr)>,
 }
@@ -49,11 +55,16 @@ impl Caller {
             let socket = SockRef::from(socket);
             socket.peer_addr().ok()?.as_socket().zip(socket.local_addr().ok()?.as_socket())
         };
-        Self { origin: origin::of(socket, route), ends: ends().filter(|_| route == Route::Direct) }
+        Self {
+            origin: origin::of(socket, route),
+            socket: ends().is_none().then(|| far_inode(socket)).flatten(),
+            ends: ends().filter(|_| route == Route::Direct),
+        }
     }
 
-    pub async fn identify(self) -> Origin {
-        let Some((far, near)) = self.ends else { return self.origin };
+    pub async fn identify(self, export: &str) -> Origin {
+        let is_bare = split_token(export).1.is_none() && !export.contains('@');
+        let Some((far, near)) = self.ends.filter(|_| is_bare) else { return self.origin };
         let address = far.ip().to_canonical();
         let identity = match address.is_loopback() {
             true => spawn_blocking(move || on_loopback(far, near)).await.ok().flatten(),
@@ -72,14 +83,8 @@ fn on_loopback(far: SocketAddr, near: SocketAddr) -> Option<Identity> {
 
 /// The kernel tells this to any user.
 fn owner_of(far: SocketAddr, near: SocketAddr) -> Option<Owner> {
-    let protocol = Some(Protocol::from(libc::NETLINK_SOCK_DIAG));
-    let mut kernel =
-        Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM.nonblocking(), protocol).ok()?;
-    kernel.send(&request(far, near)).ok()?;
-    let mut answer = [0; 1024];
-    let len = kernel.read(&mut answer).ok()?;
-    let is_found = answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
-    let mut rest = answer.get(USER_AT..len).filter(|_| is_found)?;
+    let answer = ask_kernel(&request(far, near)).ok()?;
+    let mut rest = answer.get(USER_AT..)?;
     let (user, inode) = (rest.try_get_u32_ne().ok()?, rest.try_get_u32_ne().ok()?);
     let mut cgroup = ROOT_CGROUP;
     while let (Ok(len), Ok(kind)) = (rest.try_get_u16_ne(), rest.try_get_u16_ne()) {
@@ -92,15 +97,54 @@ fn owner_of(far: SocketAddr, near: SocketAddr) -> Option<Owner> {
     Some(Owner { user, inode, cgroup })
 }
 
+/// Fails with [`ErrorKind::NotFound`] if there is no such socket.
+fn ask_kernel(request: &[u8]) -> io::Result<Vec<u8>> {
+    let protocol = Some(Protocol::from(libc::NETLINK_SOCK_DIAG));
+    let mut kernel =
+        Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM.nonblocking(), protocol)?;
+    let mut bytes = u32::to_ne_bytes((HEADER_LEN + request.len()).exact()).to_vec();
+    bytes.put_u16_ne(SOCK_DIAG_BY_FAMILY);
+    bytes.put_u16_ne(libc::NLM_F_REQUEST.exact());
+    bytes.put_bytes(0, 8);
+    bytes.put_slice(request);
+    kernel.send(&bytes)?;
+    let mut answer = [0; 1024];
+    let len = kernel.read(&mut answer)?;
+    if answer[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
+        return Err(io::Error::from_raw_os_error(-(&answer[HEADER_LEN..]).get_i32_ne()));
+    }
+    Ok(answer[..len].to_vec())
+}
+
+/// The inode of the far end of a Unix connection.
+pub fn far_inode(socket: &impl AsFd) -> Option<u32> {
+    let answer = ask_about_unix(rustix::fs::fstat(socket).ok()?.st_ino.try_into().ok()?).ok()?;
+    let mut rest = answer.get(FIRST_KIND_AT..)?;
+    rest.try_get_u16_ne().ok().filter(|it| *it == UNIX_DIAG_PEER)?;
+    rest.try_get_u32_ne().ok()
+}
+
+/// Whether some process has the Unix socket with this inode open, if the kernel will say.
+pub fn is_open(inode: u32) -> Option<bool> {
+    match ask_about_unix(inode) {
+        Ok(_) => Some(true),
+        Err(error) => (error.kind() == ErrorKind::NotFound).then_some(false),
+    }
+}
+
+fn ask_about_unix(inode: u32) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![libc::AF_UNIX.exact(), 0, 0, 0];
+    [u32::MAX, inode, UDIAG_SHOW_PEER, u32::MAX, u32::MAX]
+        .into_iter()
+        .for_each(|it| bytes.put_u32_ne(it));
+    ask_kernel(&bytes)
+}
+
 /// Asks for one socket, in any state, on any interface and with any cookie.
 fn request(far: SocketAddr, near: SocketAddr) -> Vec<u8> {
     let addresses = [far, near].map(|it| it.ip().to_canonical());
     let family = if addresses[0].is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
-    let mut bytes = REQUEST_LEN.to_ne_bytes().to_vec();
-    bytes.put_u16_ne(SOCK_DIAG_BY_FAMILY);
-    bytes.put_u16_ne(libc::NLM_F_REQUEST.exact());
-    bytes.put_bytes(0, 8);
-    bytes.put_slice(&[family.exact(), libc::IPPROTO_TCP.exact(), 0, 0]);
+    let mut bytes = vec![family.exact(), libc::IPPROTO_TCP.exact(), 0, 0];
     bytes.put_u32_ne(u32::MAX);
     bytes.put_u16(far.port());
     bytes.put_u16(near.port());

@@ -1,22 +1,21 @@
-//! The clients of each bare name that have not left, in the host's memory.
+//! The clients of each bare name that have not left.
 //!
 //! The monitors know them too, but a restore makes them forget.
 
-use std::io;
-use std::path::Path;
+mod files;
 
 use ballast_gateway::ClientId;
 use ballast_map::{Epoch, VolumeId};
-use ballast_runtime::Keepsake;
-use ballast_runtime::trust::Identity;
 use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Registered};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub use files::Files;
+
 /// One lane's part. All of a name's clients are on one lane at a time, and each name has its own file.
 #[derive(Default)]
 pub struct Register {
-    stem: Option<Keepsake>,
+    files: Files,
     opening: FxHashMap<ClientId, (String, Origin)>,
     served: FxHashMap<ClientId, (String, Origin)>,
     /// How many of those are alike.
@@ -31,11 +30,8 @@ struct Entry {
 }
 
 impl Register {
-    pub fn new(gateway: &Identity, config: &Path) -> Self {
-        Self {
-            stem: Keepsake::open(gateway, config, "clients-1").inspect_err(complain).ok(),
-            ..Self::default()
-        }
+    pub fn new(files: Files) -> Self {
+        Self { files, ..Self::default() }
     }
 
     /// Returns the name's earlier clients.
@@ -50,7 +46,7 @@ impl Register {
         let mut entries = self.read(&name);
         let counts = self.counts.entry(name.clone()).or_default();
         for entry in entries.iter_mut().filter(|it| !counts.contains_key(&it.client.origin)) {
-            entry.is_lasting = entry.client.origin.identity.is_none();
+            entry.is_lasting = !entry.client.origin.is_one_client();
         }
         *counts.entry(origin).or_default() += 1;
         let own = entries.extract_if(.., |it| it.client.origin == origin).last();
@@ -74,33 +70,21 @@ impl Register {
         let mut entries = self.read(&name);
         entries.retain_mut(|entry| {
             let is_own = entry.client.origin == origin;
-            entry.is_lasting |= is_own && !has_left && origin.identity.is_none();
+            entry.is_lasting |= is_own && !has_left && !origin.is_one_client();
             !(is_own && has_left && was_last) || entry.is_lasting
         });
         self.write(&name, &entries);
     }
 
-    fn file(&self, name: &str) -> Option<Keepsake> {
-        Some(self.stem.as_ref()?.sibling(&format!("{:016x}", super::origin::hash(name))))
-    }
-
     fn read(&self, name: &str) -> Vec<Entry> {
-        let bytes = self.file(name).and_then(|file| file.read());
+        let bytes = self.files.read(name);
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
     }
 
     fn write(&self, name: &str, entries: &[Entry]) {
-        let Some(file) = self.file(name) else { return };
-        if entries.is_empty() {
-            return file.remove();
-        }
         let bytes = postcard::to_stdvec(entries).expect("entries serialize");
-        _ = file.write(&bytes).inspect_err(complain);
+        self.files.write(name, (!entries.is_empty()).then_some(&bytes));
     }
-}
-
-fn complain(error: &io::Error) {
-    tracing::warn!(%error, "cannot keep the register of clients for the next process");
 }
 
 #[cfg(test)]

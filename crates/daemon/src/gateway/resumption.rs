@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use super::lanes::{Claim, Lanes, Unseated};
 use super::nvme::{self, Target};
+use super::peer::Caller;
 use super::probe::Route;
 use super::reload::{Inheritance, Kept};
 use super::{nbd, vhost};
@@ -95,7 +96,14 @@ impl Resumption {
             let target = self.nvme.as_ref().context("NVMe is no longer served")?;
             return target.restore(kept, &self.lanes).await;
         }
-        let Kept { standing, guest } = kept;
+        let Kept { mut standing, guest } = kept;
+        // A client on TCP that came in format 8 is handed over with no identity.
+        if let (nbd::TRANSPORT, Some(socket)) = (&*guest.transport, guest.files.first())
+            && let Some(origin) = standing.origin.filter(|it| it.identity.is_none())
+        {
+            let exact = Caller::at(socket, self.lanes.route).identify(&guest.volume).await;
+            standing.origin = Some(if exact.without_peer() == origin { exact } else { origin });
+        }
         let claim = self.lanes.resume(guest.volume.clone(), standing).await?;
         let size = claim.size;
         Ok(Some(match guest.transport.as_str() {

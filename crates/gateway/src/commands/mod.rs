@@ -143,11 +143,14 @@ impl Commands {
         if kind.is_write() && !must_ask {
             volume.doors.last_write = serial;
         }
+        // A sharer that waits for its source must not hold its neighbours back.
+        let own = (!state.entry.may_write).then(|| volume.own_door(client, state.entry.door));
+        let door = own.flatten().filter(|it| it.is_target).map_or(state.entry.door, |it| it.id);
         let range = kind.first_part(whole.clone());
         let mut job = Job {
             serial,
             client,
-            door: state.entry.door,
+            door,
             is_parked: must_ask,
             volume: state.volume,
             kind,

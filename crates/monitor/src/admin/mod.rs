@@ -359,7 +359,12 @@ impl Order {
                 | Self::RevokeExcept { .. }
                 | Self::RevokeAs { .. }
                 | Self::ReinstateAs { .. }
-                | Self::Volume { order: VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_), .. }
+                | Self::Volume {
+                    order: VolumeOrder::Grow(_)
+                        | VolumeOrder::ChangeLimits(_)
+                        | VolumeOrder::Vacate,
+                    ..
+                }
         )
     }
 
@@ -560,6 +565,8 @@ pub enum VolumeOrder {
     Grow(u64),
     /// Changes only the limits that are given. Only from format 9 on.
     ChangeLimits(SomeLimits),
+    /// Ends every attachment, unless a client that has none would keep it open. Only from format 9 on.
+    Vacate,
 }
 
 /// What a new attachment does about the others.

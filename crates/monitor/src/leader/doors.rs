@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
 use ballast_wire::control::{
-    AttachError, DomainStep, DoorRequest, Grant, Listing, ToGateway, Writer,
+    AttachError, DomainStep, Door, DoorRequest, Grant, Listing, ToGateway, Writer,
 };
 
 use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
@@ -63,6 +63,7 @@ impl Doors {
         if !state.is_current(life.0, life.1) {
             return;
         }
+        let request = request.in_full();
         match request {
             DoorRequest::Domain { token, name, holder, step } => {
                 if self.steps.get(&life).is_none_or(|known| known.token < token) {
@@ -154,13 +155,15 @@ impl Turn<'_, '_> {
     fn step(&mut self, (lane, life): Life, asked: &Step) -> Result<Option<Listing>, AttachError> {
         let (now, state) = (self.world.now, self.world.state);
         let &Step { token, ref holder, step, since, .. } = asked;
-        if step == DomainStep::ArriveToRead && !state.has_format_9() {
+        let is_connection = matches!(step, DomainStep::Connect(_));
+        if (step == DomainStep::ArriveToRead || is_connection) && !state.has_format_9() {
             return Err(AttachError::Forbidden);
         }
         check_holder(holder).map_err(|_| AttachError::BadHolder)?;
         let (id, volume) = find(state, lane, &asked.name)?;
         if state.gateways[&lane].last_step == token {
-            let behind = self.gateways.tell_of_doors(self.world, id, self.commands);
+            let mut behind = self.gateways.tell_of_doors(self.world, id, self.commands);
+            behind.retain(|(it, _)| !is_connection || it.number == lane.number);
             // A lane that has not heard of a save can still write without asking.
             if matches!(step, DomainStep::SaveImage(_) | DomainStep::FailRestore { .. })
                 && state.has_format_9()
@@ -213,7 +216,14 @@ impl Turn<'_, '_> {
         let held = state.holder(lane, life, id).and(state.catalogue.get(id));
         let volume = held.ok_or(AttachError::Unknown)?;
         let grant = state.grant(lane, life, id, volume);
-        if grant.doors.iter().find(|it| it.id == door).ok_or(AttachError::Ended)?.may_write {
+        let found = grant.doors.iter().find(|it| it.id == door);
+        if Door::is_of_client(door) {
+            let Some(found) = found else { return Ok(Some(grant)) };
+            let write = Command::Doors(id, DoorCommand::Write { lane, life, door });
+            self.commands.extend((!found.is_target).then_some(write));
+            return Ok(None);
+        }
+        if found.ok_or(AttachError::Ended)?.may_write {
             let other = state.users_of(volume).find(|it| it.number != lane.number);
             if let Some(other) =
                 other.filter(|_| write.writer == Writer::Wipe && volume.is_shared())
@@ -251,12 +261,6 @@ impl Turn<'_, '_> {
             Some(it) if it.is_target() => {
                 let verdict = write.judge(self.world, (lane, life), id, door);
                 self.commands.extend(verdict.map(|it| Command::Doors(id, it)));
-            }
-            None if volume.sharer_held_at(lane, door).is_some() => {
-                let is_news = volume.is_sharers_wait_news(lane.number);
-                self.commands.extend(
-                    is_news.then_some(Command::Doors(id, DoorCommand::Write { lane, life, door })),
-                );
             }
             None if volume.is_mere_target(lane) => {
                 let domain = state.reader_on(volume, lane.number).unwrap_or_default();
@@ -313,7 +317,7 @@ impl Leader {
         self.doors.words.note(state, id, order);
         let may_end_some = match order {
             VolumeOrder::Attach { mode, .. } => *mode == AttachMode::Force,
-            VolumeOrder::Detach(_) => true,
+            VolumeOrder::Detach(_) | VolumeOrder::Vacate => true,
             _ => return None,
         };
         let &Volume { fence, ref attachments, .. } = state.catalogue.get(id)?;

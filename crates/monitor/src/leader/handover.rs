@@ -203,7 +203,8 @@ impl Leader {
 fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> String {
     let (name, all) = (&volume.name, &volume.attachments);
     let place = state.name_of(Peer::Gateway(lane));
-    if let Some(domain) = volume.sharer_held_at(lane, door).map(quoted) {
+    let client = state.client_at(volume, lane, door);
+    if let Some(domain) = client.and_then(|it| volume.held_sharer(lane.number, it)).map(quoted) {
         return format!(
             "a write to {name} waits at a migration's target, domain {domain} on {place}. If that is the \
              instance to keep, end its source and run `ballast volume confirm {name} --holder {domain}`. \

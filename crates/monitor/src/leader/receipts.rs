@@ -48,7 +48,10 @@ impl WithoutNodes {
             _ if state.map.groups.is_empty() => return None,
             Order::Enrol(_) | Order::Renew(_) | Order::NoteUse { .. } => return None,
             Order::NameMonitor { .. } | Order::MoveMonitor { .. } => return None,
-            Order::Volume { order: VolumeOrder::Delete | VolumeOrder::Detach(_), .. }
+            Order::Volume {
+                order: VolumeOrder::Delete | VolumeOrder::Detach(_) | VolumeOrder::Vacate,
+                ..
+            }
             | Order::Snapshot { order: SnapshotOrder::Delete, .. }
             | Order::Revoke { .. }
             | Order::RevokeHolder { .. }

@@ -91,7 +91,7 @@ impl StaleGuests {
         self.all.retain(|(gateway, name), it| {
             let is_lifted = it.reason == ShutOut::Barred
                 && world.state.check_unbarred(name, *gateway).is_ok()
-                && world.state.replaced_on(name, *gateway).is_empty();
+                && world.state.refused_on(name, *gateway).is_empty();
             world.now - it.last < FORGOTTEN_AFTER && !is_lifted
         });
         let mut new = self.all.iter_mut().filter(|(_, it)| it.is_persistent() && !it.is_recorded);

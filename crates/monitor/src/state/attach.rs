@@ -326,6 +326,10 @@ impl State {
             }
             return;
         }
+        // It takes the place of its own ended life, which has not closed the volume.
+        if is_beside && self.volume_mut(volume_id).holders.contains_key(&id) {
+            self.lose_unwatched_source(volume_id, id);
+        }
         self.gateway_mut(id).volumes.insert(volume_id);
         let volume = self.catalogue.get_mut(volume_id).expect("just seen");
         volume.uses += 1;

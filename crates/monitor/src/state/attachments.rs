@@ -184,6 +184,23 @@ impl State {
         Ok(())
     }
 
+    pub(super) fn order_vacate(&mut self, name: &str) -> Result<(), Error> {
+        let (id, volume) = self.catalogue.find(name)?;
+        let has_plain_client = |gateway: &u32| {
+            self.attachment_for(volume, *gateway, None) == Ok(None)
+                && self.bars.present_on(id, *gateway).next().is_some()
+        };
+        if let Some(gateway) = self.users_of(volume).map(|it| it.number).find(has_plain_client) {
+            return Err(Error::Refused(format!(
+                "{0} is open on {1} with no attachment, so nothing has been changed. If that gateway is \
+                 dead, detach {0} first",
+                volume.name,
+                self.name_of_gateway(gateway)
+            )));
+        }
+        self.order_detach(name, None)
+    }
+
     /// `domain_on` is the gateway whose hook asks for it.
     pub(super) fn add_attachment(
         &mut self,

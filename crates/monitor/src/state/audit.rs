@@ -210,6 +210,7 @@ fn describe_for_volume(order: &VolumeOrder) -> String {
         VolumeOrder::Detach(holder) => {
             format!("detached from {}", holder.as_deref().unwrap_or("every holder"))
         }
+        VolumeOrder::Vacate => "detached from every holder".into(),
         VolumeOrder::Confirm(holder) => {
             format!("{} confirmed", holder.as_deref().unwrap_or("every holder"))
         }

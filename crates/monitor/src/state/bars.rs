@@ -10,9 +10,9 @@ mod restored;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Incarnation, Rewrite, VolumeId};
-use ballast_wire::control::{AttachError, DomainStep};
+use ballast_wire::control::{AttachError, DomainStep, Door};
 use ballast_wire::holders::hash_of_name as hash;
-use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins};
+use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
 pub use self::restored::LostNames;
@@ -71,9 +71,7 @@ impl Lost {
     /// One that can be recognised has returned. A process on TCP may be a tunnel, whose other client is still
     /// lost. A machine or a control group shows nothing by having some client here.
     fn note_returns(&mut self, present: &Origins) {
-        let is_one =
-            |it: &&Origin| !matches!(it.identity, None | Some(Identity::Peer { pid: 0, .. }));
-        for origin in present.iter().filter(is_one) {
+        for origin in present.iter().filter(|it| it.is_one_client()) {
             if let (Some(with), Some(_)) = (self.origins.remove(origin), origin.service()) {
                 let known = self.origins.entry(origin.anonymous()).or_insert(with);
                 *known = with.filter(|_| *known == with);
@@ -294,7 +292,7 @@ impl State {
             || is_shared && !self.replaced_on(name, gateway).is_disjoint(origins)
     }
 
-    pub(super) fn has_lost_any(&self, name: &str, gateway: u32, origins: &Origins) -> bool {
+    fn has_lost_any(&self, name: &str, gateway: u32, origins: &Origins) -> bool {
         let lost = self.bars.lost.get(name).and_then(|it| it.get(&self.name_of_gateway(gateway)));
         lost.is_some_and(|lost| lost.origins.keys().any(|it| origins.contains(it)))
     }
@@ -380,7 +378,9 @@ impl State {
         self.bars.present.insert((volume, id), (token, present));
         self.forget_departed_readers(volume, &name, id.number);
         // No earlier grant may open the door again.
-        if has_newcomer && self.would_replace(self.catalogue.get(volume).expect("it is held"), id) {
+        let held = self.catalogue.get(volume).expect("it is held");
+        let has_own_door = || self.doors(held, id).iter().any(|it| Door::is_of_client(it.id));
+        if has_newcomer && (self.would_replace(held, id, None) || has_own_door()) {
             self.volume_mut(volume).revision += 1;
         }
     }
@@ -409,6 +409,9 @@ impl State {
     }
 
     fn raise_bar(&mut self, name: &str, gateway: &str) {
+        for origin in self.bars.lost_on(name, gateway) {
+            self.replace_everywhere(name, gateway, origin);
+        }
         self.bars.edit(name, gateway, |lost| lost.is_barred = true);
         self.note_rewrite(Rewrite::Barred { name: hash(name), gateway: hash(gateway) });
     }

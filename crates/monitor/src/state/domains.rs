@@ -39,7 +39,7 @@ impl State {
         step: DomainStep,
     ) -> Result<Hindrances, AttachError> {
         self.check_image(volume, holder, step)?;
-        if step.begins_to_read() {
+        if step.begins_to_read() || matches!(step, DomainStep::Connect(_)) {
             return Ok(Hindrances::default());
         }
         if step == DomainStep::Copy {
@@ -119,6 +119,9 @@ impl State {
         self.gateway_mut(lane).last_step = token;
         match step {
             DomainStep::Copy => return,
+            DomainStep::Connect(client) => {
+                return self.connect_sharer(id, gateway, &holder, client);
+            }
             _ if step.begins_to_read() => {
                 self.follow_step(id, gateway, &holder, step);
                 return self.join_readers(id, gateway, holder);
@@ -138,7 +141,6 @@ impl State {
             (DomainStep::Depart { .. }, None) if was_barred => self.note_evicted(id, &holder),
             (_, None) if step.is_end() && was_barred => {}
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step, is_latest),
-            (DomainStep::Arrive, _) if is_shared => self.hold_sharer(id, gateway, &holder),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
             (_, own) => {

@@ -7,6 +7,7 @@
 
 use ballast_map::{GatewayId, Incarnation, Peer, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep, Door};
+use ballast_wire::origin::Origin;
 use serde::{Deserialize, Serialize};
 
 use super::attachments::{Attachment, Role};
@@ -34,19 +35,6 @@ pub enum DoorCommand {
 }
 
 impl Volume {
-    /// Whether it has yet to be recorded that a held sharer's write waits on this gateway.
-    pub fn is_sharers_wait_news(&self, gateway: u32) -> bool {
-        self.attachments.saved.is_sharers_wait_news(gateway)
-    }
-
-    /// The domain for whose source a write at this door of a shared volume waits.
-    pub fn sharer_held_at(&self, lane: GatewayId, door: u64) -> Option<&str> {
-        self.attachments
-            .saved
-            .sharer_held_on(lane.number)
-            .filter(|_| door == self.attachments.plain)
-    }
-
     /// Whether a write would outdate some saved image.
     pub fn has_image_at_stake(&self) -> bool {
         self.owner.is_none() && self.attachments.saved.minds_write(self.is_shared())
@@ -189,19 +177,33 @@ impl State {
             Vec::from_iter(own.filter(|it| it.1.gateway == Some(lane.number)).map(door));
         let has_bare_name = !is_beside || self.reader_on(volume, lane.number).is_some();
         if has_bare_name && self.attachment_for(volume, lane.number, None) == Ok(None) {
-            let is_free = !is_beside
-                && volume.sharer_held_at(lane, volume.attachments.plain).is_none()
-                && volume.in_the_way_of_plain(lane).is_empty();
+            let is_free = !is_beside && volume.in_the_way_of_plain(lane).is_empty();
             let may_write = is_free && !self.must_ask(volume, lane, volume.attachments.plain);
             doors.push(Door { id: volume.attachments.plain, may_write, ..Door::plain() });
         }
+        doors.extend(self.clients_on(volume, lane).filter_map(|client| {
+            let is_target = volume.held_sharer(lane.number, client).is_some();
+            let is_shut = is_target || self.would_replace(volume, lane, Some(client));
+            is_shut.then(|| Door { is_target, ..Door::of_client(client) })
+        }));
         doors
+    }
+
+    /// The client whose own door has this number.
+    pub fn client_at(&self, volume: &Volume, lane: GatewayId, door: u64) -> Option<Origin> {
+        self.clients_on(volume, lane).find(|it| Door::of_client(*it).id == door)
+    }
+
+    /// Those of the bare name that may have doors of their own.
+    fn clients_on(&self, volume: &Volume, lane: GatewayId) -> impl Iterator<Item = Origin> {
+        let found = self.catalogue.find(&volume.name).ok().filter(|_| self.has_format_9());
+        found.into_iter().flat_map(move |(id, _)| self.bars.present_on(id, lane.number))
     }
 
     /// Whether a write at this door would have consequences that must first be on record.
     fn must_ask(&self, volume: &Volume, lane: GatewayId, door: u64) -> bool {
         volume.attachments.saved.minds_write(volume.is_shared())
-            || self.would_replace(volume, lane)
+            || self.would_replace(volume, lane, None)
             || self.is_doubted(volume, lane.number, door)
             || volume.changer(lane, door).is_some_and(|it| self.would_bar(&volume.name, it))
             || !volume.is_shared() && volume.takers.would_take(lane.number)
@@ -209,7 +211,7 @@ impl State {
 
     /// Puts them on record, after which [`State::must_ask`] is false.
     fn note_first_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
-        self.replace_losers(id, lane);
+        self.replace_losers(id, lane, None);
         let volume = self.volume_mut(id);
         volume.attachments.saved.note_write(volume.is_shared());
         if !volume.is_shared() && volume.takers.would_take(lane.number) {
@@ -254,8 +256,13 @@ impl State {
     fn let_write(&mut self, id: VolumeId, lane: GatewayId, door: u64) {
         let volume = self.catalogue.get(id).expect("it is held");
         let is_shut = self.doors(volume, lane).iter().any(|it| it.id == door && !it.may_write);
-        if volume.sharer_held_at(lane, door).is_some() {
-            return self.volume_mut(id).attachments.saved.note_sharers_wait(lane.number);
+        if Door::is_of_client(door) {
+            let client = self.client_at(volume, lane, door).filter(|_| is_shut);
+            if client.is_some_and(|it| volume.held_sharer(lane.number, it).is_none()) {
+                self.replace_losers(id, lane, client);
+                self.volume_mut(id).revision += 1;
+            }
+            return;
         }
         if !is_shut
             || self.is_doubted(volume, lane.number, door)

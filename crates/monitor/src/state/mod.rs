@@ -52,6 +52,7 @@ mod salvage;
 mod saves;
 mod saves_in_format_8;
 mod settle;
+mod sharers;
 mod snapshots;
 mod space;
 mod stamps;

@@ -69,6 +69,7 @@ impl State {
             Order::Volume { name, order: VolumeOrder::Detach(holder) } => {
                 self.order_detach(&name, holder.as_deref())?
             }
+            Order::Volume { name, order: VolumeOrder::Vacate } => self.order_vacate(&name)?,
             Order::Volume { name, order: VolumeOrder::Confirm(None) }
                 if self.has_format_9() && name.contains('@') =>
             {
@@ -204,7 +205,10 @@ impl State {
             VolumeOrder::ForgetGuests => {
                 unreachable!("it needs no volume, so it takes another path")
             }
-            VolumeOrder::Attach { .. } | VolumeOrder::Detach(_) | VolumeOrder::Confirm(_) => {
+            VolumeOrder::Attach { .. }
+            | VolumeOrder::Detach(_)
+            | VolumeOrder::Vacate
+            | VolumeOrder::Confirm(_) => {
                 unreachable!("it changes no terms, so it takes another path")
             }
             VolumeOrder::Grow(_) | VolumeOrder::ChangeLimits(_) => {

@@ -4,8 +4,10 @@
 //! gateway too. There a lost client is *replaced*, if it can be recognised when it returns:
 //!
 //! - on a private volume, when any other client writes through the same gateway;
-//! - on a shared one, when a gateway writes whose clients have all come since the loss;
+//! - on a shared one, when a client writes that has come since the loss;
 //! - when libvirt's hook lifts the bar, since that speaks for one domain alone.
+//!
+//! One on another machine may go on to any gateway, so all of them refuse it, as they do if it is barred.
 //!
 //! No client is served until its lane has reported its origin, and the answer names those to refuse.
 
@@ -22,14 +24,17 @@ use super::{State, Volume};
 /// A lost client, with its gateway's name.
 pub(super) type Loser = (String, Origin);
 
+/// Stands for them in a [`Loser`]. No gateway can have this name.
+pub(super) const ALL_GATEWAYS: &str = "@all";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Replaced {
     /// By the name of the volume or snapshot.
     pub(super) clients: BTreeMap<String, BTreeSet<Loser>>,
     /// Those that had the volume beside an attachment's holder, and have not left since. They only read.
     pub(super) readers: BTreeMap<String, BTreeSet<Loser>>,
-    /// The clients of a shared volume that were lost when a lane's first ones came, and still are.
-    preceding: BTreeMap<(VolumeId, GatewayId), BTreeSet<Loser>>,
+    /// The clients of a shared volume that were lost when each of a lane's came, and still are.
+    preceding: BTreeMap<(VolumeId, GatewayId, Origin), BTreeSet<Loser>>,
 }
 
 impl Replaced {
@@ -51,12 +56,19 @@ impl Replaced {
 
     /// The lane has no clients left.
     pub(super) fn forget_lane(&mut self, id: VolumeId, lane: GatewayId) {
-        self.preceding.remove(&(id, lane));
+        self.preceding.retain(|it, _| (it.0, it.1) != (id, lane));
     }
 }
 
 impl State {
     /// The clients that this gateway must refuse the name.
+    pub fn refused_on(&self, name: &str, gateway: u32) -> Origins {
+        let all = self.tail.replaced.clients.get(name).into_iter().flatten();
+        let everywhere = all.filter(|it| it.0 == ALL_GATEWAYS).map(|it| it.1);
+        everywhere.chain(self.replaced_on(name, gateway)).collect()
+    }
+
+    /// Those of them that it has lost itself.
     pub fn replaced_on(&self, name: &str, gateway: u32) -> Origins {
         self.those_on(self.tail.replaced.clients.get(name), gateway)
     }
@@ -99,9 +111,14 @@ impl State {
         all.iter().filter(|it| it.0 == gateway).map(|it| it.1).collect()
     }
 
-    /// Whether a write through this lane must wait for [`State::replace_losers`].
-    pub(super) fn would_replace(&self, volume: &Volume, lane: GatewayId) -> bool {
-        !self.losers_to(volume, lane).is_empty()
+    /// Whether a write must wait for [`State::replace_losers`]: this `writer`'s, or with none, any through the lane.
+    pub(super) fn would_replace(
+        &self,
+        volume: &Volume,
+        lane: GatewayId,
+        writer: Option<Origin>,
+    ) -> bool {
+        !self.losers_to(volume, lane, writer).is_empty()
     }
 
     /// The nodes hear of it, so that it outlasts a restore.
@@ -110,14 +127,33 @@ impl State {
         self.tail.replaced.add(name, loser);
     }
 
-    pub(super) fn replace_losers(&mut self, id: VolumeId, lane: GatewayId) {
+    /// This `gateway` now refuses a client that it has lost. If that is on another machine, which has no
+    /// client of the name on any other gateway, so do they all.
+    pub(super) fn replace_everywhere(&mut self, name: &str, gateway: &str, origin: Origin) {
+        if origin.boot.is_some() || origin.service().is_none() {
+            return;
+        }
+        let has_moved = self.catalogue.find_export(name).is_some_and(|(id, volume)| {
+            let mut others =
+                self.users_of(volume).filter(|it| self.name_of_gateway(it.number) != gateway);
+            others.any(|lane| self.bars.present_on(id, lane.number).any(|it| it == origin))
+        });
+        if !has_moved {
+            self.replace(name, (ALL_GATEWAYS.into(), origin));
+        }
+    }
+
+    pub(super) fn replace_losers(&mut self, id: VolumeId, lane: GatewayId, writer: Option<Origin>) {
         let volume = self.catalogue.get(id).expect("it is held");
         let name = volume.name.clone();
-        for loser in self.losers_to(volume, lane) {
+        for loser in self.losers_to(volume, lane, writer) {
             self.bars.forget(&name, &loser);
+            self.replace_everywhere(&name, &loser.0, loser.1);
             self.replace(&name, loser);
         }
-        self.tail.replaced.forget_lane(id, lane);
+        if let Some(writer) = writer {
+            self.tail.replaced.preceding.remove(&(id, lane, writer));
+        }
     }
 
     /// The lost clients that can be recognised, but for those that may have returned.
@@ -132,16 +168,20 @@ impl State {
         lost
     }
 
-    fn losers_to(&self, volume: &Volume, lane: GatewayId) -> Vec<Loser> {
-        let preceding = self.tail.replaced.preceding.iter().filter(|((id, at), _)| {
-            *at == lane && self.catalogue.get(*id).is_some_and(|it| it.name == volume.name)
+    fn losers_to(&self, volume: &Volume, lane: GatewayId, writer: Option<Origin>) -> Vec<Loser> {
+        let preceding = writer.filter(|_| volume.is_shared()).and_then(|writer| {
+            let (id, _) = self.catalogue.find_export(&volume.name)?;
+            self.tail.replaced.preceding.get(&(id, lane, writer))
         });
+        let replaces_all = writer.is_none() && !volume.is_shared() && self.has_format_9();
+        if preceding.is_none() && !replaces_all {
+            return Vec::new();
+        }
         let mut losers = self.absentees(volume);
         losers.extend(self.unrecalled(&volume.name));
-        losers.retain(|loser| match volume.is_shared() {
-            _ if !self.has_format_9() => false,
-            true => preceding.clone().any(|(_, all)| all.contains(loser)),
-            false => loser.0 == self.name_of_gateway(lane.number),
+        losers.retain(|loser| match preceding {
+            Some(preceding) => preceding.contains(loser),
+            None => loser.0 == self.name_of_gateway(lane.number),
         });
         losers
     }
@@ -154,25 +194,28 @@ impl State {
         self.recall_replaced(id, lane.number, &report.present);
         let volume = self.catalogue.get(id).expect("it is held");
         let (replaced, is_shared) =
-            (self.replaced_on(&volume.name, lane.number), volume.is_shared());
+            (self.refused_on(&volume.name, lane.number), volume.is_shared());
         for origins in [&mut report.present, &mut report.lost] {
             origins.retain(|it| !replaced.contains(it) && !replaced.contains(&it.without_peer()));
         }
         let gateway = self.name_of_gateway(lane.number);
         let has_returned = |it: &Loser| it.0 == gateway && report.present.contains(&it.1);
-        let are_all_new = self.bars.present_on(id, lane.number).next().is_none()
-            && !self.has_lost_any(&volume.name, lane.number, &report.present);
+        let mut known = Origins::from_iter(self.bars.present_on(id, lane.number));
+        // Format 8 knew the clients on TCP only by where they were.
+        let identified = &known - &report.present;
+        known.extend(self.bars.lost_on(&volume.name, &gateway));
+        let is_new = |it: &&Origin| !known.contains(it) && !identified.contains(&it.without_peer());
         let mut lost = BTreeSet::from_iter(self.absentees(volume));
         // A client on TCP can go to another gateway, and does not replace itself by that.
         lost.retain(|(_, it)| it.service().is_none() || !report.present.contains(it));
         lost.extend(self.unrecalled(&volume.name));
         let preceding = &mut self.tail.replaced.preceding;
-        if is_shared && are_all_new {
-            preceding.insert((id, lane), lost);
+        for &newcomer in report.present.iter().filter(|it| is_shared && is_new(it)) {
+            preceding.insert((id, lane, newcomer), lost.clone());
         }
-        preceding.retain(|&(of, at), losers| {
+        preceding.retain(|&(of, at, client), losers| {
             losers.retain(|it| of != id || !has_returned(it));
-            !(losers.is_empty() || (of, at) == (id, lane) && report.present.is_empty())
+            !losers.is_empty() && ((of, at) != (id, lane) || report.present.contains(&client))
         });
     }
 

@@ -13,6 +13,7 @@ use ballast_map::VolumeId;
 use ballast_wire::control::{AttachError, DomainStep, Save};
 use serde::{Deserialize, Serialize};
 
+use super::sharers::Sharers;
 use super::{State, Volume};
 use crate::admin::Error;
 use runs::Runs;
@@ -32,7 +33,7 @@ pub enum Saved {
     Current(String, u32, u64),
     Outdated,
     /// Oldest first.
-    Recorded(Vec<Record>, Runs),
+    Recorded(Vec<Record>, Runs, Sharers),
 }
 
 /// One save, or an operator's word.
@@ -117,34 +118,29 @@ impl Saved {
         self.outdate_where(|_| true);
     }
 
-    /// See [`Runs::held_on`].
-    pub fn sharer_held_on(&self, gateway: u32) -> Option<&str> {
-        if let Self::Recorded(_, runs) = self { runs.held_on(gateway) } else { None }
+    pub(super) fn sharers(&self) -> Option<&Sharers> {
+        if let Self::Recorded(.., sharers) = self { Some(sharers) } else { None }
     }
 
-    /// See [`Runs::is_wait_news`].
-    pub fn is_sharers_wait_news(&self, gateway: u32) -> bool {
-        matches!(self, Self::Recorded(_, runs) if runs.is_wait_news(gateway))
+    pub(super) fn sharers_mut(&mut self) -> &mut Sharers {
+        self.recorded().2
     }
 
-    pub(super) fn note_sharers_wait(&mut self, gateway: u32) {
-        self.recorded().1.note_wait(gateway);
-    }
-
-    /// See [`Runs::end_on`].
+    /// Every domain on this gateway has ended.
     pub(super) fn end_runs_on(&mut self, gateway: u32) {
-        if let Self::Recorded(_, runs) = self {
+        if let Self::Recorded(_, runs, sharers) = self {
             runs.end_on(gateway);
+            sharers.end_on(gateway);
         }
     }
 
     /// See [`Runs::is_latest`].
     pub(super) fn is_latest_run(&self, domain: &str, gateway: u32) -> bool {
-        !matches!(self, Self::Recorded(_, runs) if !runs.is_latest(domain, gateway))
+        !matches!(self, Self::Recorded(_, runs, _) if !runs.is_latest(domain, gateway))
     }
 
     fn outdate_where(&mut self, is_chosen: impl Fn(&Record) -> bool) {
-        let Self::Recorded(records, _) = self else { return *self = Self::Outdated };
+        let Self::Recorded(records, ..) = self else { return *self = Self::Outdated };
         records.iter_mut().filter(|it| is_chosen(it)).for_each(|it| it.fit = Fit::Outdated);
         records.retain(|it| it.fit != Fit::Outdated || !it.is_word);
         let outdated = records.iter().filter(|it| it.fit == Fit::Outdated).count();
@@ -153,26 +149,26 @@ impl Saved {
     }
 
     fn records(&self) -> &[Record] {
-        if let Self::Recorded(records, _) = self { records } else { &[] }
+        if let Self::Recorded(records, ..) = self { records } else { &[] }
     }
 
     fn records_mut(&mut self) -> &mut [Record] {
-        if let Self::Recorded(records, _) = self { records } else { &mut [] }
+        if let Self::Recorded(records, ..) = self { records } else { &mut [] }
     }
 
     /// Whatever format 8 has left admits no image, and is dropped.
-    fn recorded(&mut self) -> (&mut Vec<Record>, &mut Runs) {
+    fn recorded(&mut self) -> (&mut Vec<Record>, &mut Runs, &mut Sharers) {
         match self {
-            Self::Recorded(records, runs) => (records, runs),
+            Self::Recorded(records, runs, sharers) => (records, runs, sharers),
             _ => {
-                *self = Self::Recorded(Vec::new(), Runs::default());
+                *self = Self::Recorded(Vec::new(), Runs::default(), Sharers::default());
                 self.recorded()
             }
         }
     }
 
     fn add(&mut self, record: Record) {
-        let (records, _) = self.recorded();
+        let (records, ..) = self.recorded();
         records.push(record);
         records.drain(..records.len().saturating_sub(MAX_RECORDS));
     }
@@ -239,51 +235,6 @@ impl State {
         image.map_or(Ok(()), |it| volume.attachments.saved.find(domain, it).map(drop))
     }
 
-    /// Has the writes of a domain that arrives with a shared volume wait for its source's departure. All of a
-    /// gateway's clients use one door, so that cannot be done beside a neighbour.
-    pub(super) fn hold_sharer(&mut self, id: VolumeId, gateway: u32, domain: &str) {
-        if self.bars.present_on(id, gateway).next().is_none() {
-            self.change_runs(id, |runs| runs.hold(domain, gateway));
-        }
-    }
-
-    /// See [`Runs::free`].
-    pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
-        let id = self.catalogue.find(name).map(|(id, _)| id);
-        id.is_ok_and(|id| self.change_runs(id, |runs| runs.free(domain)))
-    }
-
-    /// The `change` says whether it concerns the volume's doors, and so does this.
-    fn change_runs(&mut self, id: VolumeId, change: impl FnOnce(&mut Runs) -> bool) -> bool {
-        let Saved::Recorded(_, runs) = &mut self.volume_mut(id).attachments.saved else {
-            return false;
-        };
-        change(runs).then(|| self.revise_doors(id)).is_some()
-    }
-
-    /// A target does not always wait on a shared volume, and no hook is told where a guest comes
-    /// from. So no instance of a domain may arrive while one that has been replaced may still run.
-    pub(super) fn check_sharers_arrival(
-        &self,
-        volume: &Volume,
-        gateway: u32,
-        domain: &str,
-    ) -> Result<(), AttachError> {
-        let Saved::Recorded(_, runs) = &volume.attachments.saved else { return Ok(()) };
-        let is_replaced = |it: &u32| {
-            *it != gateway
-                && (!self.replaced_on(&volume.name, *it).is_empty()
-                    || self.check_unbarred(&volume.name, *it).is_err())
-        };
-        let Some(place) = runs.earlier(domain).into_iter().find(is_replaced) else { return Ok(()) };
-        Err(AttachError::Attached(format!(
-            "a later instance of this domain than the one on {}. Destroy that one, or if it has gone, run \
-             `ballast volume forget-guests {}`",
-            self.name_of_gateway(place),
-            volume.name
-        )))
-    }
-
     /// For a step that is being taken. It makes no image fit, since the domain may have been replaced.
     pub(super) fn follow_step(
         &mut self,
@@ -295,14 +246,11 @@ impl State {
         if !self.has_format_9() {
             return self.volume_mut(id).attachments.track_images_in_format_8(step, gateway);
         }
-        self.change_runs(id, |runs| runs.has_held());
-        let name = self.volume_mut(id).name.clone();
-        let replaced = self.replaced_on(&name, gateway);
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
         if step.begins_to_write() || !step.begins_to_read() && matches!(saved, Saved::Recorded(..))
         {
-            saved.recorded().1.follow(domain, gateway, step, &replaced);
+            saved.recorded().1.follow(domain, gateway, step);
         }
         match (step, Image::of(step)) {
             (_, image) if step.begins_to_read() => saved.note_reader(domain, image),
@@ -324,6 +272,9 @@ impl State {
                 expects_writes: save.is_shareable,
                 fit: Fit::Outdated,
             });
+        }
+        if !step.begins_to_read() {
+            self.follow_sharer(id, gateway, domain, step);
         }
     }
 

@@ -1,21 +1,25 @@
 //! Refuses a volume that a domain would write as a block device of the host, by its bare name.
 //!
 //! The host holds that volume, and the domain would get no attachment. Nothing would check its saved
-//! images or its migrations.
+//! images or its migrations. Nothing says which server is behind a device of NBD, so those are refused too,
+//! unless the disk's alias vouches for them.
 
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use ballast_nvme::subsystem_nqn;
-use roxmltree::Document;
+use roxmltree::{Document, Node};
 use rustix::fs::{major, minor};
 
-use super::disks::{is_bare_volume, is_metadata, is_writable};
+use super::disks::{child, is_bare_volume, is_metadata, is_writable};
 
 /// How the namespace of Nova's metadata begins.
 const NOVA: &str = "http://openstack.org/xmlns/libvirt/nova/";
+
+/// How the alias of such a disk begins, if it is no volume's bare name.
+const VOUCHED: &str = "ua-unchecked";
 
 pub fn check(domain: &Document) -> anyhow::Result<()> {
     check_with(domain, |path| {
@@ -33,9 +37,14 @@ fn check_with(domain: &Document, in_sysfs: impl Fn(&str) -> Option<PathBuf>) -> 
     }
     let sources = domain.descendants().filter(|it| it.has_tag_name("source") && !is_metadata(*it));
     for source in sources.filter(|it| is_writable(*it)) {
-        if let Some(path) = source.attribute("dev").or(source.attribute("file"))
-            && let Some(volume) = in_sysfs(path).and_then(|it| bare_volume_beneath(&it))
-        {
+        let Some(path) = source.attribute("dev").or(source.attribute("file")) else { continue };
+        let drives = in_sysfs(path).map(|it| drives_beneath(&it)).unwrap_or_default();
+        ensure!(
+            !drives.iter().any(|it| is_nbd(it)) || is_vouched_for(source),
+            "{path} is on a device of NBD, which may be a volume that the hook cannot attach there: give the \
+             domain the volume itself. If it is no volume, or has an attachment, add <alias name='{VOUCHED}-1'/> to the disk"
+        );
+        if let Some(volume) = drives.iter().find_map(|it| bare_volume_of(it)) {
             bail!(
                 "{path} is on the volume {volume}, which the hook cannot attach there: give the domain \
                  the volume itself, or connect the host to the name that `ballast volume attach` prints"
@@ -46,16 +55,24 @@ fn check_with(domain: &Document, in_sysfs: impl Fn(&str) -> Option<PathBuf>) -> 
 }
 
 /// The `device` may be a partition, or be made of others, as by LVM or LUKS.
-fn bare_volume_beneath(device: &Path) -> Option<String> {
+fn drives_beneath(device: &Path) -> Vec<PathBuf> {
     let whole = device.join(if device.join("partition").exists() { ".." } else { "." });
-    if let Ok(nqn) = fs::read_to_string(whole.join("device/subsysnqn")) {
-        let export = nqn.trim().strip_prefix(&subsystem_nqn(""));
-        return export.filter(|it| is_bare_volume(it)).map(str::to_owned);
-    }
-    fs::read_dir(whole.join("slaves"))
-        .ok()?
-        .flatten()
-        .find_map(|it| bare_volume_beneath(&it.path()))
+    let parts = fs::read_dir(whole.join("slaves")).into_iter().flatten().flatten();
+    parts.flat_map(|it| drives_beneath(&it.path())).chain(whole.canonicalize()).collect()
+}
+
+fn bare_volume_of(drive: &Path) -> Option<String> {
+    let nqn = fs::read_to_string(drive.join("device/subsysnqn")).ok()?;
+    nqn.trim().strip_prefix(&subsystem_nqn("")).filter(|it| is_bare_volume(it)).map(str::to_owned)
+}
+
+fn is_nbd(drive: &Path) -> bool {
+    drive.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"nbd"))
+}
+
+fn is_vouched_for(source: Node) -> bool {
+    let alias = source.parent().and_then(|disk| child(disk, "alias")?.attribute("name"));
+    alias.is_some_and(|it| it.starts_with(VOUCHED))
 }
 
 #[cfg(test)]
@@ -68,8 +85,13 @@ mod tests {
     fn a_bare_name_is_found_beneath_partitions_and_mapped_devices() {
         let root = tempfile::TempDir::new().unwrap();
         let path = |it: &str| root.path().join(it);
-        let nqns = [subsystem_nqn("a"), subsystem_nqn("a~a1"), "nqn.2014-08.other:a".into()];
-        for (name, nqn) in ["bare", "token", "other"].into_iter().zip(nqns) {
+        let nqns = [
+            subsystem_nqn("a"),
+            subsystem_nqn("a~a1"),
+            "nqn.2014-08.other:a".into(),
+            String::new(),
+        ];
+        for (name, nqn) in ["bare", "token", "other", "nbd0"].into_iter().zip(nqns) {
             let mapped = path(&format!("on-{name}/slaves"));
             for directory in [&path(name).join("device"), &path(name).join("p1"), &mapped] {
                 fs::create_dir_all(directory).unwrap();
@@ -87,6 +109,11 @@ mod tests {
             ("bare", &nova, false),
             ("on-token", "", false),
             ("on-other", "", false),
+            ("nbd0", "", true),
+            ("on-nbd0", "", true),
+            ("nbd0", "<readonly/>", false),
+            ("nbd0", "<alias name='ua-unchecked-1'/>", false),
+            ("bare", "<alias name='ua-unchecked-1'/>", true),
         ] {
             let xml = format!("<domain><disk><source dev='{device}'/>{more}</disk></domain>");
             let outcome = check_with(&Document::parse(&xml).unwrap(), |it| Some(path(it)));

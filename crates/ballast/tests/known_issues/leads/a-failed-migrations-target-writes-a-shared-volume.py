@@ -43,6 +43,9 @@ assert here.migrate(there, own).returncode != 0 and cut.wait(5) == "cut"
 source.run(write("source"))
 there.console().attempt(write("target"), 10)
 connect(cluster.unix("vm1")).shutdown()
+if neighbour:
+    rewrite = Later(lambda: neighbour.pwrite(neighbour.pread(4096, 0), 0) or "done")
+    assert rewrite.wait(60) == "done", "the neighbour waits for the target"
 there.uri = direct
 there.run("destroy vm1"), sleep(2)
 found = source.run("dd if=/dev/vda bs=4k count=1 iflag=direct status=none | head -n 1")

@@ -2,22 +2,33 @@
 """A gateway has a PID namespace of its own, as in a container, and its clients use the Unix socket. It restarts, and a new QEMU
 writes the volume of one that it has lost. The old QEMU should then be refused.
 
-With `control`, the gateway shares its clients' PID namespace.
+With `control`, the gateway shares its clients' PID namespace. With `old-kernel`, it is refused SO_PEERPIDFD.
 """
 
 import signal
+import sys
+from pathlib import Path
 
 from qemu import Qemu
-from rig import BALLAST, CONTROL, DIR, Cluster, connect, patiently, peek, sleep, spawn, verdict
+from rig import BALLAST, CONTROL, DIR, Cluster, call, connect, patiently, peek, sleep, spawn, verdict
 
 cluster = Cluster(1)
 cluster.run("volume", "create", "vm1", "--size", "64M")
 cluster.stop("gateway-0", number=signal.SIGTERM)
+preload = []
+if "old-kernel" in sys.argv:
+    Path("old.c").write_text("""#include <sys/syscall.h>
+#include <unistd.h>
+int getsockopt(int fd, int level, int name, void *value, void *len) {
+    return syscall(SYS_getsockopt, fd, level, level == 1 && name == 77 ? -1 : name, value, len);
+}""")
+    call("cc", "-shared", "-fPIC", "-o", "old.so", "old.c")
+    preload = ["env", f"LD_PRELOAD={DIR}/old.so"]
 
 
 def start():
     apart = [] if CONTROL else ["--pid", "--mount-proc"]
-    gateway = spawn("gateway", "unshare", *apart, "--kill-child", BALLAST, "daemon", "gateway", DIR / "c/config/gateway-0.toml")
+    gateway = spawn("gateway", "unshare", *apart, "--kill-child", *preload, BALLAST, "daemon", "gateway", DIR / "c/config/gateway-0.toml")
     patiently(lambda: peek(cluster.unix("vm1")))
     return gateway
 

@@ -1,16 +1,19 @@
 #!/usr/bin/python3
 """A VM loses its connection in a gateway's restart, and its successor writes through the same gateway, so it is refused.
 Then the monitors are restored from a backup that is older than both. The control takes the backup just before the restore.
-With `later`, the VM is lost in the restore's own stop, and is replaced afterwards."""
+With `later`, the VM is lost in the restore's own stop, and is replaced afterwards.
+With `tcp`, that is how they connect. With `forgetful`, the gateway loses its shared memory in the restore."""
 
 import os
 import sys
+from pathlib import Path
 
 import nbd
 from rig import IS_CONTROL, Cluster, finish, isolate
 
 isolate(100)
 c = Cluster()
+c.uses_tcp = "tcp" in sys.argv
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 
 
@@ -46,6 +49,8 @@ if "later" not in sys.argv:
 if IS_CONTROL:
     c.do("monitor", "backup", "backup")
 assert c.restore("backup").returncode == 0
+if "forgetful" in sys.argv:
+    [it.unlink() for it in Path("/dev/shm").glob("ballast-*/*-clients-*")]
 c.start(*c.all)
 assert c.until_clean()
 if "later" in sys.argv:

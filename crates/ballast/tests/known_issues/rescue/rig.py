@@ -88,6 +88,8 @@ def within(seconds, work):
 
 
 class Cluster:
+    uses_tcp = False
+
     def __init__(self, *options, nodes=3, gateways=1, size="512M"):
         self.dir = os.path.abspath("c")
         self.up = subprocess.Popen(
@@ -147,8 +149,11 @@ class Cluster:
 
     def open(self, name, gateway=0):
         handle = nbd.NBD()
-        handle.set_export_name(name)
-        handle.connect_unix(f"{self.dir}/gateway-{gateway}.sock")
+        if self.uses_tcp:
+            handle.connect_uri(f"{self.all[f'gateway-{gateway}']['nbd']}/{name}")
+        else:
+            handle.set_export_name(name)
+            handle.connect_unix(f"{self.dir}/gateway-{gateway}.sock")
         return handle
 
     def write(self, name, offset, data, gateway=0):

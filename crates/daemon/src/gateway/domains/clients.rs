@@ -53,6 +53,17 @@ impl Use {
     }
 }
 
+/// The UUIDs of the domains whose QEMU a new client of this bare name may be.
+pub fn candidates(directory: &Path, name: &str, origin: Origin) -> Vec<String> {
+    match domain_of(origin).flatten() {
+        Some(domain) => vec![domain],
+        None => Use::noted(directory, STARTING)
+            .filter(|it| it.volume == name)
+            .map(|it| it.uuid)
+            .collect(),
+    }
+}
+
 /// If the client's process can be seen, the UUID of the domain whose QEMU it is, if it is one.
 pub fn domain_of(origin: Origin) -> Option<Option<String>> {
     Some(origin::arguments(origin)?.into_iter().skip_while(|it| it != "-uuid").nth(1))

@@ -292,10 +292,8 @@ impl Lane {
             None => self.gateway.open_for(now, &volume, opener),
         };
         if let Some(origin) = origin.filter(|_| split_token(&volume).1.is_none()) {
-            self.gateway.recall_clients(
-                &volume,
-                self.register.begin(client, &volume, origin.without_peer()),
-            );
+            self.gateway
+                .recall_clients(&volume, self.register.begin(client, &volume, origin.steady()));
         }
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
         let reservation =

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Doubt, hash};
 use crate::state::State;
-use crate::state::replaced::Loser;
+use crate::state::replaced::{ALL_GATEWAYS, Loser};
 
 /// An order that makes more volumes does not list them, or it would push the attachments out.
 const MAX_NAMES_LISTED: usize = 64;
@@ -173,9 +173,11 @@ impl State {
         }
         let name = self.catalogue.get(id).expect("it is held").name.clone();
         for origin in present.iter().flat_map(|it| [*it, it.without_peer()]) {
-            let loser = (self.name_of_gateway(gateway), origin);
-            if self.tail.lost_names.replaced.remove(&(hash(&name), hash_of(&loser))) {
-                self.replace(&name, loser);
+            for loser in [self.name_of_gateway(gateway), ALL_GATEWAYS.into()].map(|at| (at, origin))
+            {
+                if self.tail.lost_names.replaced.remove(&(hash(&name), hash_of(&loser))) {
+                    self.replace(&name, loser);
+                }
             }
         }
     }

@@ -1,0 +1,186 @@
+//! The instances of domains that use a volume, and which of its clients each one is. Format 9 only.
+//!
+//! A shared volume gives a domain no attachment. So this is what keeps a migration's target from writing
+//! until a rightful source has departed. Its gateway says which client it is before that is served, and
+//! the client then waits at a [door of its own](ballast_wire::control::Door::of_client).
+
+use ballast_map::VolumeId;
+use ballast_wire::control::{AttachError, DomainStep};
+use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Volume};
+
+const MAX_INSTANCES: usize = 4096;
+
+/// Those that are not known to have ended, oldest first. libvirt runs one of a domain's on each host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sharers(Vec<Instance>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Instance {
+    domain: String,
+    gateway: u32,
+    /// It is one of these, unless there are none.
+    clients: Origins,
+    awaits: Awaits,
+}
+
+/// What must come before an instance may write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Awaits {
+    Nothing,
+    /// Only a domain's latest target does.
+    Departure,
+    Confirmation,
+}
+
+impl Instance {
+    fn new(domain: &str, gateway: u32) -> Self {
+        Self { domain: domain.into(), gateway, clients: Origins::new(), awaits: Awaits::Nothing }
+    }
+
+    fn may_be_among(&self, origins: &Origins) -> bool {
+        origins.iter().any(|it| self.clients.is_empty() || self.clients.contains(it))
+    }
+}
+
+impl Sharers {
+    /// Every instance on this gateway has ended.
+    pub fn end_on(&mut self, gateway: u32) {
+        self.0.retain(|it| it.gateway != gateway);
+    }
+
+    fn held(&self) -> impl Iterator<Item = &Instance> {
+        self.0.iter().filter(|it| it.awaits != Awaits::Nothing)
+    }
+
+    /// One that is not known has had its disk plugged in, or began in format 8.
+    fn place_of(&mut self, domain: &str, gateway: u32) -> usize {
+        let known = self.0.iter().position(|it| it.domain == domain && it.gateway == gateway);
+        known.unwrap_or_else(|| {
+            self.0.drain(..self.0.len().saturating_sub(MAX_INSTANCES));
+            self.0.push(Instance::new(domain, gateway));
+            self.0.len() - 1
+        })
+    }
+
+    /// `replaced` are the clients that this gateway refuses the volume.
+    fn follow(&mut self, domain: &str, gateway: u32, step: DomainStep, replaced: &Origins) {
+        let place = self.place_of(domain, gateway);
+        let last = self.0.remove(place);
+        let was_rightful = last.awaits == Awaits::Nothing && !last.may_be_among(replaced);
+        let is_target = |it: &&mut Instance| it.domain == domain && it.awaits == Awaits::Departure;
+        if let Some(target) = self.0.iter_mut().find(is_target) {
+            target.awaits = match step {
+                DomainStep::Depart { .. } if was_rightful => Awaits::Nothing,
+                DomainStep::Depart { .. } => Awaits::Confirmation,
+                _ if step.is_end() => Awaits::Departure,
+                _ => Awaits::Confirmation,
+            };
+        }
+    }
+}
+
+impl Volume {
+    /// The domain for whose source this client's writes wait.
+    pub fn held_sharer(&self, gateway: u32, client: Origin) -> Option<&str> {
+        let mut held = self.attachments.saved.sharers()?.held();
+        held.find(|it| it.gateway == gateway && it.clients.contains(&client)).map(|it| &*it.domain)
+    }
+}
+
+impl State {
+    /// For a step by which a domain begins to write the volume, arrives or ends.
+    pub(super) fn follow_sharer(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        domain: &str,
+        step: DomainStep,
+    ) {
+        let volume = self.catalogue.get(id).expect("it is in the catalogue");
+        let is_held = step == DomainStep::Arrive && volume.is_shared();
+        let replaced = self.replaced_on(&volume.name, gateway);
+        if volume.attachments.saved.sharers().is_none() && !is_held {
+            return;
+        }
+        self.change_sharers(id, |sharers| {
+            sharers.follow(domain, gateway, step, &replaced);
+            if !step.is_end() {
+                let place = sharers.place_of(domain, gateway);
+                sharers.0[place].awaits = if is_held { Awaits::Departure } else { Awaits::Nothing };
+            }
+        });
+    }
+
+    /// Takes a [`DomainStep::Connect`].
+    pub(super) fn connect_sharer(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        domain: &str,
+        client: Origin,
+    ) {
+        self.change_sharers(id, |sharers| {
+            let place = sharers.place_of(domain, gateway);
+            let clients = &mut sharers.0[place].clients;
+            if clients.len() > MAX_IDENTIFIED {
+                clients.pop_first();
+            }
+            clients.insert(client);
+        });
+    }
+
+    /// An operator says that the domain's latest instance is the rightful one. Returns whether that was held.
+    pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
+        let found = self.catalogue.find(name).ok();
+        let id = found.and_then(|(id, it)| it.attachments.saved.sharers().map(|_| id));
+        id.is_some_and(|id| {
+            self.change_sharers(id, |sharers| {
+                if let Some(latest) = sharers.0.iter_mut().rfind(|it| it.domain == domain) {
+                    latest.awaits = Awaits::Nothing;
+                }
+            })
+        })
+    }
+
+    /// Returns whether that concerned a held instance, and so the volume's doors.
+    fn change_sharers(&mut self, id: VolumeId, change: impl FnOnce(&mut Sharers)) -> bool {
+        let sharers = self.volume_mut(id).attachments.saved.sharers_mut();
+        let before = Vec::from_iter(sharers.held().cloned());
+        change(sharers);
+        let has_changed = sharers.held().ne(&before);
+        if has_changed {
+            self.revise_doors(id);
+        }
+        has_changed
+    }
+
+    /// No hook is told where a guest comes from, so the rightful instance's departure could free a replaced
+    /// one's target. No instance may therefore arrive while one that has been replaced may still run.
+    pub(super) fn check_sharers_arrival(
+        &self,
+        volume: &Volume,
+        gateway: u32,
+        domain: &str,
+    ) -> Result<(), AttachError> {
+        let saved = &volume.attachments.saved;
+        let is_replaced = |it: &&Instance| {
+            it.domain == domain
+                && it.gateway != gateway
+                && !saved.is_latest_run(domain, it.gateway)
+                && (it.may_be_among(&self.replaced_on(&volume.name, it.gateway))
+                    || self.check_unbarred(&volume.name, it.gateway).is_err())
+        };
+        let Some(old) = saved.sharers().and_then(|it| it.0.iter().find(is_replaced)) else {
+            return Ok(());
+        };
+        Err(AttachError::Attached(format!(
+            "a later instance of this domain than the one on {}. Destroy that one, or if it has gone, run \
+             `ballast volume forget-guests {}`",
+            self.name_of_gateway(old.gateway),
+            volume.name
+        )))
+    }
+}
