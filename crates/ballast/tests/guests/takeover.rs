@@ -74,7 +74,7 @@ fn a_replaced_vhost_guest_does_not_get_in_while_its_successors_gateway_restarts(
     cluster.resume("gateway-0").unwrap();
     await_log(&cluster, BARRED);
     cluster.kill("gateway-1").unwrap();
-    // The guest goes on asking, and the volume is free once gateway-1's lease has run out.
+    // The guest goes on asking. After 5 s of gateway-1's silence, any other client would get the volume.
     thread::sleep(Duration::from_secs(7));
     cluster.restart("gateway-1").unwrap();
     assert_kept_out(&cluster, &guest, 1);
