@@ -27,3 +27,6 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [changed-tests-2](changed-tests-2.md) | the tests and promises that changed from 26b0c632 to 077f8b46, by reading only. The commits that follow it restore several. |
 | [changed-tests](changed-tests.md) | the tests and promises that the first fixes of 0.4 changed, by reading only |
 | [contradictions](contradictions.md) | the pages of 0.3 that disagreed, and the bugs that only notes named. The outcomes are our own. |
+| [core3](core3.md), with its [verdicts](core3-verdicts.md) | replication, the store and the monitors, at b527a7a2 |
+| [fronts3](fronts3.md), with its [verdicts](fronts3-verdicts.md) | the fronts, libvirt and Cinder, at b527a7a2 |
+| [tools3](tools3.md), with its [verdicts](tools3-verdicts.md) | the operator's tools, at b527a7a2 |
