@@ -41,6 +41,8 @@ pub enum Hardware {
     Narrow,
     /// 20 MiB and 2,000 operations a second.
     Slow,
+    /// 100 MiB but only 1,000 operations a second, each of which takes 0.5 ms more.
+    Scarce,
     /// Unlimited disks, behind links of 300 Mbit/s.
     Links,
     /// Disks that take no time, so that the processors are the limit.
@@ -87,7 +89,8 @@ pub struct Outcome {
 }
 
 impl Hardware {
-    pub(crate) fn install(self, cluster: &mut Cluster, node: NodeId) {
+    /// Gives a node this hardware.
+    pub fn install(self, cluster: &mut Cluster, node: NodeId) {
         let limited = |mib: u64, operations| DiskModel {
             bytes_per_second: Some(mib << 20),
             operations_per_second: Some(operations),
@@ -98,6 +101,10 @@ impl Hardware {
             Self::Thin => DiskModel { growth: millis(5), ..limited(200, 20_000) },
             Self::Narrow => limited(50, 20_000),
             Self::Slow => limited(20, 2000),
+            Self::Scarce => {
+                let DiskModel { read, write, .. } = DiskModel::around(micros(500));
+                DiskModel { read, write, ..limited(100, 1000) }
+            }
             Self::Links => {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
                 DiskModel::default()
@@ -180,7 +187,8 @@ impl Trial {
         Outcome { healthy, during: ratio(&samples), worst_window, after, mib, took, sidelined }
     }
 
-    fn prepare(self) -> (Cluster, Load) {
+    /// The cluster with its volumes filled, and its tenants, before anything has happened.
+    pub fn prepare(self) -> (Cluster, Load) {
         let Self { requests_per_second, write_share, chunks, seed, .. } = self;
         let store = ballast_store::Config::for_disk(DISK_BYTES);
         let max_retained_bytes = ballast_node::retained_bytes_for(DISK_BYTES);

@@ -82,6 +82,40 @@ fn with_few_requests_on_disks_that_stall_as_they_fill() {
     holds(Case::Rebuild, Hardware::Thin, 285.0);
 }
 
+/// At 70% of their peak, tenants are late whatever repair does.
+#[test]
+fn a_rebuild_has_its_least_share_of_disks_that_are_short_of_operations() {
+    let outcome = run(Case::Rebuild, Hardware::Scarce, 2000.0, 6);
+    assert!(outcome.took < seconds(90), "{outcome}");
+}
+
+/// Disks that are short of operations, and their tenants, who have been at work for two seconds.
+fn on_scarce_disks(requests_per_second: f64, chunks: u64) -> (Cluster, Load) {
+    let (case, hardware) = (Case::Rebuild, Hardware::Scarce);
+    let trial = Trial { case, hardware, requests_per_second, write_share: 0.7, chunks, seed: 0 };
+    let (mut cluster, mut load) = trial.prepare();
+    load.run(&mut cluster, seconds(2));
+    (cluster, load)
+}
+
+#[test]
+fn a_rebuild_does_not_keep_the_limit_of_a_busy_spell_that_is_over() {
+    let (mut cluster, mut load) = on_scarce_disks(570.0, 16);
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    let healthy = load.run(&mut cluster, seconds(15)).quantile(0.99);
+    load.profile.requests_per_second = 2000.0;
+    load.run(&mut cluster, seconds(12));
+    cluster.kill(NodeId(3));
+    load.run(&mut cluster, seconds(4));
+    load.profile.requests_per_second = 570.0;
+    load.run(&mut cluster, seconds(5));
+    assert!(!cluster.is_clean());
+    while !cluster.is_clean() {
+        let ratio = load.run(&mut cluster, seconds(10)).quantile(0.99).div_duration_f64(healthy);
+        assert!(ratio < 2.0, "p99 is {ratio:.2} times what it was");
+    }
+}
+
 /// Nine nodes with disks of 4 GiB, and the stores that the real program would give those.
 fn nine_nodes() -> Cluster {
     let disk_bytes = 4 << 30;

@@ -9,14 +9,14 @@ use ballast_cast::Cast;
 
 /// The longest writes to extents, in blocks.
 const MAX_DRAIN_BLOCKS: usize = 32;
-pub const MAX_DIRECT_BLOCKS: usize = 16;
+pub const MAX_DIRECT_BLOCKS: usize = 64;
 /// How many direct writes are given out at once. The caller paces those.
 pub const DIRECT_DEPTH: usize = 8;
 
 /// The cost of a frame of the image, which is mostly the time that the thread takes to encode it.
 pub const IMAGE_FRAME_COST: usize = 32;
 
-const MIN_DEPTH: usize = 2;
+pub const MIN_DEPTH: usize = 2;
 const MAX_DEPTH: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]

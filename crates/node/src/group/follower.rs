@@ -199,7 +199,7 @@ impl Follower {
             self.resume(cx, replica, keep)
         } else {
             replica.witness = false;
-            replica.work.begin_catch_up(&mut cx.repairs);
+            replica.work.begin_catch_up(cx, replica.id);
             replica.reset(cx, CopyState::Unfinished, commit, learn.requests)
         };
         let held = replica.last(cx).sequence;

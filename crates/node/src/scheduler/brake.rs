@@ -69,6 +69,10 @@ impl Brake {
         self.peer = (f64::from(told) / PARTS, PULLS);
     }
 
+    pub fn drop_to_floor(&mut self) {
+        self.pace = *self.range.start();
+    }
+
     /// Whether it has done about all that it can.
     pub fn is_at_floor(&self) -> bool {
         self.pace <= 1.5 * self.range.start()

@@ -33,9 +33,14 @@ const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
 /// A slice that took longer than this accounts for met a stall, and not a queue.
 const MAX_REST: Duration = Duration::from_millis(20);
+/// A slice's time is a mean over about so many.
+const SLICES: u32 = 8;
+/// It counts as no longer than this, so that the least share is over five slices a second behind any queue.
+const MAX_SLICE_TIME: Duration = Duration::from_millis(6);
+/// Beyond a queue of this many operations, urgent repair has one more place in it for every so many.
+const LONG_QUEUE: usize = 16;
+const PLACES: usize = 8;
 const MAX_WINDOW: f64 = 4096.0;
-/// The device has a queue for this long after more than so many operations for tenants were in flight.
-const QUEUE: (usize, Duration) = (8, Duration::from_secs(1));
 const FIRST_DEFERRED: f64 = 8.0;
 const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
 
@@ -45,7 +50,10 @@ pub(super) struct Terms {
     /// How long a queue deferred work may keep.
     pub queue: Duration,
     pub defers_checkpoints: bool,
-    pub defers_repair: bool,
+    /// The blocks that repair may always move at once.
+    pub least_slice: usize,
+    /// Whether a group is slow or stalled until its repair is done.
+    pub is_urgent: bool,
     /// Latency that may be of floods' making must not become the norm.
     pub is_flooded: bool,
 }
@@ -59,9 +67,10 @@ pub(super) struct Device {
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
-    /// How many of those in flight are the journal's or tenants' reads.
-    awaited_in_flight: usize,
-    queue_until: Time,
+    /// How many of those in flight are repair's.
+    repair_in_flight: usize,
+    /// How long they have lately taken, with their wait behind tenants.
+    slice_time: Option<Duration>,
 }
 
 /// The store bounds what can wait here.
@@ -103,8 +112,8 @@ impl Default for Device {
             baselines,
             latest_latency,
             last_progress,
-            awaited_in_flight: 0,
-            queue_until: Time(0),
+            repair_in_flight: 0,
+            slice_time: None,
         }
     }
 }
@@ -118,8 +127,20 @@ impl Device {
             }
             self.lane(io.class).waiting.push_back(Sliced::new(io));
         }
-        let next = self.awaited.pop(now).or_else(|| self.deferred.pop(now))?;
+        let next = self.awaited.pop(now).or_else(|| self.deferred.pop(now));
+        let next = next.or_else(|| self.pop_urgent(terms))?;
         Some(self.start(now, next, terms))
+    }
+
+    /// Where tenants keep a long queue, only its number of places in that gives urgent repair a share.
+    fn pop_urgent(&mut self, terms: Terms) -> Option<Sliced> {
+        let queue = self.in_flight.len() - self.repair_in_flight;
+        let places = queue.saturating_sub(LONG_QUEUE) / PLACES;
+        if !terms.is_urgent || self.repair_in_flight >= places {
+            return None;
+        }
+        let waiting = &mut self.deferred.waiting;
+        waiting.remove(waiting.iter().position(|it| it.io.class == IoClass::Background)?)
     }
 
     /// How long an operation may take before another goes in beside it. That backs off while the
@@ -134,7 +155,8 @@ impl Device {
     fn start(&mut self, now: Time, mut next: Sliced, terms: Terms) -> Io {
         let (class, mut rest) = (next.io.class, None);
         if !is_awaited(class) {
-            (next.io.op, rest) = split(next.io.op, self.slice(terms));
+            let least = if class == IoClass::Background { terms.least_slice } else { 0 };
+            (next.io.op, rest) = split(next.io.op, self.slice(terms).max(least * BLOCK_SIZE));
         }
         let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
         let patience = self.patience(now, target);
@@ -147,10 +169,7 @@ impl Device {
         if self.in_flight.is_empty() {
             self.last_progress = now;
         }
-        self.awaited_in_flight += usize::from(is_awaited(io.class));
-        if self.awaited_in_flight > QUEUE.0 {
-            self.queue_until = now + QUEUE.1;
-        }
+        self.repair_in_flight += usize::from(io.class == IoClass::Background);
         let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
         self.in_flight
             .insert(io.id, Flight { class, kind, cost, slot, started: now, rest, gathered });
@@ -167,7 +186,7 @@ impl Device {
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
         self.learn(now, &flight, terms);
-        self.awaited_in_flight -= usize::from(is_awaited(flight.class));
+        self.repair_in_flight -= usize::from(flight.class == IoClass::Background);
         let Flight { class, rest, mut gathered, .. } = flight;
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
@@ -204,9 +223,13 @@ impl Device {
         !self.awaited.waiting.is_empty()
     }
 
-    /// Whether tenants' work has lately stood in line at the device. A learner has no other sign of overload.
-    pub fn has_queue(&self, now: Time) -> bool {
-        now < self.queue_until
+    /// How long repair of this cost is at the device, if it goes a slice of so many blocks at a time.
+    pub fn time_for(&self, cost: u32, slice: usize) -> Duration {
+        self.slice_time().min(MAX_SLICE_TIME) * cost / share::cost(slice)
+    }
+
+    fn slice_time(&self) -> Duration {
+        self.slice_time.unwrap_or(self.latency())
     }
 
     /// How much deferred work the device is given at once.
@@ -224,7 +247,8 @@ impl Device {
             let window = &mut self.lane(flight.class).window;
             // A window of half a slice holds one for half of the time. A disk that tenants fill gets there.
             let excess = (f64::from(flight.cost.min(SMALL_COST)) / window.size() - 1.0).max(0.0);
-            let rests = flight.class == IoClass::Background && !terms.is_flooded;
+            // Other repair is spaced out by the pacer.
+            let rests = flight.class == IoClass::Background && terms.is_urgent && !terms.is_flooded;
             let rest = (now - flight.started).mul_f64(if rests { excess } else { 0.0 });
             window.finish(now, slot, now + rest.min(MAX_REST));
         }
@@ -235,6 +259,11 @@ impl Device {
             self.lane(flight.class).window.adjust(slot, flight.cost, latency, target);
         }
         (self.latest_latency, self.last_progress) = (latency, now);
+        if flight.class == IoClass::Background {
+            let mean = self.slice_time();
+            self.slice_time =
+                Some((mean * (SLICES - 1) + latency.min(2 * MAX_SLICE_TIME)) / SLICES);
+        }
         if flight.cost <= SMALL_COST {
             let deferred = &self.deferred.window;
             let may_be_queueing =
@@ -283,7 +312,7 @@ fn goes_at_once(io: &Io, terms: Terms) -> bool {
         IoClass::Journal => !terms.is_flooded || cost_of(&io.op) <= SMALL_COST,
         IoClass::Read => !terms.is_flooded,
         IoClass::Apply => !terms.defers_checkpoints,
-        IoClass::Background => !terms.defers_repair,
+        IoClass::Background => false,
     }
 }
 

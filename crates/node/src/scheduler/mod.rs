@@ -4,7 +4,7 @@
 //! kept short wherever their order is fixed, and work waits where it can still be passed:
 //!
 //! - [`intake`] holds floods' excess, and [`throttle`] their writes to members in arrears;
-//! - [`device`] holds repair back from the disk, and [`pacer`] spaces out its pieces;
+//! - [`device`] holds repair back from the disk, [`pacer`] spaces out its pieces, and [`yardstick`] says when it hurts;
 //! - [`shares`] says how far floods may be held back;
 //! - [`congestion`] keeps whatever the node cannot soon work off at its gateway, flood or not;
 //! - [`hearsay`] keeps one gateway's word from doing that to the others.
@@ -25,6 +25,7 @@ mod tail;
 mod throttle;
 mod users;
 mod window;
+mod yardstick;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -44,10 +45,11 @@ use self::device::{AMPLE_QUEUE, Device, Terms};
 use self::hearsay::Hearsay;
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
-use self::pacer::Pacer;
+use self::pacer::{PACE_OF_WHOLE_DISK, Pacer};
 use self::shares::Shares;
 use self::tail::Tail;
 use self::users::Users;
+use self::yardstick::{Repair, Yardstick};
 
 /// Work that has taken this many times its target is late, and leaves its window.
 const LATE: u32 = 6;
@@ -55,11 +57,8 @@ const LATE: u32 = 6;
 const SATURATION_LASTS: Duration = Duration::from_millis(250);
 /// How long other repair yields after a piece for a group with one copy.
 const EMERGENCY_LASTS: Duration = Duration::from_millis(250);
-/// Under overload such repair is a *rescue*. It lasts this long after its last piece, since each is long
-/// under way. Its pieces are of this size, and so many times as many as usual.
-const RESCUE_LASTS: Duration = Duration::from_secs(1);
-const RESCUE_BLOCKS: u16 = 64;
-const RESCUE_BREADTH: usize = 8;
+/// How long repair counts as urgent after such a piece. Under overload each is long under way.
+const URGENCY_LASTS: Duration = Duration::from_secs(1);
 
 /// How long tenants are expected after the last sign of them.
 const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
@@ -79,15 +78,11 @@ const STALL_IS_FELT: Duration = Duration::from_millis(500);
 const LAG_IS_FELT: Duration = Duration::from_millis(150);
 /// A p99 is taken to be at most this many times the unloaded latency. A longer one is of another cause.
 const MAX_TAIL: u32 = 32;
-/// How many times their usual p99 quiet tenants may take among floods, and during repair. The promise is 2.
+/// How many times their usual p99 quiet tenants may take among floods. The promise is 2.
 const FLOOD_LIMIT: f64 = 1.8;
-const REPAIR_LIMIT: f64 = 1.6;
-/// The limit, against what tenants see with repair at its floor. It keeps repair there, which may keep the promise.
-const LIMIT_AT_FLOOR: f64 = 0.9;
-/// Once that is this many times their usual p99, repair cannot help them, and may add a little to it.
-const HOPELESS: f64 = 3.0;
-const LIMIT_WHEN_HOPELESS: f64 = 1.1;
 
+/// A slice of repair may have a block for each time that this goes into tenants' usual p99.
+const TAIL_FOR_A_BLOCK: Duration = Duration::from_micros(200);
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
@@ -110,8 +105,7 @@ pub(crate) struct Scheduler {
     device: Device,
     pacer: Pacer,
     tail: Tail,
-    /// The usual p99 from before this repair first sank to its floor.
-    usual_before_floor: Option<Duration>,
+    yardstick: Yardstick,
     flood_brake: Brake,
     last_flooded: Time,
     /// The queueing that a primary lets floods cause, and until when its word counts.
@@ -121,7 +115,6 @@ pub(crate) struct Scheduler {
     saturated_until: Time,
     tenants_expected_until: Time,
     emergency_until: Time,
-    rescue_until: Time,
     /// Until when repair is for a group that is slow or stalled without it.
     urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
@@ -139,7 +132,7 @@ impl Default for Scheduler {
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
-            usual_before_floor: None,
+            yardstick: Yardstick::default(),
             flood_brake: Brake::new(1.0, FLOOD_PACES),
             last_flooded: Time(0),
             primarys_flood_queue: Default::default(),
@@ -148,7 +141,6 @@ impl Default for Scheduler {
             saturated_until: Time(0),
             tenants_expected_until: Time(0),
             emergency_until: Time(0),
-            rescue_until: Time(0),
             urgent_until: Time(0),
             unsettled_until: Time(0),
             lags_recur_until: Time(0),
@@ -225,9 +217,13 @@ impl Scheduler {
     fn observe(&mut self, now: Time, latency: Duration) {
         let is_flooded = self.shares.is_flooded(now) || self.held_flood_queue(now).is_some();
         self.pacer.note_request(now);
+        if self.yardstick.is_outdated() {
+            self.pacer.hold_back();
+        }
+        let repair = self.pacer.repair(now);
+        self.yardstick.note_request(now, repair);
         let is_unsettled = now - latency < self.unsettled_until;
         if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
-            self.usual_before_floor = None;
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
@@ -243,14 +239,9 @@ impl Scheduler {
             let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
             return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
         }
-        let limit = usual.mul_f64(REPAIR_LIMIT);
-        self.pacer.observe(now, latency, limit);
-        // What tenants see at the floor becomes the limit, or a rise in load would keep repair there for good.
-        if self.pacer.brake().is_at_floor() {
-            let before = *self.usual_before_floor.get_or_insert(usual);
-            let margin =
-                if limit > before.mul_f64(HOPELESS) { LIMIT_WHEN_HOPELESS } else { LIMIT_AT_FLOOR };
-            self.tail.add(now, latency.mul_f64(margin / REPAIR_LIMIT));
+        self.pacer.observe(now, latency, self.yardstick.limit(usual));
+        if repair == Repair::AtLeastShare {
+            self.yardstick.add(now, latency);
         }
     }
 
@@ -285,7 +276,8 @@ impl Scheduler {
     /// Quiet tenants', or a guess at it.
     fn usual_p99(&self) -> Duration {
         let unloaded = self.intake.unloaded_latency();
-        self.tail.usual().map_or(unloaded * 2, |usual| usual.min(unloaded * MAX_TAIL))
+        let usual = self.tail.usual().map(|before| self.yardstick.usual(before));
+        usual.map_or(unloaded * 2, |usual| usual.min(unloaded * MAX_TAIL))
     }
 
     /// A member of one of this node's groups has begun or ceased to lag.
@@ -352,14 +344,18 @@ impl Scheduler {
 
     /// The most blocks in one piece. A tenant may have to wait behind all of it on a link.
     pub fn piece_blocks(&self, now: Time) -> u16 {
-        if self.is_rescuing(now) {
-            return RESCUE_BLOCKS;
-        }
         let rate = self.pacer.brake().pace() * self.haste(now);
         let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
         let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
-        Credit::new(0.0, share::blocks_for(cost)).piece_blocks()
+        Credit::new(0.0, share::blocks_for(cost).max(self.least_slice())).piece_blocks()
+    }
+
+    /// The blocks that repair may always move at once. Tenants that are used to a queue hardly feel a larger slice,
+    /// and many small ones would use up a disk that is short of operations.
+    fn least_slice(&self) -> usize {
+        let blocks = self.usual_p99().div_duration_f64(TAIL_FOR_A_BLOCK).clamped();
+        Credit::new(0.0, blocks).piece_blocks().into()
     }
 
     /// The most blocks that a tenant should find ahead of it at the disk. Nothing if there are no tenants.
@@ -378,13 +374,14 @@ impl Scheduler {
             self.expect_emergency(now);
         }
         if matches!(urgency, Urgency::OneCopy | Urgency::SickMember) {
-            self.urgent_until = now + EMERGENCY_LASTS;
+            self.urgent_until = now + URGENCY_LASTS;
         }
         let cost = share::cost(blocks.into());
         self.shares.charge_repair(now, cost);
         self.users.charge(now, None, cost);
         let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
-        let time = (self.device.latency() * cost).div_f64(self.haste(now));
+        let time = self.device.time_for(cost, self.least_slice()).mul_f64(PACE_OF_WHOLE_DISK);
+        let time = time.div_f64(self.haste(now));
         let whole = self.device.latency().mul_f64(PIECE_LATENCIES / 2.0);
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
     }
@@ -399,7 +396,7 @@ impl Scheduler {
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
     pub fn expect_emergency(&mut self, now: Time) {
-        (self.emergency_until, self.rescue_until) = (now + EMERGENCY_LASTS, now + RESCUE_LASTS);
+        self.emergency_until = now + EMERGENCY_LASTS;
     }
 
     /// Whether a piece has started in the last second.
@@ -410,7 +407,7 @@ impl Scheduler {
     /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
     pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
         let usual = self.tail.own().filter(|_| self.shares.has_tenants(now))?;
-        usual.as_micros().try_into().ok()
+        self.yardstick.usual(usual).as_micros().try_into().ok()
     }
 
     /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
@@ -419,18 +416,6 @@ impl Scheduler {
             self.tail.hear(now, Duration::from_micros(micros.into()));
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
-    }
-
-    /// Whether a group waits for this node's repair while tenants are late whatever it does. To yield to
-    /// them would gain them nothing, and would stop the group for as long as the overload lasts.
-    fn is_rescuing(&self, now: Time) -> bool {
-        now < self.rescue_until && (self.congestion.has_queue(now) || self.device.has_queue(now))
-    }
-
-    /// How many times as many pieces as usual may be under way. Under overload each waits in a long
-    /// queue at the disk, where only its number of places gives repair a share.
-    pub fn breadth(&self, now: Time) -> usize {
-        if self.is_rescuing(now) { RESCUE_BREADTH } else { 1 }
     }
 
     fn is_flooded(&mut self, now: Time) -> bool {
@@ -472,16 +457,18 @@ impl Scheduler {
             && let Some((waited, usual)) =
                 self.device.wait_of_append(now, id).zip(self.tail.usual())
             && (now - waited >= self.unsettled_until || !self.shares.has_tenants(now))
-            && waited > usual.mul_f64(REPAIR_LIMIT)
+            && waited > self.yardstick.limit(usual)
         {
-            self.pacer.stand_in(now, waited, usual.mul_f64(REPAIR_LIMIT));
+            self.pacer.stand_in(now, waited, self.yardstick.limit(usual));
         }
         self.device.finish(now, id, result, self.terms(now))
     }
 
     /// A volume's read of so many blocks has started.
     pub fn note_read(&mut self, now: Time, volume: VolumeId, blocks: u16) {
-        self.users.charge(now, Some(volume), share::cost(blocks.into()));
+        let cost = share::cost(blocks.into());
+        self.users.charge(now, Some(volume), cost);
+        self.yardstick.note_work(cost);
     }
 
     /// A volume's entry has been journalled. It will cost as much again at its checkpoint.
@@ -490,6 +477,7 @@ impl Scheduler {
         if let Some(request) = &entry.request {
             self.congestion.note_work(now, request.gateway);
             self.users.charge(now, Some(entry.key.volume), 2 * cost);
+            self.yardstick.note_work(2 * cost);
             // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
@@ -538,7 +526,8 @@ impl Scheduler {
         Terms {
             queue,
             defers_checkpoints,
-            defers_repair: !self.is_rescuing(now),
+            least_slice: self.least_slice(),
+            is_urgent: now < self.urgent_until,
             is_flooded: is_flooded || floods.is_some(),
         }
     }

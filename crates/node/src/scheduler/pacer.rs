@@ -1,15 +1,19 @@
 //! Spaces out the pieces of repair, at the pace that its [`Brake`] allows.
 //!
-//! The pace is in units of cost for each latency of the device, so that it means the same on any disk.
+//! The pace stands for a share of the disk's time, so that it means the same on any disk.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 
 use super::brake::Brake;
+use super::yardstick::Repair;
 
-/// At the floor a small piece takes a sixty-fourth of the time.
-const FLOOR: f64 = 0.1;
+/// However late tenants are, repair has work at the disk for this share of the time.
+const LEAST_SHARE: f64 = 1.0 / 32.0;
+/// The pace at which it always has. Peers of every release tell each other paces on this scale.
+pub(super) const PACE_OF_WHOLE_DISK: f64 = 3.2;
+const FLOOR: f64 = LEAST_SHARE * PACE_OF_WHOLE_DISK;
 const START: f64 = 4.0 * FLOOR;
 /// How long after its last piece a repair is over.
 const OVER_AFTER: Duration = Duration::from_secs(5);
@@ -64,6 +68,20 @@ impl Pacer {
     /// Whether repair goes about as fast as the brake allows, so that its pace has been tried.
     pub fn is_binding(&self, now: Time) -> bool {
         self.brake.pace() < 2.0 * self.used(now)
+    }
+
+    /// How much repair there is.
+    pub fn repair(&self, now: Time) -> Repair {
+        match self.is_under_way(now) {
+            false => Repair::Absent,
+            true if self.brake.is_at_floor() => Repair::AtLeastShare,
+            true => Repair::Faster,
+        }
+    }
+
+    /// Takes repair down to its least share.
+    pub fn hold_back(&mut self) {
+        self.brake.drop_to_floor();
     }
 
     /// A quiet tenant has been answered.

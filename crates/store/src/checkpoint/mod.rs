@@ -62,6 +62,7 @@ struct Boundary {
     deletions: Arc<Deletions>,
     signature: Option<Arc<Signature>>,
     clock: u64,
+    pressing_clock: u64,
 }
 
 #[derive(Debug, Default)]
@@ -266,6 +267,7 @@ impl Checkpoints {
     fn close_generation(&mut self, core: &mut Core) {
         core.journal.close_batch();
         self.opened = core.clock();
+        let pressing_clock = core.pressing_clock();
         let Core { state, journal, .. } = core;
         let point = Point {
             ticket: journal.last(),
@@ -286,6 +288,7 @@ impl Checkpoints {
             deletions: state.deletions.clone(),
             signature,
             clock: self.opened,
+            pressing_clock,
         });
         state.dirty.close();
     }
@@ -317,8 +320,11 @@ impl Checkpoints {
         } else {
             Urgency::Paced
         };
-        let elapsed = core.clock() - self.boundaries[0].clock;
-        pacing::depth(Progress { elapsed, ..self.progress }, urgency)
+        let depth = |elapsed| pacing::depth(Progress { elapsed, ..self.progress }, urgency);
+        let Boundary { clock, pressing_clock, .. } = self.boundaries[0];
+        // Repair keeps a checkpoint going, but tenants would wait behind one that it hurried.
+        let gentle = depth(core.clock() - clock).min(pacing::MIN_DEPTH);
+        depth(core.pressing_clock().saturating_sub(pressing_clock)).max(gentle)
     }
 
     /// Says whether the step is over.

@@ -59,6 +59,8 @@ pub struct State {
     pub chunks_to_come: u32,
     /// Counts changes to blocks and chunks that cost memory but next to nothing in the journal.
     pub unjournalled: u64,
+    /// Counts the blocks of direct patches.
+    pub patched: u64,
 }
 
 impl State {
@@ -86,6 +88,7 @@ impl State {
             tail_bytes,
             chunks_to_come,
             unjournalled,
+            patched: 0,
         }
     }
 

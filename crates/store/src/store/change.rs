@@ -352,7 +352,7 @@ impl Store {
 
     fn patch_directly(&mut self, key: ChunkKey, blocks: Blocks, grants: Grants) {
         let ticket = self.record(Record::Direct { key, blocks: blocks.clone(), grants });
-        self.core.state.unjournalled += blocks.data.len() as u64 / BLOCK;
+        self.core.state.patched += blocks.data.len() as u64 / BLOCK;
         let generation = self.core.state.dirty.open_number();
         let order = Order { ticket, generation, fence: self.reads.fence() };
         self.direct.push(order, key, blocks, &self.core);

@@ -47,7 +47,12 @@ impl Core {
 
     /// Advances as work for checkpoints piles up, in blocks of the journal or their like.
     pub fn clock(&self) -> u64 {
-        self.journal.end() / BLOCK + self.state.unjournalled / 2
+        self.journal.end() / BLOCK + (self.state.unjournalled + self.state.patched) / 2
+    }
+
+    /// The same, but direct patches count for an eighth. They fill no journal, and eight generations of them can share a checkpoint.
+    pub fn pressing_clock(&self) -> u64 {
+        self.clock().saturating_sub(self.state.patched * 7 / 8)
     }
 }
 

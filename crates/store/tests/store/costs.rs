@@ -66,6 +66,35 @@ fn a_rebuilt_chunk_is_written_once() {
     assert_eq!(rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data), whole);
 }
 
+/// Tenants would wait behind all that it gave the disk, though the journal has room.
+#[test]
+fn a_rebuild_does_not_hurry_a_checkpoint_that_is_behind() {
+    let mut rig = roomy();
+    (0..200).for_each(|at| drop(rig.write(KEY, Span::block(5 * at), 1)));
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    let mut unanswered = 0;
+    for index in 1..=2 {
+        let key = ChunkKey { index, ..KEY };
+        rig.store.set_version(key, Position::UNSYNCED).unwrap();
+        for segment in 0..16 {
+            rig.store.patch(key, blocks(key, Span::segment(segment), 1)).unwrap();
+            while let Some(io) = rig.store.poll_io() {
+                if io.class == IoClass::Apply {
+                    unanswered += 1;
+                } else {
+                    let id = io.id;
+                    rig.disk.submit(io);
+                    rig.complete(id);
+                }
+            }
+        }
+    }
+    assert!(
+        (1..32).contains(&unanswered),
+        "the checkpoint has {unanswered} operations at the disk"
+    );
+}
+
 /// A node that lags applies every entry before it has written it.
 #[test]
 fn a_large_write_leaves_memory_once_it_is_written_however_early_it_was_applied() {

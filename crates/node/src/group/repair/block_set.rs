@@ -62,6 +62,13 @@ impl BlockSet {
         Some(Span { first, count: count.exact::<u16>() })
     }
 
+    /// From the first block to the last one that is within `most` of it, whatever lies between.
+    pub fn first_stretch(&self, most: u16) -> Option<Span> {
+        let first = self.first_run(1)?.first;
+        let last = (first..CHUNK_BLOCKS).take(most.into()).rfind(|block| self.contains(*block))?;
+        Some(Span { first, count: last - first + 1 })
+    }
+
     pub fn runs(mut self, most: u16) -> impl Iterator<Item = Span> {
         std::iter::from_fn(move || {
             let run = self.first_run(most)?;
@@ -94,5 +101,7 @@ mod tests {
         let set: BlockSet = [3, 62, 63, 64, 65, 1023].into_iter().collect();
         let runs: Vec<_> = set.runs(3).map(|run| (run.first, run.count)).collect();
         assert_eq!(runs, [(3, 1), (62, 3), (65, 1), (1023, 1)]);
+        assert_eq!(set.first_stretch(62), Some(Span { first: 3, count: 62 }));
+        assert_eq!(set.first_stretch(32), Some(Span::block(3)));
     }
 }

@@ -98,6 +98,8 @@ pub(super) struct ChunkRepair {
     second_thoughts: u8,
     unverified: BlockSet,
     needed: BlockSet,
+    /// A new copy needs all but what tenants have written since, and one read costs its source less than many.
+    pub asks_across_gaps: bool,
     /// What each source has said that it cannot supply.
     lacks: Vec<(NodeId, BlockSet)>,
     /// One of them was silent, or may be able to later.
@@ -162,6 +164,7 @@ impl ChunkRepair {
             second_thoughts: 0,
             unverified: BlockSet::default(),
             needed: BlockSet::default(),
+            asks_across_gaps: false,
             lacks: Vec::new(),
             is_unsure: false,
             is_unread: false,
@@ -260,7 +263,11 @@ impl ChunkRepair {
         if self.is_compared() {
             let open = self.needed.without(self.fresh).without(self.in_flight());
             return sources.iter().find_map(|&node| {
-                let span = open.without(self.lacked_by(node)).first_run(piece)?;
+                let wanted = open.without(self.lacked_by(node));
+                let is_plain =
+                    self.asks_across_gaps && self.lacks.iter().all(|(_, it)| it.is_empty());
+                let span =
+                    if is_plain { wanted.first_stretch(piece) } else { wanted.first_run(piece) }?;
                 Some(Step::Ask(node, Question::Data { key, span }))
             });
         }

@@ -195,7 +195,9 @@ impl Replica {
         let (since, has_room) = (self.log(cx).commit, self.work.has_room_for_chunk());
         let Some(survey) = self.work.survey.as_mut().filter(|_| has_room) else { return false };
         let Some(key) = survey.next_chunk(cx, &self.work.chunks) else { return false };
-        self.work.chunks.push(ChunkRepair::new(cx, key, survey.purpose, since));
+        let mut chunk = ChunkRepair::new(cx, key, survey.purpose, since);
+        chunk.asks_across_gaps = survey.is_new_copy;
+        self.work.chunks.push(chunk);
         true
     }
 
@@ -213,7 +215,7 @@ impl Replica {
             let step = in_turn.then(|| {
                 chunk.next_step(&members, &sources, cx.scheduler.piece_blocks(cx.now))
             })??;
-            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(cx, node));
+            let is_full = matches!(step, Step::Ask(node, _) if !load.may_ask(node));
             (!is_full).then_some((index, step))
         });
         let Some((index, step)) = next else { return false };

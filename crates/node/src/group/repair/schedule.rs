@@ -50,8 +50,8 @@ impl Load {
         self.sources.iter().find(|(source, _)| *source == node).map_or(0, |(_, load)| *load)
     }
 
-    pub fn may_ask(&self, cx: &Context, node: NodeId) -> bool {
-        self.on(node) < MAX_PIECES * cx.scheduler.breadth(cx.now)
+    pub fn may_ask(&self, node: NodeId) -> bool {
+        self.on(node) < MAX_PIECES
     }
 }
 
@@ -130,7 +130,7 @@ fn start_piece(
     }
     for &(urgency, id) in queue {
         let load = if urgency == Urgency::OneCopy { &mut loads.one_copy } else { &mut loads.all };
-        if load.scraps >= MAX_PIECES * SCRAPS * cx.scheduler.breadth(cx.now) {
+        if load.scraps >= MAX_PIECES * SCRAPS {
             break;
         }
         let due = cx.scheduler.next_piece(cx.now, urgency);

@@ -126,7 +126,7 @@ fn nothing(question: Question) -> Option<Finding> {
 /// Starts the next read if it is time to. If not, says when it may be.
 pub(super) fn serve_one(groups: &Groups, cx: &mut Context) -> Result<(), Time> {
     let source_reads = &mut cx.repairs.source_reads;
-    let has_room = source_reads.reading.len() < MAX_READING * cx.scheduler.breadth(cx.now);
+    let has_room = source_reads.reading.len() < MAX_READING;
     let next =
         source_reads.queued.first_entry().filter(|next| has_room || next.key().0 == Urgency::Now);
     let next = next.ok_or(Time::NEVER)?;

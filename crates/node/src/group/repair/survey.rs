@@ -12,6 +12,8 @@ use crate::context::Context;
 
 pub(super) struct Survey {
     pub purpose: Purpose,
+    /// This node held nothing of the group when the catch-up began.
+    pub is_new_copy: bool,
     /// The chunks that need a look and have not had one.
     pub todo: VecDeque<ChunkKey>,
     /// Those that wait until there is room for them.
@@ -35,6 +37,7 @@ impl Survey {
     pub fn new(purpose: Purpose) -> Self {
         Self {
             purpose,
+            is_new_copy: false,
             todo: VecDeque::new(),
             roomless: BTreeSet::new(),
             unkept: BTreeMap::new(),

@@ -14,7 +14,7 @@ use super::damage::Damage;
 use super::schedule::{CHUNKS_OF_A_GROUP, Load};
 use super::survey::{Page, Survey};
 use crate::context::Context;
-use crate::repairs::{Part, Repairs};
+use crate::repairs::Part;
 
 /// Every copy is verified this often, unasked: 17 MB/s on a full 10 TB disk.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -113,10 +113,11 @@ impl Work {
         self.log_lacks_room = false;
     }
 
-    pub fn begin_catch_up(&mut self, repairs: &mut Repairs) {
+    pub fn begin_catch_up(&mut self, cx: &mut Context, group: GroupId) {
         self.abandon();
-        self.survey = Some(Survey::new(Purpose::CatchUp));
-        repairs.reorder();
+        let is_new_copy = cx.store.chunks(group, None).next().is_none();
+        self.survey = Some(Survey { is_new_copy, ..Survey::new(Purpose::CatchUp) });
+        cx.repairs.reorder();
     }
 
     pub fn is_catching_up(&self) -> bool {
