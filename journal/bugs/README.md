@@ -69,13 +69,13 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends10-3](mends10-3-a-second-restore-undid-a-revocation.md): a second restore undid a person's revocation
 - [mons-3](mons-3-one-credential-issue-is-carried-out-three.md): one `credential issue` is carried out three times, and `reinstate` then revives the wrong certificate
 - [busy-1](busy-1-a-group-on-one-copy-keeps-changing.md): a group on one copy keeps changing its substitute, and those that were given up go on copying
-- [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md), which is open: skewed load, or one hot chunk, gets healthy nodes sidelined
+- [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md): skewed load, or one hot chunk, got healthy nodes sidelined
 - [busy-3](busy-3-with-one-node-dead-short-lags-set.md): with one node dead, short lags set off needless rescues
 - [busy-4](busy-4-the-third-copy-delays-the-second.md): the third copy delays the second
 - [busy-5](busy-5-the-repair-of-a-last-copy-swamps.md), which is open: the repair of a last copy swamps other tenants
 - [busy-6](busy-6-a-rebuild-keeps-the-limit-of-the.md), which is open: a rebuild keeps the limit of the busy spell in which it began
 - [busy-7](busy-7-a-slow-member-is-kept-for-minutes.md), which is open: a slow member is kept for minutes, and `status` denies it
-- [busy-8](busy-8-a-slow-disk-hides-behind-floods.md), which is open: a slow disk hides behind floods
+- [busy-8](busy-8-a-slow-disk-hides-behind-floods.md): a slow disk hid behind floods
 - [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md), which is open: on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
@@ -433,7 +433,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [stalls2-2, stalls2-3, stalls2-4](stalls2-2-a-gateways-claims-hindered-cures.md): one gateway's claims hindered the cure of real faults
 - [health-1](health-1-down-behind-a-full-link.md): a live node behind a full link was declared down
 - [health-2](health-2-a-new-leaders-first-verdict.md): a new leader took up to 160 ms to drop a dead node
-- [health-3b](health-3b-a-lossy-link-is-sometimes-felt.md), which is open: a slightly lossy link is still felt in some runs
+- [health-3b](health-3b-a-lossy-link-is-sometimes-felt.md): a slightly lossy link was still felt in some runs
 - [health-3](health-3-a-slightly-lossy-link.md): a link that lost 1% was felt for up to 10 s and more
 - [health-4](health-4-how-long-load-excuses.md): load excused a sick disk for too long, and a hot node not long enough
 - [health-5](health-5-a-return-fills-a-narrow-link.md): a node that returned was sent all that it had missed at once
@@ -464,8 +464,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [ci-2](ci-2-the-scale-test-shared-its-processors.md): the test of 48 nodes shared its processors with the simulator's, and a starved fleet gave no verdict on a slow disk
 - [verdicts-1](verdicts-1-starved-hosts-passed-for-slow-disks.md): starved hosts passed for slow disks
 - [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lied about its queues or its use held back others' volumes
-- [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down; it is open for small fleets
-- [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined; it is open
+- [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down
+- [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined
+- [k-82](k-82-a-flood-was-blamed-for-a-sick-disk.md): `volume explain` blamed a flood for a disk that was also sick
+- [k-83, k-74](k-83-a-mild-slowdown-is-forgotten.md), which are open: mild slowdowns, and two slow members near the peak
+- [promises-6, k-106](promises-6-a-stutter-put-off-every-cure.md), which is partly open: a fleet that stuttered put off every cure by half a minute
 - [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then, which no longer blames a node; it is open
 - [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md): stalls still slow some rebuilds by more than half; it is open
 - [core-1](core-1-a-stall-of-every-disk.md): a stall of every disk sidelined whoever met it first

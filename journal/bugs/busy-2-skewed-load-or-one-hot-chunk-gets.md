@@ -1,6 +1,6 @@
 # busy-2: skewed load, or one hot chunk, gets healthy nodes sidelined
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of a busy cluster found it.
 
 **Broken promise,** P60. It takes plain use.
 
@@ -11,11 +11,16 @@ Among nine nodes at half of the peak, one more tenant wrote 3,000 blocks a secon
 A guest that just keeps 128 writes outstanding did the same, after 115 and 70 s, in 2 runs of 2. The same 3,000 writes spread over 64 chunks gave no verdict.
 By the code, a third offence has a probation of 320 s, which outlasts `rebuild-after`, so the healthy node would be emptied and stay out. That was not played.
 
-**Cause,** from reading the code. The one excuse needs twice the median node's work, or half as much again as before (`monitor/src/health/reflex.rs:204-209`).
-Where the median disk is already over half full of work, no disk can do twice as much. The grace for overload goes by the median node too (`overload.rs:37-41`), so three hot nodes get none.
-I did not trace why the second opinion agrees. The likeliest place is `proof.rs:115`, where a slow ping counts whatever the disk has done, or `:150-156`.
+**Cause.** The second opinion lets a disk's work explain a late probe, unless the disk is slow *alone*. A trace of every probe showed healthy disks of 3 ms that reported 48 to 58 ms alone, and only while they lagged.
+A lagging node let its disk run empty, and then started the two operations to be timed together with all that it had held back. Nothing was ahead of them, but on a real file later operations overtake earlier ones, or hold up their flush.
+So the timing measured the whole queue. The simulator's disks serve in order, and 24 simulated runs of the same loads gave no verdict.
 
-**A fix to try.** Give no verdict against a disk that has a queue, does at least the median's work, and is quick when it is timed empty.
+**Fix.** An operation is alone only until a third starts, or a large one (`node/src/health/trials.rs`). After that its time is only an upper bound. A pause holds the rest until its two operations are done (`pause.rs`).
 
-    ./skewed-load-gets-healthy-nodes-sidelined.py
-    ./a-hot-chunk-gets-healthy-nodes-sidelined.py
+**A wrong guess.** The check suspected the excuse for busy nodes, which no disk can earn once the median is half full, and proposed another. None was needed.
+
+**Tests.** `an_operation_that_is_overtaken_was_not_alone` and `what_a_pause_has_held_waits_until_its_trial_is_over`. The check's two scripts were run again: neither gave a verdict, in 70 and 180 s. They take minutes, and are last in ea1e0084.
+
+**Cost.** A pause lasts one operation longer.
+
+**What is left.** The hot nodes still lag, by design. With the hot chunk, all three did so much of the time, and three quarters of the groups then had two members and a learner.

@@ -11,6 +11,9 @@ All that time `status` said of the sidelined nodes, "Tenants do not wait for it"
 **Cause.** The haste for such a group only shortens the pacer's pauses (`node/src/scheduler/mod.rs:387`). By the code, its reads and writes still wait in the deferred window, which on a busy disk shrinks to a slice of 16 KiB with a rest after it (`device.rs:225-229`).
 The sentence in `status` is unconditional (`daemon/src/diagnosis/mod.rs:337`).
 
-**A fix to try.** Give this repair a least share of the device. Have `status` count the groups in which a sidelined node still acts.
+**A fix to try.** Give this repair a least share of the device.
+
+**The false report is mended.** `status` now names each node that is lagging, sidelined or in maintenance and still acts, with the number of its groups. All four findings had the unconditional sentence.
+The test is `tenants_are_said_to_wait_for_a_node_that_some_group_must_keep`.
 
     ./a-slow-member-is-kept-for-minutes.py [dead]

@@ -1,6 +1,6 @@
 # busy-8: a slow disk hides behind floods
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+The independent check of a busy cluster found it. Its paths are under `crates/`, and its line numbers have moved.
 
 **Broken promise,** P11. It takes one slow disk, on a cluster that floods keep at its peak. The documents admit this only for a disk that is "a few milliseconds slow".
 
@@ -11,6 +11,16 @@ When all three monitors ran for only a twelfth of the time, such a disk was also
 **Cause.** The grace exceeds 50 ms (`monitor/src/health/overload.rs:37-41`). It is meant to fade because a slow node leaves the others idle, but a disk whose delays overlap does not.
 The other way to a verdict needs operations with nothing ahead of them, and a busy disk is let run empty only once its node lags (`node/src/session.rs:173`).
 
-**A fix to try.** Let any disk run empty if it has not been timed alone for some seconds.
+**Fix.** A node times its disk alone whenever it is in doubt: for half a second no small read, or no small append, has come within 5 ms plus twice that disk's best. Eight slow timings make a verdict, as they already did on a starved fleet.
 
-    ./a-slow-disk-hides-behind-floods.py
+| option | outcome |
+| --- | --- |
+| Let every disk run empty once a second | not built: a fast, healthy disk would hold its tenants behind each large write, for nothing |
+| Only a disk that is in doubt | found in 15 s on real disks of 1,000 operations a second, and not in 30 s on those of 500. Their limit was six whole probes, which is about 50 ms |
+| **The same, with the limit taken from half a probe,** which is one operation | 18 simulated runs of 18 in 5 to 10 s. |
+
+**Test.** `a_slow_disk_does_not_hide_behind_floods`. Without the new timings, 4 of its 12 runs had no verdict in half a minute. The check's script is last in ea1e0084.
+
+**Cost.** A disk with a standing queue of over 5 ms is drained about once a second, and then does two operations alone. That is rationed to a two-hundredth of a healthy disk's time.
+
+**What is left.** A flood of large writes may leave no small append to time, so a disk that is slow only at writes can still hide there. The run with starved monitors was not repeated.

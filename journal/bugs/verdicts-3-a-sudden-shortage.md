@@ -1,6 +1,6 @@
 # verdicts-3: a sudden shortage of processors has healthy nodes marked down
 
-**This bug is mended in a fleet of 24 nodes or more, and open in small ones.** It was found by a reviewer who ran the test of [ci-2](ci-2-the-scale-test-shared-its-processors.md) on other seeds.
+It was found by a reviewer who ran the test of [ci-2](ci-2-the-scale-test-shared-its-processors.md) on other seeds.
 
 **How it showed.** In the simulator, all 24 nodes begin at the same moment to wait up to a second for each turn of 20 ms. Some 400 ms later, a healthy node was marked down because "it does not answer".
 No node is sidelined. A shortage that builds up over a few seconds has no such effect (`under_load_only_the_dead_get_a_verdict`).
@@ -21,4 +21,6 @@ A node that has been silent for a second does not count, nor does one whose link
 
 **Cost.** If six nodes or more, and a tenth of the fleet, fall silent together in three failure domains or more, they are marked down after 1.0 s, where it took 0.36 s. A lost rack of eight took 0.4 s, and still does, provided that racks are the failure domains.
 
-**What is left.** It takes six nodes to make a fleet starved. With a lower number, a few real failures in a small fleet would put off their own verdicts, so that was not tried. `nor_in_a_small_fleet` is expected to fail.
+**Small fleets.** That fix needed six overdue nodes. A third of the fleet is now enough, if they are in three failure domains. That alone left 3 seeds of 96 among six nodes, and calling a node overdue after 40 or 25 ms did not save the one that we tried.
+Their traces showed nodes that were as starved as the accused, but had not been asked anything. So a probe that spends 60 ms outside the node's own timing counts too. None of 96 seeds then failed, among six nodes or twelve.
+`nor_in_a_small_fleet` was expected to fail, and now passes. The cost above now falls on a small fleet too, if a third of it stops together in three domains.

@@ -10,7 +10,7 @@ use ballast_map::{
 use ballast_store::{ReadId, Store, Want};
 use ballast_wire::client::{Outcome, Pass, PassKey, Refusal, Reply};
 use ballast_wire::control::{Complaint, FromNode, Trouble};
-use ballast_wire::delay::{Holdup, Straggler};
+use ballast_wire::delay::{Crowd, Holdup, Straggler};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::old_disks::Reach;
 use ballast_wire::replica::Urgency;
@@ -174,8 +174,8 @@ impl Context {
             was_served,
         );
         let spent_us = spent.as_micros().try_into().unwrap_or(u32::MAX);
-        let holdup = (spent >= Holdup::WORTH_TELLING)
-            .then(|| Holdup { straggler, crowd: self.scheduler.crowd(self.now) });
+        let holdup =
+            (spent >= Holdup::WORTH_TELLING).then(|| Holdup { straggler, crowd: self.crowd() });
         let group = || self.map().group_of(receipt.key);
         let log = (was_served && receipt.is_confirmed_read).then(|| self.store.log(group()));
         let committed = log.flatten().map(|log| (log.commit, self.map().given_up_in(group())));
@@ -195,6 +195,11 @@ impl Context {
             outcome,
         };
         self.out.push_back((Peer::Gateway(gateway), Message::Reply(reply)));
+    }
+
+    /// Whose work makes others wait for the disk. Nobody is blamed for a disk that is slow by itself.
+    pub fn crowd(&self) -> Option<Crowd> {
+        self.scheduler.crowd(self.now).filter(|_| !self.health.has_slow_disk(self.now))
     }
 
     pub fn refuse(&mut self, receipt: Receipt, refusal: Refusal) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::{NodeId, NodeState, Peer};
 use ballast_monitor::admin::{EventKind, NodeOrder, Order, Setting};
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::{Profile, Samples};
@@ -289,18 +289,17 @@ fn a_link_whose_losses_cost_only_milliseconds_is_convicted_within_a_second_or_tw
 }
 
 #[test]
-#[should_panic = "known issue health-3b"]
 fn a_link_that_loses_one_packet_in_a_hundred_is_hidden_while_it_is_judged() {
     let shape = SHAPES.iter().find(|shape| shape.name == "slightly lossy link").unwrap();
     (2..6).into_par_iter().for_each(|seed| {
         let profile = Profile { requests_per_second: 4000.0, ..Profile::default() };
         let outcome = Rig::new(Hardware::Fast, seed, 9, profile).suffer(shape, seconds(10));
         assert!(outcome.caught == 1, "seed {seed}: {outcome:?}");
-        assert!(outcome.p99_ratio < 2.0, "known issue health-3b, seed {seed}: {outcome:?}");
+        assert!(outcome.p99_ratio < 2.0, "seed {seed}: {outcome:?}");
     });
 }
 
-/// As few as four late requests decide a quiet volume's p99, so some runs miss by chance (health-3b).
+/// As few as four late requests decide a quiet volume's p99, so a run may miss by chance.
 #[test]
 fn such_a_link_is_hidden_in_most_runs() {
     let shape = SHAPES.iter().find(|shape| shape.name == "slightly lossy link").unwrap();
@@ -436,6 +435,20 @@ fn a_slower_model_of_disk_is_not_sick_until_it_turns_slower_still() {
         let mut rig = Rig::new(Hardware::Mixed, seed, 9, Profile::default());
         rig.sicken(DiskFault::Slow(millis(5)));
         is_dropped_within(&mut rig, seconds(1));
+    });
+}
+
+#[test]
+#[should_panic = "known issue k-83"]
+fn a_mildly_slow_disk_does_not_pass_for_an_older_model_after_a_restart() {
+    let mut rig = rig(Hardware::Fast, 500.0);
+    rig.sicken(DiskFault::Slow(millis(1)));
+    time_until(&mut rig, true, seconds(10));
+    rig.cluster.kill(rig.patient);
+    rig.cluster.start(rig.patient);
+    rig.run(seconds(40), |rig, _| {
+        let is_back = rig.cluster.map().state_of(rig.patient) == NodeState::Up;
+        assert!(!is_back, "known issue k-83: it has passed its probation");
     });
 }
 

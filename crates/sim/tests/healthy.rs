@@ -169,7 +169,6 @@ fn verdicts_are_rationed_and_those_that_wait_are_hidden_meanwhile() {
 }
 
 #[test]
-#[should_panic = "known issue verdicts-4"]
 fn idle_disks_whose_reads_are_all_as_often_slow_get_no_verdict() {
     for seed in 0..8 {
         let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };
@@ -180,7 +179,7 @@ fn idle_disks_whose_reads_are_all_as_often_slow_get_no_verdict() {
         }
         rig.cluster.run_for(seconds(120));
         let verdicts = rig.verdicts();
-        assert!(verdicts.is_empty(), "known issue verdicts-4: seed {seed}: {verdicts:?}");
+        assert!(verdicts.is_empty(), "seed {seed}: {verdicts:?}");
     }
 }
 

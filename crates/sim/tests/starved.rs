@@ -204,9 +204,8 @@ fn a_sudden_shortage_gets_nobody_marked_down() {
 }
 
 #[test]
-#[should_panic = "known issue verdicts-3"]
 fn nor_in_a_small_fleet() {
-    assert_eq!(first_marked_down(6), None, "known issue verdicts-3");
+    assert_eq!(first_marked_down(6), None);
 }
 
 /// How long it takes to mark down some of 24 nodes in so many `racks`, once they have stopped together.

@@ -112,6 +112,23 @@ fn a_neighbour_that_floods_the_disks_is_named() {
 }
 
 #[test]
+fn a_slow_disk_is_named_though_a_neighbour_floods_it() {
+    let cluster = with_volume(3);
+    cluster.run("config set isolation off").unwrap();
+    let noisy = cluster.create_volume("noisy", 64 * MIB).unwrap();
+    io(&noisy, "write 0 64M");
+    let _guest = quiet_guest(&cluster);
+    for_all_disks(&cluster, "limit 32 1600");
+    let _flood = fio(&noisy, "--rw=randrw --bs=256k --iodepth=64");
+    cluster.disk_fault("node-2", "slow 50 50 1").unwrap();
+    let is_named = |sample: &Value| blame(sample) == json!(["node", "node-2"]);
+    eventually("three samples in a row that name the disk", || {
+        next_samples(&cluster, 3).iter().all(is_named).then_some(())
+    });
+    for_all_disks(&cluster, "limit 0 0");
+}
+
+#[test]
 fn repair_that_keeps_weak_disks_busy_is_named() {
     let cluster = with_volume(4);
     io(&cluster.create_volume("bulk", 384 * MIB).unwrap(), "write 0 384M");

@@ -208,9 +208,10 @@ fn lagging(status: &Status) -> Option<Finding> {
         node.state == NodeCondition::Lagging && node.seconds_in_state >= LONG_LAG_SECONDS
     };
     status.nodes.iter().find(|node| is_long(node))?;
+    let lags = |it: &NodeStatus| it.state == NodeCondition::Lagging;
     Some(finding(
-        format!("Lagging: {}.", nodes_that(status, |it| it.state == NodeCondition::Lagging)?),
-        "Tenants do not wait for it. It returns as soon as it keeps up, or is sidelined.",
+        format!("Lagging: {}.", nodes_that(status, lags)?),
+        format!("{} It returns as soon as it keeps up, or is sidelined.", who_waits(status, lags)),
         "See why with `ballast node explain`.",
     ))
 }
@@ -300,7 +301,10 @@ fn set_aside(status: &Status) -> Option<Finding> {
     let is_meant = |it: &NodeStatus| is_sidelined(it) && it.sidelined_by_operator;
     Some(finding(
         format!("Sidelined: {}.", nodes_that(status, is_meant)?),
-        "Tenants do not wait for it. Its copies are rebuilt elsewhere after `rebuild-after`.",
+        format!(
+            "{} Its copies are rebuilt elsewhere after `rebuild-after`.",
+            who_waits(status, is_meant)
+        ),
         "It stays out until `ballast node readmit NAME`.",
     ))
 }
@@ -314,9 +318,23 @@ fn maintenance(status: &Status) -> Option<Finding> {
             count(nodes.count(), "node"),
             list(hosts.into_iter())?
         ),
-        "Tenants do not wait for these. Their copies are not rebuilt, however long they are down.",
+        format!(
+            "{} Its copies are not rebuilt, however long it is down.",
+            who_waits(status, |it| it.in_maintenance)
+        ),
         "When the work is done: `ballast maintenance end NAME`",
     ))
+}
+
+/// A group never goes below two members, so it may have to keep a node that is to be left out.
+fn who_waits(status: &Status, is_meant: impl Fn(&NodeStatus) -> bool) -> String {
+    let kept = status.nodes.iter().filter(|node| is_meant(node) && node.acting > 0);
+    match list(
+        kept.map(|node| format!("{} in {}", node.name, count(node.acting as usize, "group"))),
+    ) {
+        Some(kept) => format!("Tenants still wait for {kept}, until other copies are ready."),
+        None => "Tenants do not wait for it.".into(),
+    }
 }
 
 fn is_sidelined(node: &NodeStatus) -> bool {
@@ -333,15 +351,13 @@ fn sidelined(status: &Status) -> Option<Finding> {
     } else {
         "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
     };
+    let is_meant = |it: &NodeStatus| is_sidelined(it) && !it.sidelined_by_operator && !it.replaced;
     Some(finding(
-        format!(
-            "Sidelined: {}.",
-            nodes_that(status, |it| is_sidelined(it) && !it.sidelined_by_operator && !it.replaced)?
-        ),
+        format!("Sidelined: {}.", nodes_that(status, is_meant)?),
         if lacks_space {
-            "Writes wait wherever two of a group's disks lack space. A node returns by itself once it has some."
+            "Writes wait wherever two of a group's disks lack space. A node returns by itself once it has some.".into()
         } else {
-            "Tenants do not wait for it. It returns by itself once it is well."
+            format!("{} It returns by itself once it is well.", who_waits(status, is_meant))
         },
         advice,
     ))
@@ -444,9 +460,8 @@ mod tests {
         assert!(!findings.iter().any(|it| it.what.contains("two copies")));
     }
 
-    #[test]
-    fn a_disk_is_to_be_replaced_only_once_no_group_needs_it() {
-        let node = NodeStatus {
+    fn replaced_node() -> NodeStatus {
+        NodeStatus {
             name: "n1".into(),
             state: NodeCondition::Sidelined,
             draining: false,
@@ -474,7 +489,32 @@ mod tests {
             drive: Default::default(),
             version: ballast_map::Version::default().into(),
             users: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn tenants_are_said_to_wait_for_a_node_that_some_group_must_keep() {
+        let slow = NodeStatus { replaced: false, ..replaced_node() };
+        let nodes = [
+            NodeStatus { state: NodeCondition::Lagging, ..slow.clone() },
+            NodeStatus { sidelined_by_operator: true, ..slow.clone() },
+            NodeStatus { in_maintenance: true, ..slow.clone() },
+            slow,
+        ];
+        for node in nodes {
+            let says = |acting, words| {
+                let nodes = vec![NodeStatus { acting, ..node.clone() }];
+                let findings = diagnose(&Status { nodes, ..with_groups(GroupCounts::default()) });
+                findings.iter().any(|it| it.effect.contains(words))
+            };
+            assert!(says(0, "do not wait") && !says(2, "do not wait"));
+            assert!(says(2, "Tenants still wait for n1 in 2 groups"));
+        }
+    }
+
+    #[test]
+    fn a_disk_is_to_be_replaced_only_once_no_group_needs_it() {
+        let node = replaced_node();
         let advice =
             |node| replaced(&Status { nodes: vec![node], ..Status::default() }).unwrap().advice;
         assert!(advice(NodeStatus { is_empty: false, ..node.clone() }).starts_with("Keep"));

@@ -188,15 +188,16 @@ impl Health {
         }
     }
 
+    /// Returns what the probe took, unless the answer is to none that is under way.
     pub fn handle_probed(
         &mut self,
         now: Time,
         state: &State,
         (node, answer): (NodeId, ProbeAnswer),
         out: &mut Outbox,
-    ) {
-        let Some(record) = self.records.get_mut(&node) else { return };
-        let Some(probe) = self.probes.finish(node, answer.number) else { return };
+    ) -> Option<Duration> {
+        let record = self.records.get_mut(&node)?;
+        let probe = self.probes.finish(node, answer.number)?;
         let took = now - probe.sent;
         let excess = record.reflex.excess(took, &self.norms);
         let borne_out = record.reflex.bear_out(took, &answer);
@@ -215,6 +216,7 @@ impl Health {
         self.note_change(now, state, node);
         let deadlines = compared.into_iter().map(|other| self.deadline_of(other));
         self.next_deadline = deadlines.fold(self.next_deadline, Time::min);
+        Some(took)
     }
 
     /// When [`Health::advance`] must next be called, if that is before the monitor's next tick.

@@ -38,6 +38,8 @@ pub struct Standard {
     alone: Duration,
     operations_per_second: u64,
     bytes_per_second: u64,
+    /// What one of its probes proves on average.
+    noise: Duration,
 }
 
 impl Standard {
@@ -51,6 +53,7 @@ impl Standard {
             alone: median(timed.clone().map(|node| node.alone)),
             operations_per_second: rate(|node| node.operations),
             bytes_per_second: rate(|node| node.bytes),
+            noise: median(timed.clone().map(|node| node.proven.div_f64(node.probes))),
         }
     }
 
@@ -89,7 +92,10 @@ pub struct Proof {
     answered: Time,
     path: Duration,
     alone: Duration,
-    /// Sums over its recent probes: their time, and what its disk finished in that time.
+    /// Sums over its recent probes: their number, what they proved, their time, and what its disk
+    /// finished in that time.
+    probes: f64,
+    proven: Duration,
     seconds: f64,
     operations: f64,
     bytes: f64,
@@ -117,13 +123,17 @@ impl Proof {
         } else {
             Duration::ZERO
         };
-        self.of_probes += if bars.is_busy { proven / judgement::BUSY_DISCOUNT } else { proven };
+        let proven = if bars.is_busy { proven / judgement::BUSY_DISCOUNT } else { proven };
+        // A node in doubt is probed far more often than the rest, so they are compared probe by probe.
+        self.of_probes = (self.of_probes + proven).saturating_sub(standard.noise.mul_f64(FACTOR));
         if is_queueing || bars.is_busy {
             // It must last until the next answer, which may be as slow.
             let lasts = (own * QUEUE_LASTS).min(SUSPENSION).max(own * 2);
             self.queues_until = self.queues_until.max(now + lasts);
         }
         (self.path, self.alone, self.unfinished) = (took - own, timing.alone, Duration::ZERO);
+        self.probes = self.probes * KEPT + 1.0;
+        self.proven = self.proven.mul_f64(KEPT) + proven;
         self.seconds = self.seconds * KEPT + own.as_secs_f64();
         self.operations = self.operations * KEPT + timing.operations as f64;
         self.bytes = self.bytes * KEPT + timing.bytes as f64;
@@ -191,6 +201,7 @@ mod tests {
         alone: Duration::from_millis(4),
         operations_per_second: 250,
         bytes_per_second: 4 << 20,
+        noise: Duration::ZERO,
     };
 
     fn is_explained(seconds: u64, mib_per_second: u64, alone_ms: u64) -> bool {

@@ -34,7 +34,7 @@ const MOST_SUSPECTS: (usize, usize) = (3, 20);
 pub struct Limits([Option<Duration>; 2]);
 
 impl Limits {
-    /// A probe takes the median node `usual` when all is well.
+    /// A probe, which is two operations, takes the median node `usual` when all is well.
     pub fn of<'a>(
         now: Time,
         usual: Duration,
@@ -43,7 +43,7 @@ impl Limits {
         Self([0, 1].map(|kind| {
             let fresh = nodes.clone().filter_map(|node| node.0[kind].fresh(now));
             let has_quorum = fresh.clone().count() >= QUORUM;
-            let typical = median(fresh).max(usual);
+            let typical = median(fresh).max(usual / 2);
             has_quorum.then(|| limit(typical))
         }))
     }

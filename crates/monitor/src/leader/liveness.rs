@@ -14,7 +14,7 @@ use ballast_map::{NodeId, Peer, Time};
 use ballast_wire::control::{Heartbeat, ToNode};
 use rustc_hash::FxHashSet;
 
-use super::strain::{Place, Strain};
+use super::strain::{Place, Strain, longest_but};
 use super::{World, roll_call};
 use crate::state::{Command, Node, NodeCommand, Presence, State};
 
@@ -35,6 +35,8 @@ const SILENCE: Duration = ms(400);
 const STEADY: Duration = ms(5000);
 /// The fleet is starved if one node in so many, and at least so many, have lately had a break that ended.
 const STARVED: (usize, usize) = (10, 6);
+/// With breaks of this length, it is as starved as it can be.
+const UTTER_BREAK: Duration = ms(3000);
 /// After so long the breaks must have spread. If they keep to the same few nodes, those are sick.
 const SPREADS_WITHIN: Duration = ms(10_000);
 /// They have spread if more than one node in so many has had one within so long.
@@ -72,8 +74,8 @@ struct Watch {
     has_returned: bool,
     /// Since when it has been heard from without a break.
     steady_since: Time,
-    /// When a break last ended.
-    resumed: Option<Time>,
+    /// When a break last ended, and how long it had been.
+    resumed: Option<(Time, Duration)>,
     /// When it was last heard while it was overdue.
     came_late: Option<Time>,
     is_faulty: bool,
@@ -95,7 +97,8 @@ pub struct Liveness {
     last_inquiry: u64,
     last_arrival: Time,
     strain: Strain,
-    is_starved: bool,
+    /// See [`Liveness::starvation`].
+    starvation: f64,
     /// When the present spell of many breaks began, and when it was last seen.
     breaks: Option<(Time, Time)>,
     /// Since when a verdict has been waiting.
@@ -156,7 +159,7 @@ impl Liveness {
         }
         let last = watch.heartbeat.replace(now);
         if last.is_none_or(|last| now - last > SILENCE) {
-            (watch.steady_since, watch.resumed) = (now, last.map(|_| now));
+            (watch.steady_since, watch.resumed) = (now, last.map(|last| (now, now - last)));
         }
         if watch.heard.replace(now).is_none() {
             self.last_arrival = now;
@@ -176,6 +179,14 @@ impl Liveness {
             self.strain.hear_slow_answer(now, world.state, node, took);
         }
         true
+    }
+
+    /// A probe has spent so long `outside` the node's own timing: on its way, or waiting for the node to run.
+    /// In a small fleet, heartbeats and inquiries alone are too few to show a shortage in time.
+    pub fn hear_probed(&mut self, now: Time, node: NodeId, outside: Duration) {
+        if let Some(watch) = self.watches.get_mut(&node).filter(|_| outside > OVERDUE.0) {
+            watch.came_late = Some(now);
+        }
     }
 
     /// A silence in which either end was found down, or started again, was no false alarm.
@@ -231,27 +242,45 @@ impl Liveness {
         let late = alive().filter(|(_, it)| {
             it.has_resumed_within(now, STEADY) || is_behind && !it.is_steady(now)
         });
-        if !self.are_many(state, late.map(|(node, _)| *node)) {
-            self.is_starved = false;
+        if !self.are_many(state, late.map(|(node, _)| *node), STARVED.1) {
+            self.starvation = 0.0;
             return;
         }
         let spell = self.breaks.filter(|(_, last)| now - *last < SPREAD.1);
         let began = spell.map_or(now, |(began, _)| began);
         self.breaks = Some((began, now));
         let affected = alive().filter(|(_, it)| it.has_resumed_within(now, SPREAD.1)).count();
-        self.is_starved =
+        let is_starved =
             is_behind || now - began < SPREADS_WITHIN || affected * SPREAD.0 > alive().count();
+        let recent = alive().filter_map(|(_, it)| it.resumed).filter(|(at, _)| now - *at < STEADY);
+        let usual = longest_but(STARVED.1 - 1, recent.map(|(_, length)| length));
+        self.starvation = match is_starved {
+            true if is_behind => 1.0,
+            true => usual.div_duration_f64(UTTER_BREAK).min(1.0),
+            false => 0.0,
+        };
     }
 
-    /// Whether these are enough for a starved fleet, and more than the loss of a domain or two explains.
-    fn are_many(&self, state: &State, nodes: impl Iterator<Item = NodeId> + Clone) -> bool {
-        nodes.clone().count() >= STARVED.1.max(state.nodes.len() / STARVED.0)
+    /// Whether these are at `least` so many, enough for a starved fleet, and more than the loss of a domain or two explains.
+    fn are_many(
+        &self,
+        state: &State,
+        nodes: impl Iterator<Item = NodeId> + Clone,
+        least: usize,
+    ) -> bool {
+        nodes.clone().count() >= least.max(state.nodes.len() / STARVED.0)
             && self.strain.are_many(nodes.map(|node| Place::of(state, node.into())))
     }
 
     /// Whatever the leader changes then only adds to the work, and a silence of seconds means nothing.
     pub fn is_starved(&self) -> bool {
-        self.is_starved
+        self.starvation > 0.0
+    }
+
+    /// How badly, from 0 to 1, going by the length of the breaks. Cures are put off only in proportion,
+    /// or a fleet that merely stutters would leave its groups waiting for a rack that hardly runs at all.
+    pub fn starvation(&self) -> f64 {
+        self.starvation
     }
 
     pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
@@ -371,12 +400,14 @@ impl Liveness {
             let unsteady = alive().filter(|(_, watch)| !watch.is_steady(world.now));
             self.strain.are_many(unsteady.map(|(node, _)| Place::of(world.state, (*node).into())))
         });
-        let stormy = if self.is_starved { STORM.1 } else { STORM.0 * storm.unwrap_or(0) };
+        let stormy = if self.is_starved() { STORM.1 } else { STORM.0 * storm.unwrap_or(0) };
         // A sudden shortage of processors has yet to show in breaks that have ended. The dead stop
         // counting here after a second, so that is the longest for which they can put off a verdict.
         let overdue =
             alive().filter(|(_, it)| it.has_been_overdue(world.now)).map(|(node, _)| *node);
-        let least = if self.are_many(world.state, overdue) { PATIENCE.1 } else { self.patience() };
+        let many = STARVED.1.min(up / SPREAD.0);
+        let least =
+            if self.are_many(world.state, overdue, many) { PATIENCE.1 } else { self.patience() };
         let patience = least.max(stormy.min(STORM.1)) + lag * 2;
         Climate {
             patience,
@@ -453,7 +484,7 @@ impl Watch {
     }
 
     fn has_resumed_within(&self, now: Time, time: Duration) -> bool {
-        self.resumed.is_some_and(|at| now - at < time)
+        self.resumed.is_some_and(|(at, _)| now - at < time)
     }
 
     fn is_steady(&self, now: Time) -> bool {

@@ -377,7 +377,10 @@ impl Leader {
                 self.health.handle_delays(world.now, world.state, report, world.outbox);
             }
             FromNode::DiskProbed(answer) => {
-                self.health.handle_probed(world.now, world.state, (node, answer), world.outbox);
+                let World { now, state, .. } = *world;
+                let took = self.health.handle_probed(now, state, (node, answer), world.outbox);
+                let outside = took.unwrap_or_default().saturating_sub(answer.timing.took);
+                self.liveness.hear_probed(now, node, outside);
             }
             FromNode::Back(back) => {
                 self.leaves.hear_back(&world.state.map, node, back);
@@ -549,9 +552,12 @@ impl Leader {
         self.deposits.tick(world, &self.liveness, &self.gateways);
         self.steps.is_crowded = self.lag.is_crowded();
         self.liveness.watch_for_starvation(world, self.steps.is_behind());
-        self.steps.is_starved = self.liveness.is_starved();
+        self.steps.starvation = self.liveness.starvation();
         // Probes that wait in the leader's own queue, or for a processor, say little of the nodes.
-        if self.steps.is_behind() || self.steps.is_starved || !self.lag.get(world.now).is_zero() {
+        if self.steps.is_behind()
+            || self.liveness.is_starved()
+            || !self.lag.get(world.now).is_zero()
+        {
             self.health.excuse_all(world.now);
         }
     }

@@ -30,8 +30,9 @@ const IN_CIRCLES: (u32, u32) = (6, 3);
 /// A primary that answers pings and reports no stall is most likely just busy, and so is everyone in a
 /// cold start. Such waits must last this many times as long.
 const BUSY: u32 = 4;
-/// And so many times, where the whole fleet is short of processors and each change would add to that.
-const STARVED: u32 = 16;
+/// Any wait must last up to this much longer where the whole fleet is short of processors, since each
+/// change would add to that.
+const STARVED: Duration = Duration::from_secs(30);
 /// How long after the last wait for a node it is forgiven, at first and at most.
 const HOLD: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(40));
 /// A primary that gave up the lead may stall the group whenever it has it back. So each time it goes
@@ -152,16 +153,13 @@ impl Stalls {
         });
         self.forgive(now, state, commands);
 
-        let slowness = match is_busy {
-            _ if liveness.is_starved() => STARVED,
-            true => BUSY,
-            false => 1,
-        };
+        let slowness = if is_busy { BUSY } else { 1 };
+        let grace = STARVED.mul_f64(liveness.starvation());
         // Those that have waited longest go first, so that each has its turn.
         let mut due = BTreeMap::new();
         for (&(id, waiter, node), claim) in &self.claims {
             let is_heard = |other| liveness.is_heard_lately(now, other);
-            if now >= self.due(id, waiter, claim, slowness)
+            if now >= self.due(id, waiter, claim, slowness, grace)
                 && let Some(change) = match self.second_opinion(state, id, waiter, node) {
                     Some(change) => Some(change),
                     None => change_for(state, id, waiter, node, is_heard),
@@ -221,7 +219,14 @@ impl Stalls {
         is_in_doubt.then_some(GroupCommand::PassOver(primary))
     }
 
-    fn due(&self, id: GroupId, waiter: Waiter, claim: &Claim, slowness: u32) -> Time {
+    fn due(
+        &self,
+        id: GroupId,
+        waiter: Waiter,
+        claim: &Claim,
+        slowness: u32,
+        grace: Duration,
+    ) -> Time {
         let doubled = |changes| Stall::AFTER * (1 << count(changes, id).min(MAX_DOUBLINGS));
         let patience = match waiter {
             // No work is lost by passing over a primary that the request never reached.
@@ -233,7 +238,8 @@ impl Stalls {
             Waiter::Primary => doubled(&self.cured),
             Waiter::Gateway => doubled(&self.changed) * BUSY,
         };
-        let patience = patience * slowness;
+        let patience =
+            patience * slowness + if waiter == Waiter::Gateway { grace * BUSY } else { grace };
         let rested = self.changed.get(&id).map_or(Time(0), |(last, _)| *last + Stall::AFTER);
         rested.max(claim.first + (patience - Stall::AFTER))
     }

@@ -20,7 +20,7 @@ const STEP: Duration = Duration::from_millis(50);
 const MAX_PEERING: u32 = 4096;
 /// One node may then begin to lag in this long, since it may be what those groups are waiting for.
 const LAG_STEP: Duration = Duration::from_millis(200);
-/// The same where every node is late in turn, so that a drop spares nobody and costs the fleet much.
+/// The same, at most, where every node is late in turn, so that a drop spares nobody and costs the fleet much.
 const STARVED_LAG_STEP: Duration = Duration::from_secs(5);
 
 /// The drops and returns that there have lately been.
@@ -32,8 +32,8 @@ pub struct Steps {
     counted: (Time, usize),
     /// The leader's own queue is long.
     pub is_crowded: bool,
-    /// The fleet is short of processors.
-    pub is_starved: bool,
+    /// How short of processors the fleet is, from 0 to 1.
+    pub starvation: f64,
     next_lag: Time,
     /// The lags that were let through last time, for which the roll may still be being called.
     lagging: BTreeSet<NodeId>,
@@ -84,10 +84,10 @@ impl Steps {
     fn may_lag(&mut self, now: Time, state: &State, node: NodeId) -> bool {
         let is_due = now >= self.next_lag;
         if is_due {
-            self.next_lag = now + if self.is_starved { STARVED_LAG_STEP } else { LAG_STEP };
+            self.next_lag = now + LAG_STEP.max(STARVED_LAG_STEP.mul_f64(self.starvation));
         }
         let has_room = !self.is_crowded
-            && !self.is_starved
+            && self.starvation == 0.0
             && self.peering.saturating_add(self.counted.1.clamped()) <= MAX_PEERING;
         if is_due || has_room {
             self.counted.1 += state.groups_of(node).count();

@@ -155,7 +155,7 @@ impl Strain {
 }
 
 /// The longest of those that are left without the `skipped` longest.
-fn longest_but(skipped: usize, lengths: impl Iterator<Item = Duration>) -> Duration {
+pub fn longest_but(skipped: usize, lengths: impl Iterator<Item = Duration>) -> Duration {
     let mut lengths: Vec<_> = lengths.collect();
     lengths.sort_unstable_by(|a, b| b.cmp(a));
     lengths.get(skipped).copied().unwrap_or_default()

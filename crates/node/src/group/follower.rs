@@ -365,7 +365,7 @@ impl Follower {
                 resend_after,
                 allowance,
                 max_ids: cx.store.max_request_ids(cx.space.groups).clamped(),
-                crowd: cx.scheduler.crowd(cx.now),
+                crowd: cx.crowd(),
                 pressure: cx.scheduler.pressure(cx.now),
                 bytes_copied: if self.stage == Stage::Backup { 0 } else { cx.repairs.bytes_copied },
                 awaits_backups: !complete && replica.work.awaits_only_backups(replica.primary()),

@@ -7,8 +7,10 @@ use std::time::Duration;
 use ballast_map::Time;
 use ballast_store::device::{Io, IoClass, IoId, IoOp};
 use ballast_wire::Histogram;
-use ballast_wire::vitals::{Bounds, ProbeTiming, Timing, Vitals};
+use ballast_wire::vitals::{ProbeTiming, Timing, Vitals};
 use rustc_hash::FxHashMap;
+
+use super::trials::{self, Trials};
 
 /// More operations than this in flight for tenants are a queue.
 const QUEUE: usize = 8;
@@ -26,27 +28,25 @@ pub(super) struct DiskTimes {
     in_flight: FxHashMap<IoId, Flight>,
     /// The operations and the bytes that it has finished since the node started.
     done: (u64, u64),
-    /// For each [`trial_kind`]: when one that had nothing ahead of it last ended, and what it took.
-    alone: [(Time, Duration); 2],
+    /// For each [`trials::kind`].
+    pub trials: [Trials; 2],
+    /// When the operations in flight ceased to be alone, if they have.
+    joined: Option<Time>,
     /// When the node had last been given all that the disk had finished.
     pub last_look: Time,
 }
 
 struct Flight {
     bytes: u64,
-    /// Its [`trial_kind`] and its start, if no more than one other small operation was ahead of it.
-    alone: Option<(usize, Time)>,
+    started: Time,
+    /// Its [`trials::kind`].
+    kind: Option<usize>,
+    began_alone: bool,
 }
 
 /// A moment, and how much the disk had finished by then.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Reading(Time, (u64, u64));
-
-/// Small reads and small appends show what the disk itself is like. This numbers the two.
-pub(super) fn trial_kind(io: &Io) -> Option<usize> {
-    let kind = [IoClass::Read, IoClass::Journal].iter().position(|class| *class == io.class);
-    kind.filter(|_| io.op.bytes() <= BYTES_TO_AN_OPERATION)
-}
 
 /// Times one kind of operation.
 #[derive(Default)]
@@ -55,7 +55,6 @@ struct Stopwatch {
     in_flight: VecDeque<Operation>,
     waits: Histogram,
     reported: Histogram,
-    alone: Option<Bounds>,
 }
 
 struct Operation {
@@ -73,20 +72,14 @@ impl Stopwatch {
         (!is_probe).then_some(started)
     }
 
-    fn note_alone(&mut self, bounds: Bounds) {
-        let all = self.alone.get_or_insert(bounds);
-        all.quickest = all.quickest.min(bounds.quickest);
-        all.slowest = all.slowest.max(bounds.slowest);
-    }
-
     fn oldest_awaited(&self) -> Option<Time> {
         self.in_flight.iter().find(|it| !it.is_probe).map(|it| it.started)
     }
 
-    fn report(&mut self, now: Time) -> Timing {
+    fn report(&mut self, now: Time, trials: &mut Trials) -> Timing {
         self.reported.add(&self.waits);
         let pending = self.in_flight.front().map_or(Duration::ZERO, |it| now - it.started);
-        Timing { waits: take(&mut self.waits), pending, alone: self.alone.take() }
+        Timing { waits: take(&mut self.waits), pending, alone: trials.unreported.take() }
     }
 }
 
@@ -96,10 +89,15 @@ impl DiskTimes {
         let bytes = if matches!(io.op, IoOp::Discard { .. }) { 0 } else { io.op.bytes() };
         let work = 1 + (io.op.bytes() / BYTES_TO_AN_OPERATION) as u64;
         self.work += if is_probe { 0 } else { work };
-        let is_alone =
-            self.in_flight.len() <= 1 && self.in_flight.values().all(|it| it.alone.is_some());
-        let alone = trial_kind(io).filter(|_| is_alone).map(|kind| (kind, now));
-        self.in_flight.insert(io.id, Flight { bytes: bytes as u64, alone });
+        if self.in_flight.is_empty() {
+            self.joined = None;
+        }
+        let kind = trials::kind(io);
+        if kind.is_none() || self.in_flight.len() > 1 {
+            self.joined.get_or_insert(now);
+        }
+        let (bytes, began_alone) = (bytes as u64, self.joined.is_none());
+        self.in_flight.insert(io.id, Flight { bytes, started: now, kind, began_alone });
         let stopwatch = match io.class {
             IoClass::Journal => &mut self.writes,
             IoClass::Read => &mut self.reads,
@@ -112,12 +110,13 @@ impl DiskTimes {
     /// Returns when the operation started, if tenants waited for it.
     pub fn finished(&mut self, now: Time, id: IoId) -> Option<Time> {
         self.operations += 1;
-        if let Some(Flight { bytes, alone }) = self.in_flight.remove(&id) {
+        if let Some(Flight { bytes, started, kind, began_alone }) = self.in_flight.remove(&id) {
             self.done = (self.done.0 + 1, self.done.1 + bytes);
-            if let Some((kind, started)) = alone {
-                self.alone[kind] = (now, now - started);
-                let bounds = Bounds { quickest: now - started, slowest: self.last_look - started };
-                [&mut self.reads, &mut self.writes][kind].note_alone(bounds);
+            if let Some(kind) = kind {
+                self.trials[kind].add(now, now - started);
+                if began_alone {
+                    self.trials[kind].add_alone(now, started, self.joined, self.last_look);
+                }
             }
         }
         self.writes.finish(now, id).or_else(|| self.reads.finish(now, id))
@@ -127,9 +126,9 @@ impl DiskTimes {
         self.in_flight.is_empty()
     }
 
-    /// When both kinds of operation had last been timed with nothing ahead of them.
+    /// When both kinds of operation had last been timed alone.
     pub fn last_alone(&self) -> Time {
-        self.alone[0].0.min(self.alone[1].0)
+        self.trials[0].timed.min(self.trials[1].timed)
     }
 
     pub fn reading(&self, now: Time) -> Reading {
@@ -139,7 +138,7 @@ impl DiskTimes {
     /// What the disk has done since a [`Self::reading`].
     pub fn since(&self, now: Time, Reading(then, done): Reading) -> ProbeTiming {
         let (operations, bytes) = (self.done.0 - done.0, self.done.1 - done.1);
-        let alone = self.alone[0].1.max(self.alone[1].1);
+        let alone = self.trials[0].took.max(self.trials[1].took);
         ProbeTiming { took: now - then, operations, bytes, alone }
     }
 
@@ -160,7 +159,8 @@ impl DiskTimes {
 
     /// The timings since the last report, which was `window` ago.
     pub fn report(&mut self, now: Time, window: Duration, probe: Option<Reading>) -> Vitals {
-        let (reads, writes) = (self.reads.report(now), self.writes.report(now));
+        let reads = self.reads.report(now, &mut self.trials[0]);
+        let writes = self.writes.report(now, &mut self.trials[1]);
         let probe = probe.map(|began| self.since(now, began));
         Vitals { window, reads, writes, operations: take(&mut self.operations), probe }
     }

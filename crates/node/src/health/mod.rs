@@ -9,6 +9,7 @@ mod hiccups;
 mod load;
 mod pause;
 mod probe;
+mod trials;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use self::hiccups::Hiccups;
 use self::load::LoadMeter;
 use self::pause::Pause;
 use self::probe::Probe;
+use self::trials::Trials;
 
 const REPORT_EVERY: Duration = Duration::from_millis(900);
 /// A read that fails counts against the disk as a wait of this length would.
@@ -125,9 +127,19 @@ impl Health {
         })
     }
 
-    /// The monitor has asked for a probe.
+    /// The monitor has asked for a probe. Where every disk has a queue a slow one need not lag, so
+    /// one that is in doubt does the probe alone.
     pub fn begin_probe(&mut self, now: Time, store: &mut Store, number: u64) {
         self.probe.begin(store, number, self.disk.reading(now));
+        let is_due = |it: &Trials| it.is_in_doubt(now) && now - it.timed >= REPORT_EVERY;
+        if self.disk.trials.iter().any(is_due) && self.pause.is_affordable(now) {
+            self.pause.begin(now);
+        }
+    }
+
+    /// Whether the disk is far slower than it was, even with nothing else to do.
+    pub fn has_slow_disk(&self, now: Time) -> bool {
+        self.disk.trials.iter().any(|it| it.has_turned_slow(now))
     }
 
     /// The node lags, so it takes the timings that a verdict needs. See [`Echo::ping`] for `peers`.
@@ -204,5 +216,48 @@ impl Health {
             }
             Some(_) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballast_store::device::IoOp;
+
+    use super::*;
+
+    const SERVICE: Duration = Duration::from_millis(2);
+
+    fn reads(ids: std::ops::Range<u64>) -> impl Iterator<Item = Io> {
+        let op = || IoOp::Read { offset: 0, len: BLOCK_SIZE };
+        ids.map(move |id| Io { id: IoId(id), class: IoClass::Read, op: op() })
+    }
+
+    /// What a disk is said to take alone after a burst, of which it serves the latest first.
+    fn time_alone(health: &mut Health, mut now: Time) -> Duration {
+        let (mut burst, mut queue) = (reads(0..30), Vec::new());
+        loop {
+            while let Some(io) = health.poll_io(now, || burst.next()) {
+                health.io_started(now, &io, false);
+                queue.push(io.id);
+            }
+            let Some(id) = queue.pop() else { break };
+            now = now + SERVICE;
+            health.io_finished(now, NodeId(0), id, true);
+        }
+        let timing = health.disk.since(now, disk::Reading::default());
+        assert_eq!(timing.operations, 30);
+        timing.alone
+    }
+
+    #[test]
+    fn an_operation_that_is_overtaken_was_not_alone() {
+        assert!(time_alone(&mut Health::default(), Time(0)) <= SERVICE);
+    }
+
+    #[test]
+    fn what_a_pause_has_held_waits_until_its_trial_is_over() {
+        let (mut health, now) = (Health::default(), Time(0) + pause::REST);
+        health.examine(now, |_| Vec::new(), &mut Outbox::new());
+        assert_eq!(time_alone(&mut health, now), SERVICE);
     }
 }

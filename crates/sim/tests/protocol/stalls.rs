@@ -116,6 +116,35 @@ fn a_gateway_that_reaches_no_node_moves_no_data_and_shows_in_status() {
     assert!(!warnings(&mut cluster).iter().any(|it| it.contains("has waited")));
 }
 
+/// How many writes wait 20 s for a starved rack, where every node has such a `stop` in every 4 s.
+fn left_waiting(stop: Duration) -> usize {
+    let (mut cluster, guests) = serving(Spec { nodes: 12, racks: 6, ..Spec::default() });
+    excuse_everyone(&mut cluster);
+    let stutter = |cluster: &mut Cluster| {
+        (0..12).for_each(|node| cluster.pause(NodeId(node)));
+        cluster.run_for(stop);
+        (0..12).for_each(|node| cluster.resume(NodeId(node)));
+        cluster.run_for(seconds(4) - stop);
+    };
+    stutter(&mut cluster);
+    [5, 11].into_iter().for_each(|node| starve(&mut cluster, NodeId(node)));
+    (0..CHUNKS).for_each(|chunk| _ = cluster.submit(guests[0], Intent::Write, block(chunk, 0)));
+    (0..5).for_each(|_| stutter(&mut cluster));
+    cluster.history.check();
+    cluster.waiting().count()
+}
+
+#[test]
+fn a_fleet_that_only_stutters_does_not_wait_half_a_minute_for_a_starved_rack() {
+    assert_eq!(left_waiting(millis(500)), 0);
+}
+
+#[test]
+#[should_panic = "known issue promises-6"]
+fn nor_does_one_that_stops_for_seconds() {
+    assert_eq!(left_waiting(millis(2500)), 0, "known issue promises-6");
+}
+
 #[test]
 fn a_starved_rack_beside_a_lost_one_is_done_without() {
     let (mut cluster, guests) = serving(Spec { nodes: 12, racks: 6, ..Spec::default() });
