@@ -56,12 +56,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mons-2](mons-2-a-removal-and-a-revocation-that-come.md): a removal and a revocation that come together end the quorum for good
 - [guards-13](guards-13-a-slow-clock-stops-recover-admin.md): a slow clock stops `recover-admin`
 - [guards-14](guards-14-a-revoked-new-node-is-told-that.md): a revoked new node is told that it was removed
-- [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md), which is partly open: a revoked admin could have a monitor declared lost
+- [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
 - [k-105](k-105-nodes-could-keep-gateways-from-the-map.md): three nodes could keep every gateway from its map
 - [mends7-2](mends7-2-a-stale-first-monitor-undid-finish.md): a stale first monitor undid `finish`
 - [k-66](k-66-a-node-can-make-passes.md), which is open: a node can make any gateway's passes
-- [k-67](k-67-a-local-user-opens-any-volume.md), which is open: whoever reaches a gateway's NBD socket or port opens its volumes
-- [k-68](k-68-an-nvme-host-is-who-it-says.md), which is open: on loopback an NVMe host is whoever it says it is
+- [k-67](k-67-a-local-user-opens-any-volume.md), which is partly open: any local user opened every volume through a port on loopback
+- [k-68](k-68-an-nvme-host-is-who-it-says.md), which is partly open: any local user could pose as an NVMe host
 - [k-69](k-69-two-keys-cannot-be-replaced.md), which is open: the keys for passes and for the map cannot be replaced
 - [k-70](k-70-a-revocation-left-descendants.md), which is partly open: a revocation left what had come of the credential
 - [k-72](k-72-many-addresses-kept-commands-out.md), which is partly open: strangers with many addresses kept commands out

@@ -11,5 +11,5 @@ The leader is now asked about the caller of every question too.
 
 **Cost.** A colleague whose directory lacks `authority.pem` cannot give these two orders. Each question takes one more round of the quorum.
 
-**Still open.** A daemon that has just started serves its metrics to a revoked credential until it has the map. To refuse every scrape until then would silence the alerts just when there is no quorum.
-Each daemon could keep the revoked numbers in a file instead. `revoked-reader-scrapes-a-new-daemon.py` is expected to fail.
+**Metrics.** A daemon that had just started served its metrics to a revoked credential until it had the map. It now answers every credential with 503 until then. `revoked-reader-scrapes-a-new-daemon.py` fails without that.
+We had feared that this would silence the alerts when there is no quorum. But all but two go by the monitors' metrics, and a monitor has a map on its disk. A file of revoked numbers would have missed those that were revoked while the daemon was down.

@@ -219,7 +219,8 @@ pub struct GatewayConfig {
     // only the operator can supply. Set it whenever `nbd` is beyond loopback. No journal entry
     // covers it; see docs/operating/qemu.md.
     pub nbd_tls: Option<NbdTls>,
-    /// Allows NBD beyond loopback without TLS, and so to anyone who can reach it.
+    /// Allows NBD beyond loopback without TLS, and so to anyone who can reach it. On loopback it
+    /// admits every user.
     // Off by default. Gain: NBD over a network with no certificates; any gain in speed was not
     // measured. It is off because strangers could read and write every volume that the gateway is
     // granted. Turn it on only on a network that you trust. No journal entry covers it; see
@@ -243,7 +244,8 @@ pub struct GatewayConfig {
     // os-brick cannot pass one on (journal/nvme.md, "Other choices"). Set it whenever `nvme` is
     // beyond loopback and the hosts can authenticate.
     pub nvme_secrets: Option<PathBuf>,
-    /// Allows NVMe beyond loopback without secrets, so that a host is whoever it says it is.
+    /// Allows NVMe beyond loopback without secrets, so that a host is whoever it says it is. On
+    /// loopback it admits every user.
     // Off by default. Gain: remote hosts that cannot authenticate, as with os-brick or Debian 12's
     // usual kernel; any gain in speed was not measured. It is off because anyone who knows a host's
     // name could use its volumes. Turn it on only on a network that you trust. No journal entry

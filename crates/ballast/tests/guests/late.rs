@@ -377,6 +377,10 @@ fn a_first_write_closes_the_older_connections_of_its_token_and_a_look_does_not()
 fn a_tunnel_on_loopback_lands_no_dead_clients_write_on_that_of_a_successor_from_elsewhere() {
     let cluster = start();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    let config = crate::config_of(&cluster, "gateway-0");
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace("nbd-insecure = false", "nbd-insecure = true")).unwrap();
+    reload(&cluster);
     let from_afar = || assert_eq!(Raw::open_from_afar(&uri).unwrap().write(0, b"NNN"), 0);
     let write = format!("setpriv --reuid 65534 qemu-io -f raw -c 'write -P 78 0 4k' {uri}");
     let as_another_user = || _ = sh(&cluster, &write);

@@ -384,7 +384,7 @@ impl Lanes {
     }
 
     /// After a restart a volume may still be attached to the previous incarnation of any lane.
-    async fn booted(&self) {
+    pub async fn booted(&self) {
         while !self.are_ready().await {
             sleep(BOOT_POLL).await;
         }

@@ -28,6 +28,7 @@ use super::changes::{self, Changes};
 use super::domains::plugged;
 use super::gate::Pass;
 use super::lanes::{Claim, Lanes, OpenError};
+use super::local_users::LocalUsers;
 use super::nbd::{Connection, Manner};
 use super::nvme::Target;
 use super::peer::Caller;
@@ -58,6 +59,9 @@ pub struct Lobby {
     tls: Option<TlsAcceptor>,
     nvme: Option<TcpListener>,
     target: Option<Arc<Target>>,
+    /// Whether each port has nothing but the client's user to go by.
+    nbd_checks_users: bool,
+    nvme_checks_users: bool,
 }
 
 impl Lobby {
@@ -77,7 +81,15 @@ impl Lobby {
             target.iter().try_for_each(|target| target.check_secrets())?;
         }
         let nvme = config.nvme.filter(|_| target.is_some()).map(|it| listen("NVMe", it));
-        Ok(Self { tcp, unix, tls, nvme: start.tolerate(nvme)?, target })
+        Ok(Self {
+            tcp,
+            unix,
+            tls,
+            nvme: start.tolerate(nvme)?,
+            target,
+            nbd_checks_users: config.nbd_tls.is_none() && !config.nbd_insecure,
+            nvme_checks_users: config.nvme_secrets.is_none() && !config.nvme_insecure,
+        })
     }
 
     /// What serves NVMe, if anything does.
@@ -85,18 +97,20 @@ impl Lobby {
         self.target.clone()
     }
 
-    pub async fn serve(self, lanes: &Arc<Lanes>) {
+    pub async fn serve(self, lanes: &Arc<Lanes>, users: &Arc<LocalUsers>) {
+        let [nbd_users, nvme_users] =
+            [self.nbd_checks_users, self.nvme_checks_users].map(|it| it.then(|| users.clone()));
         let mut handshakes = VecDeque::new();
         loop {
             super::descriptors::await_enough().await;
             let accepted = tokio::select! {
                 (socket, pass) = lanes.gate.admit(self.accept_tcp()) => {
-                    socket.map(|it| greet(it, pass, self.tls.clone(), lanes))
+                    socket.map(|it| greet(it, pass, self.tls.clone(), nbd_users.clone(), lanes))
                 }
                 (socket, pass) = lanes.gate.admit(self.accept_unix()) => {
-                    socket.map(|it| greet(it, pass, None, lanes))
+                    socket.map(|it| greet(it, pass, None, None, lanes))
                 }
-                handshake = self.accept_nvme(lanes) => handshake,
+                handshake = self.accept_nvme(nvme_users.clone(), lanes) => handshake,
             };
             match accepted {
                 Ok(handshake) => handshakes.push_back(handshake),
@@ -118,13 +132,22 @@ impl Lobby {
         accept_tcp(listener).await
     }
 
-    async fn accept_nvme(&self, lanes: &Arc<Lanes>) -> io::Result<AbortHandle> {
+    async fn accept_nvme(
+        &self,
+        users: Option<Arc<LocalUsers>>,
+        lanes: &Arc<Lanes>,
+    ) -> io::Result<AbortHandle> {
         let (Some(listener), Some(target)) = (&self.nvme, &self.target) else {
             return future::pending().await;
         };
         let (socket, pass) = lanes.gate.admit(accept_tcp(listener)).await;
-        let admission = Arc::clone(target).admit(socket?, pass, Arc::clone(lanes));
-        Ok(spawn_logged("NVMe handshake", admission))
+        let (socket, target, lanes) = (socket?, Arc::clone(target), Arc::clone(lanes));
+        Ok(spawn_logged("NVMe handshake", async move {
+            if let Some(users) = users {
+                users.check(&socket, &lanes).await?;
+            }
+            target.admit(socket, pass, lanes).await
+        }))
     }
 
     async fn accept_unix(&self) -> io::Result<UnixStream> {
@@ -204,13 +227,20 @@ trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 
 fn greet(
-    socket: impl Socket + AsFd,
+    socket: impl Socket + AsFd + Sync,
     pass: Pass,
     tls: Option<TlsAcceptor>,
+    users: Option<Arc<LocalUsers>>,
     lanes: &Arc<Lanes>,
 ) -> AbortHandle {
     let lanes = Arc::clone(lanes);
-    spawn_logged("NBD handshake", pass.covering(async move { admit(socket, tls, &lanes).await }))
+    let admission = async move {
+        if let Some(users) = users {
+            users.check(&socket, &lanes).await?;
+        }
+        admit(socket, tls, &lanes).await
+    };
+    spawn_logged("NBD handshake", pass.covering(admission))
 }
 
 /// Runs a conversation with a client, and logs its failure unless the client has simply left.

@@ -23,6 +23,7 @@ mod lanes;
 mod latencies;
 mod ledger;
 mod lobby;
+mod local_users;
 mod nbd;
 pub mod notes;
 mod nvme;
@@ -43,6 +44,7 @@ mod vhost_lobby;
 mod vhost_note;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -60,6 +62,7 @@ use crate::metrics::gateway::{LaneSnapshot, describe};
 use exports::Exports;
 use lanes::Lanes;
 use lobby::Lobby;
+use local_users::LocalUsers;
 pub use nvme::holder;
 pub(crate) use reload::{Inheritance, Invocation, inherited_listener, take_over};
 use resumption::Resumption;
@@ -148,6 +151,16 @@ async fn serve(
     let nvme = lobby.nvme();
     nvme.iter().for_each(|target| target.adopt_stalls(&lanes.identity, &invocation.config));
     let requires_tls = config.nbd_tls.is_some();
+    let users = Arc::new(LocalUsers::open(keyring, &invocation.config));
+    let sockets = inheritance.guests.iter().flat_map(|it| &it.guest.files);
+    for user in BTreeSet::from_iter(sockets.flat_map(peer::user_at)) {
+        let (users, lanes) = (users.clone(), lanes.clone());
+        // Its guests go on in any case. This notes it if they have come from release 0.3.
+        tokio::spawn(async move {
+            lanes.booted().await;
+            users.check_user(user, &lanes).await
+        });
+    }
     Resumption { lanes: lanes.clone(), nvme: nvme.clone(), requires_tls }.run(inheritance).await;
     let reload_or_stop = async {
         tokio::select! {
@@ -161,7 +174,7 @@ async fn serve(
         None
     };
     let prepared = tokio::select! {
-        () = lobby.serve(&lanes) => None,
+        () = lobby.serve(&lanes, &users) => None,
         () = descriptors::report_shortages(&lanes) => None,
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
         prepared = reload_or_stop => prepared,

@@ -1,6 +1,6 @@
 //! Finds out who is at the far end of a TCP connection, so that a lost client is known when it returns.
 //!
-//! What is found only ever refuses a client. One of which nothing is found is anonymous.
+//! An identity only ever refuses a client. One of which nothing is found is anonymous.
 
 use std::fs;
 use std::io::{self, ErrorKind, Read};
@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 
 use super::origin::{self, hash};
 use super::probe::Route;
+use super::stream::{FarEnd, far_end};
 
 // These are from sock_diag(7).
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
@@ -26,6 +27,8 @@ const HEADER_LEN: usize = 16;
 const FIRST_KIND_AT: usize = 34;
 const UDIAG_SHOW_PEER: u32 = 4;
 const UNIX_DIAG_PEER: u16 = 2;
+const STATE_AT: usize = 17;
+const LISTENING: u8 = 10;
 const USER_AT: usize = 80;
 const INET_DIAG_CGROUP_ID: u16 = 21;
 const ROOT_CGROUP: u64 = 1;
@@ -74,9 +77,24 @@ impl Caller {
     }
 }
 
+/// Whose the other end of a TCP connection within this machine is.
+pub fn user_at(socket: &impl AsFd) -> io::Result<u32> {
+    let own = SockRef::from(socket);
+    let ends =
+        own.peer_addr().ok().and_then(|it| it.as_socket()).zip(own.local_addr()?.as_socket());
+    match ends.and_then(|(far, near)| owner_of(far, near)) {
+        Some(owner) => Ok(owner.user),
+        None if far_end(socket) != FarEnd::Open => Err(io::ErrorKind::UnexpectedEof.into()),
+        None => Err(io::Error::other(
+            "the kernel does not say which user has connected. Load its module `tcp_diag`, and let \
+             the gateway use AF_NETLINK; or admit anyone with nbd-insecure or nvme-insecure",
+        )),
+    }
+}
+
 /// A user alone is no identity, since all of a hypervisor's VMs have the same.
 fn on_loopback(far: SocketAddr, near: SocketAddr) -> Option<Identity> {
-    let owner = owner_of(far, near).filter(|it| it.inode != 0)?;
+    let owner = owner_of(far, near)?;
     let pid = process_of(&owner).or((owner.cgroup > ROOT_CGROUP).then_some(0))?;
     Some(Identity::Peer { service: hash(&format!("{} {}", owner.user, owner.cgroup)), pid })
 }
@@ -84,7 +102,8 @@ fn on_loopback(far: SocketAddr, near: SocketAddr) -> Option<Identity> {
 /// The kernel tells this to any user.
 fn owner_of(far: SocketAddr, near: SocketAddr) -> Option<Owner> {
     let answer = ask_kernel(&request(far, near)).ok()?;
-    let mut rest = answer.get(USER_AT..)?;
+    // For want of a connection, the kernel describes whoever listens on its port.
+    let mut rest = answer.get(USER_AT..).filter(|_| answer[STATE_AT] != LISTENING)?;
     let (user, inode) = (rest.try_get_u32_ne().ok()?, rest.try_get_u32_ne().ok()?);
     let mut cgroup = ROOT_CGROUP;
     while let (Ok(len), Ok(kind)) = (rest.try_get_u16_ne(), rest.try_get_u16_ne()) {
@@ -94,7 +113,8 @@ fn owner_of(far: SocketAddr, near: SocketAddr) -> Option<Owner> {
             cgroup = value.try_get_u64_ne().ok()?;
         }
     }
-    Some(Owner { user, inode, cgroup })
+    // A socket that has been closed has no inode, and can pass for root's.
+    (inode != 0).then_some(Owner { user, inode, cgroup })
 }
 
 /// Fails with [`ErrorKind::NotFound`] if there is no such socket.

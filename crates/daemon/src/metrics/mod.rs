@@ -54,6 +54,13 @@ pub fn serve_pages<F: Future<Output = Page> + Send + 'static>(
             if !matches!(role, Ok(Role::Admin | Role::ReadOnly)) {
                 return Err((StatusCode::FORBIDDEN, "show a read-only credential\n"));
             }
+            // Only a map says which credentials have been revoked.
+            if keyring.orders().is_none() {
+                return Err((
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "it has yet to hear from the monitors\n",
+                ));
+            }
         }
         let is_main = uri.path() == PATH;
         let mut page = scrape(uri).await;

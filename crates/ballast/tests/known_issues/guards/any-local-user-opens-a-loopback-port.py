@@ -1,15 +1,34 @@
 #!/usr/bin/python3
-"""k-67. A gateway is given an NBD port on loopback, as `up` gives each. A user in no group of Ballast's should not read a volume there.
+"""k-67 and k-68. A gateway is given ports for NBD and NVMe on loopback, as `up` gives each. A user in no group of Ballast's should get
+nothing from either, and should be served once it is in `ballast-guests`.
 
-With `control` that user tries the gateway's Unix socket.
+With `member`, that user should not read a volume even then, since it has not been given that one.
 """
 
-from rig import CONTROL, DIR, Cluster, call, until, verdict
+import sys
+from pathlib import Path
 
+from rig import Cluster, call, until, verdict
+
+GREET = "import socket; s = socket.create_connection(('127.0.0.1', 4420)); s.send(bytes([0, 0, 128, 0, 128]) + bytes(123)); assert s.recv(1)"
+STRANGER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+
+
+def served():
+    read = call(*STRANGER, "qemu-io", "-r", "-f", "raw", "nbd://127.0.0.1/vm1", "-c", "read -v 0 512")
+    return ["NBD"] * ("tenant" in read.stdout) + ["NVMe"] * (call(*STRANGER, "/usr/bin/python3", "-c", GREET).returncode == 0)
+
+
+Path("group").write_text("root:x:0:\nballast-guests:x:4711:\n")
+call("mount", "--bind", "group", "/etc/group").check_returncode()
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
-cluster.stop("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", 'lanes = 1\nnbd = "127.0.0.1:10809"'), cluster.start("gateway-0")
+ports = 'lanes = 1\nnbd = "127.0.0.1:10809"\nnvme = "127.0.0.1:4420"'
+cluster.stop("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", ports), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
-uri = f"nbd+unix:///vm1?socket={DIR}/gateway-0/nbd.sock" if CONTROL else "nbd://127.0.0.1/vm1"
-read = call("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "qemu-io", "-r", "-f", "raw", uri, "-c", "read -v 0 512")
-verdict(has_read := "tenant" in read.stdout, "user 65534 reads " + ("a tenant's volume" if has_read else "nothing"))
+outside = served()
+Path("group").write_text("root:x:0:\nballast-guests:x:4711:nobody\n")
+inside = served()
+if "member" in sys.argv:
+    verdict("NBD" in inside, f"a member of the group is served on {inside}")
+verdict(outside or len(inside) < 2, f"user 65534 is served on {outside} outside the group, and on {inside} inside it")
