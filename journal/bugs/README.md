@@ -226,7 +226,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [gateway-1](gateway-1-a-reload-on-a-full-file-system.md): a reload on a full file system ended vhost and the hook's orders
 - [gateway-2](gateway-2-clients-took-the-last-descriptors.md): clients could take a gateway's last descriptors
 - [gateway-3](gateway-3-a-second-reload-was-refused.md): a reload that closely followed another was refused
-- [k-86](k-86-a-reload-drops-tls-clients.md), which is open: a reload disconnects NBD clients that use TLS
+- [k-86](k-86-a-reload-drops-tls-clients.md): a reload disconnected NBD clients that use TLS
 - [fronts2-11](fronts2-11-a-stranded-sharer-wrote.md): a failed migration's target wrote a shared volume beside its source
 - [mends9-2](mends9-2-a-restart-forgot-the-first-domain.md): a restart let a second domain have a plugged volume
 - [mends9-5](mends9-5-a-migration-after-a-commit.md): a migration after a commit never wrote

@@ -154,14 +154,26 @@ fn tls_carries_data_and_keeps_out_everyone_else() {
 }
 
 #[test]
-#[should_panic = "known issue k-86"]
 fn a_reload_keeps_a_client_that_uses_tls() {
     let cluster = start();
     let plain = cluster.create_volume("disk", MIB).unwrap();
     make_certificates(&cluster, "ours");
     require_tls(&cluster, &plain);
     let mut client = open(&cluster, &plain);
+    for word in [b"one", b"two"] {
+        client.write_all(&header(raw::WRITE, 0, 0, 3)).unwrap();
+        crate::reload::reload(&cluster);
+        client.conn.refresh_traffic_keys().unwrap();
+        client.write_all(word).and_then(|()| client.read_exact(&mut [0; 16])).unwrap();
+        let mut reply = [0; 19];
+        client.write_all(&header(raw::READ, 0, 0, 3)).unwrap();
+        client.read_exact(&mut reply).unwrap();
+        assert_eq!(reply[16..], *word);
+    }
+    // A reload still shuts out the clients of an authority that has been replaced.
+    fs::remove_dir_all(cluster.scratch("ours")).unwrap();
+    make_certificates(&cluster, "ours");
     crate::reload::reload(&cluster);
-    let sent = client.write_all(&header(raw::READ, 0, 0, 0));
-    sent.and_then(|()| client.read_exact(&mut [0; 16])).expect("known issue k-86");
+    let sent = client.write_all(&header(raw::READ, 0, 0, 3));
+    assert!(sent.and_then(|()| client.read_exact(&mut [0; 19])).is_err());
 }

@@ -15,14 +15,13 @@ use ballast_wire::control::{AttachError, split_token};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig, StreamOwned};
+use rustls::{RootCertStore, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
 use super::changes::{self, Changes};
 use super::domains::plugged;
@@ -35,7 +34,7 @@ use super::peer::Caller;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
 use super::stream::Stream;
-use super::{Start, export_description};
+use super::{Start, export_description, tls};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.
@@ -56,7 +55,7 @@ pub static LISTS: Semaphore = Semaphore::const_new(16);
 pub struct Lobby {
     tcp: Option<TcpListener>,
     unix: Option<UnixListener>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<tls::Guard>,
     nvme: Option<TcpListener>,
     target: Option<Arc<Target>>,
     /// Whether each port has nothing but the client's user to go by.
@@ -90,6 +89,11 @@ impl Lobby {
             nbd_checks_users: config.nbd_tls.is_none() && !config.nbd_insecure,
             nvme_checks_users: config.nvme_secrets.is_none() && !config.nvme_insecure,
         })
+    }
+
+    /// What admits NBD clients with TLS, if anything does.
+    pub fn tls(&self) -> Option<tls::Guard> {
+        self.tls.clone()
     }
 
     /// What serves NVMe, if anything does.
@@ -190,9 +194,9 @@ pub fn listen_unix(path: &Path) -> anyhow::Result<UnixListener> {
 
 /// The TLS that NBD over TCP requires, if any. Fails if strangers could use it, and the configuration
 /// does not say that they may.
-pub fn nbd_guard(Setup { config, texts, .. }: &Setup) -> anyhow::Result<Option<TlsAcceptor>> {
+pub fn nbd_guard(Setup { config, texts, .. }: &Setup) -> anyhow::Result<Option<tls::Guard>> {
     let files = config.nbd_tls.as_ref().zip(texts.nbd_tls.as_ref());
-    let tls = files.map(|(paths, texts)| acceptor(paths, texts)).transpose()?;
+    let tls = files.map(|(paths, texts)| tls_guard(paths, texts)).transpose()?;
     if let Some(address) = config.nbd {
         ensure!(
             tls.is_some() || config.nbd_insecure || address.ip().is_loopback(),
@@ -203,7 +207,7 @@ pub fn nbd_guard(Setup { config, texts, .. }: &Setup) -> anyhow::Result<Option<T
     Ok(tls)
 }
 
-fn acceptor(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<TlsAcceptor> {
+fn tls_guard(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<tls::Guard> {
     let unreadable = |path: &Path| format!("cannot read {}", path.display());
     let certificates = |path: &Path, text: &str| {
         let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
@@ -215,12 +219,13 @@ fn acceptor(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<TlsAcceptor> {
     let key = PrivateKeyDer::from_pem_slice(texts.key.as_bytes())
         .with_context(|| unreadable(&files.key))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let clients = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+    let clients =
+        WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(clients.build()?)
+        .with_client_cert_verifier(clients.clone())
         .with_single_cert(certificates(&files.certificate, &texts.certificate)?, key)?;
-    Ok(Arc::new(config).into())
+    Ok(tls::Guard { config: config.into(), clients })
 }
 
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
@@ -229,7 +234,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 fn greet(
     socket: impl Socket + AsFd + Sync,
     pass: Pass,
-    tls: Option<TlsAcceptor>,
+    tls: Option<tls::Guard>,
     users: Option<Arc<LocalUsers>>,
     lanes: &Arc<Lanes>,
 ) -> AbortHandle {
@@ -265,19 +270,20 @@ fn has_left(error: &anyhow::Error) -> bool {
 
 async fn admit(
     mut socket: impl Socket + AsFd,
-    acceptor: Option<TlsAcceptor>,
+    guard: Option<tls::Guard>,
     lanes: &Lanes,
 ) -> anyhow::Result<()> {
     // The lane gets a descriptor of its own, which this thread's reactor does not watch.
     let detach = |socket: &dyn AsFd| socket.as_fd().try_clone_to_owned().map(OwnedFd::into);
-    let tls = if acceptor.is_some() { Tls::Required } else { Tls::Unavailable };
+    let tls = if guard.is_some() { Tls::Required } else { Tls::Unavailable };
     let (mut handshake, first) = Handshake::start(tls);
     let caller = Caller::at(&socket, lanes.route);
-    match (negotiate(&mut socket, &mut handshake, first, caller, lanes).await?, acceptor) {
+    match (negotiate(&mut socket, &mut handshake, first, caller, lanes).await?, guard) {
         (Outcome::Opened(claim, session, manner), _) => {
             claim.seat(Connection::new(Stream::Plain(Arc::new(detach(&socket)?)), session, manner));
         }
-        (Outcome::StartTls, Some(acceptor)) => {
+        (Outcome::StartTls, Some(guard)) => {
+            let (acceptor, secrets) = guard.acceptor();
             let mut secure = match timeout(STEP_LIMIT, acceptor.accept(socket).into_fallible())
                 .await?
             {
@@ -291,7 +297,8 @@ async fn admit(
             let outcome = negotiate(&mut secure, &mut handshake, next, caller, lanes).await?;
             if let Outcome::Opened(claim, session, manner) = outcome {
                 let (socket, tls) = secure.into_inner();
-                let stream = Stream::Tls(Box::new(StreamOwned::new(tls, detach(&socket)?)));
+                let stream =
+                    Stream::Tls(detach(&socket)?, tls::Session::take_over(tls, &secrets)?.into());
                 claim.seat(Connection::new(stream, session, manner));
             }
         }

@@ -38,6 +38,7 @@ mod signals;
 pub mod signpost;
 mod spare;
 mod stream;
+mod tls;
 mod trial;
 mod vhost;
 mod vhost_lobby;
@@ -161,7 +162,9 @@ async fn serve(
             users.check_user(user, &lanes).await
         });
     }
-    Resumption { lanes: lanes.clone(), nvme: nvme.clone(), requires_tls }.run(inheritance).await;
+    Resumption { lanes: lanes.clone(), nvme: nvme.clone(), tls: lobby.tls(), requires_tls }
+        .run(inheritance)
+        .await;
     let reload_or_stop = async {
         tokio::select! {
             biased;

@@ -1,8 +1,9 @@
 //! An NBD connection on its lane: socket to gateway, and gateway to socket.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::os::fd::AsFd;
 
+use anyhow::Context;
 use ballast_cast::Cast;
 use ballast_gateway::{Answer, Command, CommandError, Parting, Segment, Yields};
 use ballast_nbd::{self as nbd, Extent, Failure, Piece, Replies, Request, Session, Ticket};
@@ -11,6 +12,7 @@ use ballast_wire::control::split_token;
 use ballast_wire::origin::Origin;
 use bytes::BytesMut;
 use slab::Slab;
+use socket2::Socket;
 
 use super::changes;
 use super::channel::Channel;
@@ -19,10 +21,13 @@ use super::probe::Route;
 use super::reload::{SavedGuest, contents_of, file_of};
 use super::spare::Reach;
 use super::stream::Stream;
+use super::tls;
 use super::writer::Writer;
 
 /// Its name in a [`SavedGuest`].
 pub const TRANSPORT: &str = "nbd";
+/// The same with TLS, whose session is then the last of its files.
+pub const WITH_TLS: &str = "nbd-tls";
 
 /// Beside it go the socket, a file of what has been read from that but not yet taken, and one of the
 /// session's changes if it has any. Those can be many, and JSON would take long over them.
@@ -86,6 +91,21 @@ impl Connection {
     }
 
     pub fn restore(guest: SavedGuest, requires_tls: bool) -> anyhow::Result<Self> {
+        let connection = Self::restore_on(guest, |socket| Stream::Plain(socket.into()))?;
+        anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
+        Ok(connection)
+    }
+
+    pub fn restore_with_tls(mut guest: SavedGuest, guard: &tls::Guard) -> anyhow::Result<Self> {
+        let saved = contents_of(guest.files.pop().context("files are missing")?)?;
+        let tls = tls::Session::restore(&saved, guard)?;
+        Self::restore_on(guest, |socket| Stream::Tls(socket, tls.into()))
+    }
+
+    fn restore_on(
+        guest: SavedGuest,
+        stream: impl FnOnce(Socket) -> Stream,
+    ) -> anyhow::Result<Self> {
         let Saved { mut session, manner } = serde_json::from_value(guest.state)?;
         let mut files = guest.files.into_iter();
         let [Some(socket), Some(input), changes] = [(); 3].map(|()| files.next()) else {
@@ -97,8 +117,7 @@ impl Connection {
             None => session.take_changes().map(|it| changes::adopt(&guest.volume, it.to_vec())),
         };
         let session = session.with_changes(changes);
-        let mut connection = Self::new(Stream::Plain(Arc::new(socket.into())), session, manner);
-        anyhow::ensure!(!(requires_tls && connection.is_tcp), "it must now use TLS");
+        let mut connection = Self::new(stream(socket.into()), session, manner);
         connection.channel.input.extend_from_slice(&contents_of(input)?);
         Ok(connection)
     }
@@ -223,19 +242,24 @@ impl Guest for Connection {
     }
 
     fn save(&mut self, volume: String) -> anyhow::Result<Option<SavedGuest>> {
-        let Channel { stream, input, .. } = &self.channel;
-        // The keys of a TLS session stay in this program.
-        let Some(socket) = stream.share() else { return Ok(None) };
+        let Channel { stream, input, .. } = &mut self.channel;
         // The next program must see a client leave, or it would count as lost.
         let input = if self.has_said_goodbye { &nbd::goodbye()[..] } else { &input[..] };
-        let mut files = vec![socket.try_clone()?.into(), file_of(input)?];
+        let mut files = vec![stream.as_fd().try_clone_to_owned()?, file_of(input)?];
         if let Some(changes) = self.session.take_changes() {
             files.push(changes::save(&changes)?);
         }
+        let transport = match stream {
+            Stream::Plain(_) => TRANSPORT,
+            Stream::Tls(_, tls) => {
+                files.push(file_of(&tls.save()?)?);
+                WITH_TLS
+            }
+        };
         let saved = Saved { session: self.session.clone(), manner: self.manner };
         Ok(Some(SavedGuest {
             volume,
-            transport: TRANSPORT.into(),
+            transport: transport.into(),
             state: serde_json::to_value(saved)?,
             files,
         }))
@@ -337,6 +361,8 @@ fn failure(error: CommandError) -> Failure {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
 
     #[test]

@@ -22,7 +22,7 @@ use super::nvme::{self, Target};
 use super::peer::Caller;
 use super::probe::Route;
 use super::reload::{Inheritance, Kept};
-use super::{nbd, vhost};
+use super::{nbd, tls, vhost};
 
 /// If the monitors have gone away by then, guests are served though a reader may be barred for it.
 const REPORT_LIMIT: Duration = Duration::from_secs(8);
@@ -33,6 +33,7 @@ pub struct Resumption {
     pub lanes: Arc<Lanes>,
     pub nvme: Option<Arc<Target>>,
     pub requires_tls: bool,
+    pub tls: Option<tls::Guard>,
 }
 
 impl Resumption {
@@ -109,6 +110,10 @@ impl Resumption {
         Ok(Some(match guest.transport.as_str() {
             nbd::TRANSPORT => {
                 (claim, Box::new(nbd::Connection::restore(guest, self.requires_tls)?))
+            }
+            nbd::WITH_TLS => {
+                let guard = self.tls.as_ref().context("NBD is no longer served with TLS")?;
+                (claim, Box::new(nbd::Connection::restore_with_tls(guest, guard)?))
             }
             vhost::TRANSPORT => (
                 claim,
