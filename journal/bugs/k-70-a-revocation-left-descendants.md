@@ -10,7 +10,10 @@
 
 **Cost.** To revoke a daemon's old certificate after it has renewed by itself needs `--keep`.
 
+**An admin's aliases.** Format 9 also records which certificate has issued each person's, and revoking an admin by name takes all that descend from its own. It goes by serial numbers, since an alias can bear the name of whoever revokes.
+`a_revoked_admin_keeps_no_credential_under_another_name` failed without that. The cost is that colleagues and services which the leaver had set up need new credentials. No guest depends on those.
+
 **Still open.**
 
-- What an admin has issued under other names stays good. To take it too would cut off every monitor, colleague and service that a leaver had ever set up, so the command only says where to find them. `a_revoked_admin_keeps_no_credential_under_another_name` is expected to fail.
+- What an admin has issued to daemons stays good. To take it too would cut off every monitor that a leaver had added, and every machine that it had reinstalled. `a_revoked_admin_keeps_no_gateways_credential` is expected to fail.
 - By reading, a daemon's certificate that a restore has forgotten, and that no daemon starts with, can be revoked only by its number. Metrics are served to a person's. And a ticket outlives its certificate's expiry.

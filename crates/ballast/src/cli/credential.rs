@@ -46,6 +46,8 @@ pub enum Credential {
     /// Have every daemon renew its own credential now, and wait for those that run
     RenewDaemons,
     /// Have every daemon refuse a holder's credentials from now on
+    ///
+    /// An admin's name also covers the admin and read-only credentials that it has issued. To spare those, use --serial.
     Revoke {
         #[arg(required_unless_present = "serial")]
         name: Option<String>,
@@ -237,9 +239,11 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
     let (client, own) = (options.client()?, options.credential()?.identity().clone());
     ensure!(own.name != name || role.is_some_and(|role| role != own.role), OWN_CREDENTIAL);
     let role = role.map(Role::as_str);
-    let mut held: Vec<Certificate> = client.get(&["credentials"])?;
-    held.retain(|it| it.name == name && role.is_none_or(|role| it.role == role));
+    let before = client.get(&["credentials"])?;
     client.order_with(Method::DELETE, &["holders", name], &[("role", role)])?;
+    let held = ended_since(&client, before, |it| {
+        it.name == name && role.is_none_or(|role| it.role == role)
+    });
     if held.is_empty() {
         return options.done(format!(
             "No credential of {name} is on record, so check the name. Any that exists is revoked."
@@ -256,10 +260,19 @@ fn revoke_one(options: &Options, serial: u64, keep: Option<u64>) -> anyhow::Resu
         note(format!("warning: {serial} is not on record. Check it."));
     }
     revoke_serial(&client, serial, keep)?;
+    report_revocation(options, &ended_since(&client, before, |it| it.serial == serial))
+}
+
+/// Those that were named, and any others that were still good `before`.
+fn ended_since(
+    client: &Client,
+    before: Vec<Certificate>,
+    is_named: impl Fn(&Certificate) -> bool,
+) -> Vec<Certificate> {
     let earlier: BTreeSet<_> = before.iter().filter(|it| it.revoked).map(|it| it.serial).collect();
     let mut ended: Vec<Certificate> = client.get(&["credentials"]).unwrap_or(before);
-    ended.retain(|it| it.serial == serial || it.revoked && !earlier.contains(&it.serial));
-    report_revocation(options, &ended)
+    ended.retain(|it| is_named(it) || it.revoked && !earlier.contains(&it.serial));
+    ended
 }
 
 fn revoke_serial(client: &Client, serial: u64, keep: Option<u64>) -> anyhow::Result<()> {
@@ -274,9 +287,11 @@ fn report_revocation(options: &Options, ended: &[Certificate]) -> anyhow::Result
     let mut text = format!("Revoked {}.", count(ended.len().max(1), "credential"));
     if let Some(Certificate { name, .. }) = ended.iter().find(|it| it.role == Role::Admin.as_str())
     {
+        let holders = Vec::from_iter(BTreeSet::from_iter(ended.iter().map(|it| it.name.as_str())));
         text += &format!(
-            " Every join token is withdrawn. What this admin has issued under other names is still \
-             good: see `ballast events --by {name}`."
+            " Holders: {}. Every join token is withdrawn. Whatever else this admin has issued is still \
+             good: see `ballast events --by {name}`.",
+            holders.join(", ")
         );
     }
     options.done(text)

@@ -136,14 +136,39 @@ fn a_new_signing_key_comes_with_a_new_key_for_passes() {
 }
 
 #[test]
-#[should_panic = "known issue k-70"]
 fn a_revoked_admin_keeps_no_credential_under_another_name() {
     let cluster = start();
-    let run =
-        |line| output_of(&mut command(&cluster, &format!("{PROGRAM} --cluster cluster {line}")));
+    let run = |line: &str| {
+        output_of(&mut command(&cluster, &format!("{PROGRAM} --cluster cluster {line}")))
+    };
     run("credential issue admin leaver -o leaver.pem").unwrap();
     run("--credential leaver.pem credential issue admin alias -o alias.pem").unwrap();
-    run("credential revoke leaver").unwrap();
+    run("--credential alias.pem credential renew alias.pem").unwrap();
+    run("--credential alias.pem credential issue read-only spy -o spy.pem").unwrap();
+    run("--credential leaver.pem credential issue admin heir -o heir.pem").unwrap();
+    run("--credential leaver.pem credential issue admin heir -o namesake.pem").unwrap();
+    // A renewal takes none of them, and hides none.
+    let old = Credential::load(cluster.scratch("leaver.pem")).unwrap().identity().serial;
+    run("--credential leaver.pem credential renew leaver.pem").unwrap();
+    run(&format!("--credential leaver.pem credential revoke --serial {old}")).unwrap();
+    run("--credential spy.pem volume list").unwrap();
+
+    let report = run("--credential heir.pem credential revoke leaver").unwrap();
     assert!(run("events --by leaver").unwrap().contains("alias"));
-    assert!(run("--credential alias.pem token list").is_err(), "known issue k-70: its alias works");
+    for name in ["alias", "spy", "namesake"] {
+        assert!(run(&format!("--credential {name}.pem volume list")).is_err(), "{name} works");
+    }
+    assert!(report.contains("alias, heir, leaver, spy"), "{report}");
+    run("--credential heir.pem token list").unwrap();
+}
+
+#[test]
+#[should_panic = "known issue k-70"]
+fn a_revoked_admin_keeps_no_gateways_credential() {
+    let cluster = start();
+    let run = |line| sh(&cluster, &format!("{PROGRAM} --cluster cluster {line}"));
+    run("credential issue admin leaver -o leaver.pem");
+    run("--credential leaver.pem credential issue gateway alias -o alias.pem");
+    run("credential revoke leaver");
+    assert!(count_of(&cluster, "alias") == 0, "known issue k-70: its gateway's is still good");
 }

@@ -12,7 +12,9 @@ use ballast_monitor::admin::{
     self, Certificate, Enrolled, Enrolment, Join, MonitorInfo, Order, Query, Renewal, Reply,
     Request, TokenSummary,
 };
-use ballast_runtime::trust::{Anchor, Authority, Demotion, Identity, Role, random_serial};
+use ballast_runtime::trust::{
+    Anchor, Authority, Demotion, Identity, KEY_HOLDER, Role, random_serial,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -219,8 +221,10 @@ async fn certify(
             Order::Enrol(Enrolment { join, role, name: name.clone(), serial })
         }
         None => {
-            let renewer =
-                admin.filter(|it| (it.role, &it.name) == (role, &name) && api.has_format_9());
+            let is_own = admin.is_some_and(|it| (it.role, &it.name) == (role, &name));
+            // Whoever has the signing key shows the first admin's name, and need not be that admin.
+            let issuer =
+                admin.filter(|it| api.has_format_9() && (is_own || it.number != KEY_HOLDER));
             let (role, name) = (role.to_string(), name.clone());
             let certificate = Certificate {
                 serial,
@@ -230,8 +234,8 @@ async fn certify(
                 signed_ms: None,
                 used_with: None,
             };
-            match renewer {
-                Some(old) => Order::Reissue { certificate, old_serial: old.serial },
+            match issuer {
+                Some(old) => Order::Reissue { certificate, old_serial: old.serial, is_own },
                 None => Order::Certify(certificate),
             }
         }
@@ -396,16 +400,17 @@ async fn revoke(
     session.order(Order::RevokeExcept { serial, kept }).await
 }
 
-/// Revoke every certificate that has been signed for a name
+/// Revoke every certificate that has been signed for a name, and those that an admin of that name has issued to other people
 #[utoipa::path(delete, path = "/v1/holders/{name}", params(InRole), responses((status = OK)))]
 async fn revoke_holder(
     session: Session,
     Path(name): Path<String>,
     Parameters(InRole { role }): Parameters<InRole>,
 ) -> Answer {
+    let (api, caller) = session.holder()?;
     let order = match role {
-        Some(role) => Order::RevokeAs { name, role },
-        None => Order::RevokeHolder { name },
+        None if !api.has_format_9() => Order::RevokeHolder { name },
+        role => Order::RevokeAs { name, role, kept: caller.serial },
     };
     session.order(order).await
 }

@@ -184,7 +184,9 @@ impl Order {
             Self::Import { volume, .. } => check_length(volume),
             Self::AddMonitor { monitor, .. } => check_length(&monitor.name),
             Self::Enrol(enrolment) => check_name(&enrolment.name),
-            Self::RevokeAs { name, role } => check_length(name).and(check_length(role)),
+            Self::RevokeAs { name, role, .. } => {
+                check_length(name).and(role.as_deref().map_or(Ok(()), check_length))
+            }
             Self::RevokeExcept { .. } => Ok(()),
             Self::Certify(it) | Self::Reissue { certificate: it, .. } => {
                 check_name(&it.name).and(check_length(&it.role))

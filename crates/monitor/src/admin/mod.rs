@@ -309,12 +309,14 @@ pub enum Order {
         /// The gateway's name.
         name: String,
     },
-    /// As [`Order::Certify`], for a person who renews its own. This and the next three need format 9.
+    /// As [`Order::Certify`], from an admin, who renews its own or issues another person's. This and the next three need format 9.
     Reissue {
         /// The new one.
         certificate: Certificate,
         /// Of the one that it has shown.
         old_serial: u64,
+        /// Whether that has the same role and name.
+        is_own: bool,
     },
     /// As [`Order::Revoke`], but it spares some renewals.
     RevokeExcept {
@@ -323,12 +325,14 @@ pub enum Order {
         /// These stay good, and so do their own renewals. One is the giver's.
         kept: [u64; 2],
     },
-    /// As [`Order::RevokeHolder`], for a name that several roles have.
+    /// As [`Order::RevokeHolder`], but an admin takes along the people's certificates that have come of its own.
     RevokeAs {
         /// The name in the certificates.
         name: String,
-        /// The role in them.
-        role: String,
+        /// The role in them, which is needed if several have the name.
+        role: Option<String>,
+        /// The giver's, which stays good even if that admin has issued it.
+        kept: u64,
     },
     /// As [`Order::Reinstate`], for a name that both a node and a gateway have.
     ReinstateAs {

@@ -118,8 +118,11 @@ impl State {
             Order::WithdrawTokens => self.withdraw_tokens(),
             Order::Enrol(enrolment) => return self.enrol(enrolment).map(Reply::Enrolled),
             Order::Certify(certificate) => self.certify(certificate),
-            Order::Reissue { certificate, old_serial } => {
-                self.note_parent(certificate.serial, old_serial);
+            Order::Reissue { certificate, old_serial, is_own } => {
+                match is_own {
+                    true => self.note_parent(certificate.serial, old_serial),
+                    false => self.note_issuer(certificate.serial, old_serial),
+                }
                 self.certify(certificate);
             }
             Order::Revoke { serial } if !self.has_format_9() => self.revoke_in_format_8(serial),

@@ -16,6 +16,8 @@ const PEOPLES_ROLES: [&str; 2] = ["admin", "read-only"];
 pub struct Pedigree {
     /// For each that its holder has asked for by itself, the one that it showed.
     parents: BTreeMap<u64, u64>,
+    /// For each that an admin has issued to another person, the one that the admin showed.
+    issuers: BTreeMap<u64, u64>,
     /// Those that were good until their holder was last revoked by name.
     pub(super) fenced: BTreeSet<u64>,
 }
@@ -52,20 +54,20 @@ impl State {
             .to_vec()
     }
 
-    /// The serial numbers that `order` would revoke.
+    /// The serial numbers that `order` would revoke, apart from what an admin has issued to other people.
     pub fn revoked_by(&self, order: &Order) -> Result<BTreeSet<u64>, Error> {
         match order {
             Order::Revoke { serial } => self.line_of(*serial, &[]),
             Order::RevokeExcept { serial, kept } => self.line_of(*serial, kept),
             Order::RevokeHolder { name } => self.serials_of(name, None),
             // After a restore, a person may have a credential of which nothing is on record.
-            Order::RevokeAs { name, role }
+            Order::RevokeAs { name, role: Some(role), .. }
                 if PEOPLES_ROLES.contains(&role.as_str())
                     && self.answers.last_restore().is_some() =>
             {
                 Ok(self.serials_of(name, Some(role)).unwrap_or_default())
             }
-            Order::RevokeAs { name, role } => self.serials_of(name, Some(role)),
+            Order::RevokeAs { name, role, .. } => self.serials_of(name, role.as_deref()),
             _ => Ok(BTreeSet::new()),
         }
     }
@@ -113,7 +115,7 @@ impl State {
     /// Whether every token must go with `order`. A token does not say who made it, and would let a
     /// revoked admin back in as a member.
     pub fn revokes_an_admin(&self, order: &Order) -> bool {
-        if let Order::RevokeAs { role, .. } = order {
+        if let Order::RevokeAs { role: Some(role), .. } = order {
             return role == "admin";
         }
         let serials = self.revoked_by(order).unwrap_or_default();
@@ -129,7 +131,7 @@ impl State {
         let serials = self.revoked_by(order)?;
         if let Order::RevokeHolder { name } | Order::RevokeAs { name, .. } = order {
             let role = match order {
-                Order::RevokeAs { role, .. } => role.clone(),
+                Order::RevokeAs { role: Some(role), .. } => role.clone(),
                 _ => self.certificates_held_by(name, None)?.swap_remove(0).role,
             };
             if PEOPLES_ROLES.contains(&role.as_str()) {
@@ -143,6 +145,9 @@ impl State {
                 self.tail.pedigree.fenced.extend(good);
             }
             self.record(EventKind::Ordered, name.clone(), "credentials revoked");
+            if let Order::RevokeAs { kept, .. } = order {
+                self.revoke_offspring(name, serials, *kept);
+            }
             return Ok(());
         }
         self.revoke_for_good(&serials);
@@ -150,6 +155,30 @@ impl State {
             self.record(EventKind::Ordered, String::new(), format!("certificate {serial} revoked"));
         }
         Ok(())
+    }
+
+    /// An admin makes the key of each credential that it issues, and may have kept it. Nothing tells such
+    /// an alias from a colleague, so all go, with their renewals and whatever they have issued in turn.
+    fn revoke_offspring(&mut self, admin: &str, mut family: BTreeSet<u64>, kept: u64) {
+        let Pedigree { parents, issuers, .. } = &self.tail.pedigree;
+        let mut ended = BTreeMap::new();
+        for Certificate { serial, name, .. } in self.recorded_certificates() {
+            let source = parents.get(serial).or(issuers.get(serial));
+            if *serial != kept && source.is_some_and(|it| family.contains(it)) {
+                family.insert(*serial);
+                ended.extend((!self.is_revoked(*serial)).then(|| (*serial, name.clone())));
+            }
+        }
+        if !ended.is_empty() {
+            self.revoke_for_good(&ended.keys().copied().collect());
+        }
+        for (serial, name) in ended {
+            self.record(
+                EventKind::Ordered,
+                name,
+                format!("certificate {serial} revoked with {admin}"),
+            );
+        }
     }
 
     /// So that `reinstate` does not choose them.
@@ -162,6 +191,10 @@ impl State {
         if self.has_format_9() {
             self.tail.pedigree.parents.insert(serial, parent);
         }
+    }
+
+    pub(super) fn note_issuer(&mut self, serial: u64, issuer: u64) {
+        self.tail.pedigree.issuers.insert(serial, issuer);
     }
 
     /// Format 8 has not recorded why a certificate was revoked, and would reinstate each holder's last.

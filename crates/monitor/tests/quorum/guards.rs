@@ -105,7 +105,8 @@ fn a_name_that_two_roles_have_is_revoked_only_in_the_role_that_is_given() {
     });
     let quorum = &mut Quorum::new(3, 12);
     issue(quorum, Role::Gateway, "m3", 1);
-    order(quorum, Order::RevokeAs { name: "m3".into(), role: "gateway".into() }).unwrap();
+    order(quorum, Order::RevokeAs { name: "m3".into(), role: Some("gateway".into()), kept: 0 })
+        .unwrap();
     assert_eq!(good(quorum, "m3"), [first_serial("m3")]);
 }
 
