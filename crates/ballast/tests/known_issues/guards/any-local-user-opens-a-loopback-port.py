@@ -10,7 +10,7 @@ from pathlib import Path
 
 from rig import Cluster, call, until, verdict
 
-GREET = "import socket; s = socket.create_connection(('127.0.0.1', 4420)); s.send(bytes([0, 0, 128, 0, 128]) + bytes(123)); assert s.recv(1)"
+GREET = "import socket; s = socket.create_connection(('127.1', 4420)); s.send(bytes([0, 0, 128, 0, 128]) + bytes(123)); assert s.recv(1)"
 STRANGER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
