@@ -14,7 +14,7 @@ If no member has the checksum, the copy merges that block itself, and keeps the 
 
 **Cost.** The layers of one chunk are caught up one after another, if the node holds them already.
 
-**Still open: a flattened clone.** The returning node frees a deleted parent's chunks, which lie in other groups than the clone's and have other checksums. `damage::a_clone_that_was_flattened_onto_two_copies_…` is expected to fail.
+**A flattened clone.** The returning node also freed a deleted parent's chunks, which lie in other groups than the clone's and have other checksums.
 
 4ed7ee10 kept the parent until each of the clone's groups had had three sound members, and flattened the clone again if it lost a copied block before then. That story and 1,000 seeds with snapshots passed.
 But an independent check of it found three bugs, of which one takes only plain use, so it was undone.
@@ -23,4 +23,9 @@ But an independent check of it found three bugs, of which one takes only plain u
 - **mends12-2.** The clone read through its parent again meanwhile, and got EIO for its own holes where the parent had lost its checksums.
 - **mends12-3.** While the parent was kept, the clone's trims of nothing took space: 195 MiB for 1,008 of them, with one node of three down.
 
-Another try should copy only the lost blocks, and keep the parent in a way that no view of the clone can see.
+The second try keeps no link that a view could see. From format 9 on, the monitors only put off freeing the parent, until each of the clone's groups has had all its copies and the clone has no lost block.
+Meanwhile they have the ancestors' primaries send the original of each lost block to the clone's primary (`primary/originals.rs`). That writes it only if it has the lost block's checksum, so no state of the parent can make a read wrong.
+`damage::a_clone_that_was_flattened_onto_two_copies_…` was expected to fail and now passes, and the two stories after it show the limits.
+
+The cost is space: a parent whose clone was flattened while a node was away is freed only once that node is back, rebuilt or declared lost. Each flattening also takes one more entry of the monitors' log.
+If both members have lost the block's checksum too, nothing shows that the clone had not written it since, so it is not taken from the parent.

@@ -13,7 +13,7 @@ use ballast_wire::control::{Complaint, FromNode, Trouble};
 use ballast_wire::delay::{Crowd, Holdup, Straggler};
 use ballast_wire::old_disks::Proof;
 use ballast_wire::old_disks::Reach;
-use ballast_wire::replica::Urgency;
+use ballast_wire::replica::{Envelope, Urgency};
 use ballast_wire::{MapFeed, Message, Outbox, Position};
 
 use crate::absences::Absences;
@@ -52,6 +52,8 @@ pub(crate) struct Context {
     pub feed: MapFeed,
     pub absences: Absences,
     pub out: Outbox,
+    /// From one of this node's groups to another.
+    pub to_self: VecDeque<Envelope>,
     pub comeback: Comeback,
     pub notices: Notices,
     pub peers: Peers,
@@ -92,6 +94,7 @@ impl Context {
             store,
             absences: Absences::default(),
             out: Outbox::new(),
+            to_self: VecDeque::new(),
             comeback: Comeback::default(),
             notices: Notices::default(),
             peers: Peers::default(),

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ballast_map::{ChunkKey, Epoch, GroupId, Span};
 use ballast_store::{ReadId, Store, Suppliers, Want};
-use ballast_wire::Blocks;
 use ballast_wire::layers::Absent;
 use ballast_wire::layers::Stack;
+use ballast_wire::{Blocks, Position};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -34,6 +34,10 @@ pub(crate) enum Reader {
     Census { token: u64, index: u32 },
     /// The primary, on an operator's order to accept old copies.
     Accept { token: u64 },
+    /// A flattened clone that has lost the block, in this chunk.
+    Original { lost: ChunkKey },
+    /// The primary, to compare a lost block's checksum with that of an original, at this version of its chunk.
+    OriginalsProof { key: ChunkKey, version: Position, original: Box<Blocks> },
     /// One of our own repairs.
     Repair { token: u64 },
     /// Another node's repair.
@@ -48,6 +52,8 @@ impl Reader {
             Self::Layer { is_background, .. } => *is_background,
             Self::Reclaim { .. }
             | Self::Accept { .. }
+            | Self::Original { .. }
+            | Self::OriginalsProof { .. }
             | Self::Census { .. }
             | Self::Repair { .. }
             | Self::Peer(_) => true,

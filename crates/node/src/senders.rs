@@ -61,6 +61,8 @@ impl Senders {
             }
             // All that it can get is leave to delete a copy, or a question about a damaged block.
             Body::Follow(Follow::Stray) => true,
+            // It counts only if it has the checksum of a block that is lost.
+            Body::Original { .. } => true,
             // One that is early is held, until there is a map by which to judge it.
             _ => is_ours || envelope.interval > cx.map().epoch,
         }

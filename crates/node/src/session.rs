@@ -177,6 +177,12 @@ impl Session {
                 cx.tell_monitor(FromNode::Remnants { incarnation, remnants });
             }
             ToNode::AskRemnants(_) => {}
+            ToNode::SendOriginal(original) => {
+                let key = ballast_map::ChunkKey::new(original.ancestor, original.lost.index);
+                if let Some(group) = groups.stir(key.group(cx.store.group_bits())) {
+                    group.read_original(cx, original);
+                }
+            }
             ToNode::AskReceipt(epoch) => self.notary.handle_question(epoch),
             ToNode::ReportGroups => self.next_report = cx.now,
             ToNode::Census(census) if census.epoch > cx.map().epoch => {

@@ -442,6 +442,8 @@ pub enum ToNode {
     AcceptForClone(Accept, crate::accept::Sight),
     /// An order waits until the node's disk has the signature of a map as late as this. From format 9 on.
     AskReceipt(Epoch),
+    /// A flattened clone has lost a block, of which this node may have the original. From format 9 on.
+    SendOriginal(crate::layers::Original),
 }
 
 /// Why the cluster will not have a node's process.

@@ -30,6 +30,19 @@ impl Stack {
     }
 }
 
+/// Where a block that a flattened clone has lost may have been copied from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Original {
+    /// The layer of the clone's chunk that has lost it.
+    pub lost: ballast_map::ChunkKey,
+    /// Its place in the chunk.
+    pub block: u16,
+    /// One of the clone's former ancestors.
+    pub ancestor: VolumeId,
+    /// What the clone read of that.
+    pub layers: LayerSet,
+}
+
 /// Whether the pass that `gateway` has for `volume` and `stack` has been withdrawn.
 pub fn is_barred(map: &Map, gateway: GatewayId, volume: VolumeId, stack: Option<&Stack>) -> bool {
     let opened = stack.and_then(|stack| stack.export).unwrap_or(volume);

@@ -53,6 +53,13 @@ pub enum Body {
         /// Their chunk.
         key: ChunkKey,
     },
+    /// To the primary, from a node of any group: what a lost block may have been copied from. From format 9 on.
+    Original {
+        /// The chunk that has lost it.
+        key: ChunkKey,
+        /// The one block, with the checksum that it would have there.
+        block: Blocks,
+    },
 }
 
 /// What a primary tells a backup or a learner.
@@ -400,6 +407,7 @@ impl Body {
                     | Finding::Above { blocks, .. },
                 ..
             }) => Some(&mut blocks.data),
+            Self::Original { block, .. } => Some(&mut block.data),
             _ => None,
         }
     }

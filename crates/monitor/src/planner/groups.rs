@@ -99,6 +99,16 @@ impl Groups {
         learners.count() + stale.iter().filter(|node| state.map.is_alive(**node)).count()
     }
 
+    /// Whether the group is active on sound members: three, or all that it has not lost for good.
+    pub fn has_every_copy(&self, state: &State, id: GroupId) -> bool {
+        let group = &state.map.groups[id.0 as usize];
+        let is_gone = |node| state.map.state_of(node) == ballast_map::NodeState::Lost;
+        (group.acting.is_full()
+            || group.informed().all(|it| group.acting.contains(&it) || is_gone(it)))
+            && self.reports.is_active(id, group)
+            && self.reports.heard_of(id, group).is_some_and(|heard| !heard.needs_mending)
+    }
+
     /// The groups that are not known to be active, though all their members are alive.
     pub fn count_peering(&self, state: &State, alive: &FxHashSet<NodeId>) -> u32 {
         let idle = state.map.all_groups().filter(|(id, group)| !self.reports.is_active(*id, group));

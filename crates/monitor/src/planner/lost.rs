@@ -31,6 +31,8 @@ type Layers = (ChunkKey, Vec<(u32, u32)>);
 pub struct Lost {
     /// As of the last review.
     pub blocks: Vec<LostBlock>,
+    /// The same as the nodes name them.
+    pub reported: BTreeMap<ChunkKey, BTreeSet<u16>>,
     is_cut_short: bool,
     covers: BTreeMap<Layers, Cover>,
     questions: u64,
@@ -79,6 +81,7 @@ impl Lost {
                 reported.entry(key).or_default().insert(block);
             }
         }
+        self.reported.clone_from(&reported);
         let mut all = Vec::new();
         for (name, offsets) in self.readers(state, reported) {
             all.extend(offsets.into_iter().enumerate().map(|(rank, offset)| (rank, name, offset)));

@@ -8,6 +8,7 @@ mod activity;
 mod groups;
 mod growth;
 mod lost;
+mod originals;
 mod progress;
 mod queries;
 mod quotas;
@@ -104,6 +105,7 @@ pub struct Planner {
     obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     groups: groups::Groups,
     lost: lost::Lost,
+    originals: originals::Originals,
     progress: progress::Progress,
     quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
@@ -151,6 +153,7 @@ impl Planner {
         self.groups.ask_for_reports(world);
         self.progress.sample(world, &self.groups);
         self.lost.review(world, &self.progress);
+        self.originals.ask(world, &self.lost);
         self.tenants.sample(world);
     }
 
@@ -158,5 +161,6 @@ impl Planner {
         self.rebuild.decide(world, commands);
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
+        self.originals.decide(world.state, &self.groups, &self.lost, commands);
     }
 }

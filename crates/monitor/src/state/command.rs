@@ -96,6 +96,8 @@ pub enum LayerCommand {
     /// Begin a new round of reclaiming. Every group has done the one that is `finished`, but for
     /// some volumes.
     Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
+    /// This flattened clone is as safe as its parent, which need not be kept for it. From format 9 on.
+    ReleaseOriginal(VolumeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ pub struct Tail {
     pub(super) evicted: super::handover::Evicted,
     pub(super) readers: super::readers::Readers,
     pub unvouched: Option<super::Takeover>,
+    pub originals: super::originals::Originals,
     pub salvage: super::salvage::Salvage,
     pub(super) replaced: super::replaced::Replaced,
 }

@@ -34,6 +34,7 @@ mod nodes;
 mod numbered;
 mod nvme_hosts;
 mod orders;
+mod originals;
 mod passes;
 mod plain;
 mod plan;

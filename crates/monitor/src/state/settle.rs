@@ -44,6 +44,7 @@ impl State {
                 }
             }
             LayerCommand::Reclaim { finished } => self.begin_round(finished),
+            LayerCommand::ReleaseOriginal(clone) => self.release_original(clone),
         }
     }
 
@@ -76,7 +77,9 @@ impl State {
         let is_heeded = || self.unheeding(volume).is_empty();
         let has_spread = self.forest.last_fence <= self.forest.spread;
         let is_unused = |id, snapshot: &Snapshot| {
-            snapshot.clones.is_empty() && self.catalogue.get(id).is_none()
+            snapshot.clones.is_empty()
+                && self.catalogue.get(id).is_none()
+                && !self.tail.originals.include(id)
         };
         if tree.pending.is_some() {
             let fence = self.catalogue.get(volume)?.fence;
@@ -104,6 +107,7 @@ impl State {
                 Move::Publish => self.publish(volume),
                 Move::Remove => {
                     self.unlink(volume);
+                    self.release_original(volume);
                     self.forest.trees.remove(&volume);
                     self.forest.plans.remove(&volume);
                     self.forest.unsettled.remove(&volume);

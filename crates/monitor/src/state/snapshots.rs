@@ -249,6 +249,9 @@ impl State {
         let volume = self.catalogue.get(export).expect("a flattening is an export");
         let Some(clone) = volume.owner.filter(|_| done >= volume.size) else { return };
         self.note_rewrite(Rewrite::Flattened(clone));
+        if self.has_format_9() && !self.forest.giving_up_lost.contains(&export) {
+            self.keep_original(clone);
+        }
         self.finish_flattening(clone);
     }
 

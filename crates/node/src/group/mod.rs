@@ -19,7 +19,7 @@ use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, VolumeId};
 use ballast_wire::accept::{Accept, Sight};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
-use ballast_wire::layers::{Census, CensusTopic};
+use ballast_wire::layers::{Census, CensusTopic, Original};
 use ballast_wire::replica::Body;
 use ballast_wire::{Blocks, CopyState, Debt, Position, Requests};
 
@@ -154,7 +154,13 @@ impl Group {
                 primary.acceptances.handle_answer(cx, answer)
             }
             (Body::Answer(answer), _) => repair::handle_answer(cx, replica, from, answer),
-            (Body::Lead(_) | Body::Follow(_) | Body::Regained { .. }, _) => {}
+            (Body::Original { key, block }, Role::Primary(primary)) => {
+                primary.check_original(cx, replica, key, block)
+            }
+            (
+                Body::Lead(_) | Body::Follow(_) | Body::Regained { .. } | Body::Original { .. },
+                _,
+            ) => {}
         }
     }
 
@@ -187,6 +193,10 @@ impl Group {
             }
             (Reader::Accept { token }, Role::Primary(primary)) => {
                 primary.acceptances.handle_read(cx, replica, token, blocks)
+            }
+            (Reader::Original { lost }, _) => primary::send_original(cx, lost, blocks),
+            (Reader::OriginalsProof { key, version, original }, Role::Primary(primary)) => {
+                primary.write_original(cx, replica, (key, version), *original, &blocks)
             }
             (Reader::Repair { token }, _) => repair::handle_read(cx, replica, token, blocks),
             (Reader::Peer(source_read), _) => source_read.finish(cx, replica, blocks),
@@ -250,6 +260,12 @@ impl Group {
     pub fn accept(&mut self, cx: &mut Context, order: Accept, sight: Option<Sight>) {
         if let Role::Primary(primary) = &mut self.role {
             primary.accept(cx, &mut self.replica, order, sight);
+        }
+    }
+
+    pub fn read_original(&self, cx: &mut Context, original: Original) {
+        if let Role::Primary(primary) = &self.role {
+            primary.read_original(cx, &self.replica, original);
         }
     }
 
@@ -330,6 +346,8 @@ pub(crate) fn abandon_read(cx: &mut Context, reader: Reader) {
         | Reader::Reclaim { .. }
         | Reader::Census { .. }
         | Reader::Accept { .. }
+        | Reader::Original { .. }
+        | Reader::OriginalsProof { .. }
         | Reader::Repair { .. } => {}
     }
 }

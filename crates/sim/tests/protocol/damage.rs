@@ -1076,9 +1076,8 @@ fn a_last_copy_that_reads_nothing_for_a_while_is_not_exchanged_for_empty_ones() 
     s.assert_mended();
 }
 
-#[test]
-#[should_panic = "known issue rescue-12"]
-fn a_clone_that_was_flattened_onto_two_copies_gets_a_block_back_from_its_deleted_parent() {
+/// The third member is down, and the parent has been deleted.
+fn flattened_onto_two_copies() -> (Script, Connection) {
     let mut s = Script::exclusive().without_spares();
     let ([a, b, c, ..], parent) = (s.cast, s.guest);
     let guest = clone_with_rot_on(&mut s, 0);
@@ -1090,11 +1089,53 @@ fn a_clone_that_was_flattened_onto_two_copies_gets_a_block_back_from_its_deleted
     assert_eq!(parent_of_clone(&mut s), None);
     s.order(Order::Volume { name: VOLUME.into(), order: VolumeOrder::Delete });
     s.run_for(seconds(5));
+    (s, guest)
+}
+
+/// The clone's second block rots on both members, and the third returns.
+fn rot_and_return(s: &mut Script, stamp: u64) {
+    let [a, b, c, ..] = s.cast;
     for node in [a, b] {
         let disk = s.tamper(node);
-        disk.find(&fill(Stamp(2), block(0, 1))).into_iter().for_each(|at| disk.flip_bit(at, 0));
+        let places = disk.find(&fill(Stamp(stamp), block(0, 1)));
+        assert!(!places.is_empty());
+        places.into_iter().for_each(|at| disk.flip_bit(at, 0));
     }
     s.start(c);
     s.run_for(seconds(90));
-    assert!(readable(&mut s, guest) == [true; 3], "known issue rescue-12: its copy has been freed");
+}
+
+fn volumes_stored(s: &Script) -> usize {
+    let chunks = s.node(s.cast[0]).expect("it is up").store().chunks(ballast_map::GroupId(0), None);
+    std::collections::BTreeSet::from_iter(chunks.map(|(key, _)| key.volume)).len()
+}
+
+#[test]
+fn a_clone_that_was_flattened_onto_two_copies_gets_a_block_back_from_its_deleted_parent() {
+    let (mut s, guest) = flattened_onto_two_copies();
+    rot_and_return(&mut s, 2);
+    assert_eq!(readable(&mut s, guest), [true; 3]);
+    assert!(s.perform(guest, Intent::Read, block(0, 1)).to_string().contains("saw 8 of #2"));
+    assert_eq!(volumes_stored(&s), 1, "the parent has not been freed");
+}
+
+#[test]
+fn but_never_in_place_of_one_that_it_has_written_itself() {
+    let (mut s, guest) = flattened_onto_two_copies();
+    s.perform(guest, Intent::Write, block(0, 1));
+    s.run_for(seconds(5));
+    rot_and_return(&mut s, 4);
+    assert_eq!(readable(&mut s, guest), [true, false, true]);
+}
+
+#[test]
+fn its_parent_is_not_kept_for_a_node_that_has_been_declared_lost() {
+    let (mut s, _) = flattened_onto_two_copies();
+    assert_eq!(volumes_stored(&s), 2);
+    let [_, _, absent @ ..] = s.cast;
+    for node in absent {
+        s.order_node(node, ballast_monitor::admin::NodeOrder::DeclareLost);
+    }
+    s.run_for(seconds(20));
+    assert_eq!(volumes_stored(&s), 1);
 }

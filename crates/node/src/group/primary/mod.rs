@@ -11,7 +11,7 @@
 //! partial blocks, `reclaim` merges the layers of
 //! deleted ones, and `census` tells the monitor what they hold.
 //!
-//! On an operator's order, `accept` writes an old copy over a lost block.
+//! On an operator's order, `accept` writes an old copy over a lost block. `originals` mends a flattened clone's from its parent.
 
 mod accept;
 mod admit;
@@ -20,6 +20,7 @@ mod feed;
 mod ids;
 mod layers;
 mod merge;
+mod originals;
 mod peer;
 mod promote;
 mod reclaim;
@@ -40,6 +41,7 @@ use ballast_wire::replica::{FeedId, Follow};
 use self::accept::Acceptances;
 use self::admit::Admission;
 use self::census::Counts;
+pub(super) use self::originals::send_original;
 use self::peer::Peering;
 use self::promote::Learners;
 use self::reclaim::Reclaimer;
