@@ -18,6 +18,7 @@ mod fixed;
 pub mod frame;
 mod histogram;
 pub mod holders;
+pub mod inventory;
 pub mod keys;
 pub mod layers;
 pub mod leave;

@@ -12,7 +12,7 @@ use super::heal::{PATIENCE, insist, read_all_of, rests_unless_outgrown, revive, 
 use super::workload::{Workload, snapshots};
 use crate::world::{Cluster, millis};
 
-pub(super) fn finish_with_snapshots(cluster: &mut Cluster, workload: &mut Workload) {
+pub(super) fn await_orders(cluster: &mut Cluster, workload: &mut Workload) {
     let limit = cluster.now() + PATIENCE;
     while workload.archive.is_waiting() {
         assert!(cluster.now() < limit, "no convergence: an order about a snapshot has no answer");
@@ -20,18 +20,22 @@ pub(super) fn finish_with_snapshots(cluster: &mut Cluster, workload: &mut Worklo
         revive(cluster);
         workload.hear_archive(cluster);
     }
+}
+
+pub(super) fn finish_with_snapshots(cluster: &mut Cluster, workload: &mut Workload) {
+    await_orders(cluster, workload);
     cluster.live_connections().collect::<Vec<_>>().into_iter().for_each(|it| cluster.hang_up(it));
     for snapshot in workload.archive.snapshots.clone() {
         read_all_of(cluster, &snapshot, workload);
     }
     if cluster.ledger.may_have_lost_blocks {
         start_afresh(cluster, workload);
-    } else if workload.chance(0.6) {
+    } else if workload.chance(0.6) && !workload.has_been_restored {
         take_apart(cluster, workload);
     }
 }
 
-fn volumes(cluster: &mut Cluster) -> Vec<String> {
+pub(super) fn volumes(cluster: &mut Cluster) -> Vec<String> {
     let Reply::Volumes(all) = insist(cluster, Request::Query(Query::Volumes)) else {
         panic!("not a list")
     };
@@ -49,7 +53,7 @@ pub(super) fn start_afresh(cluster: &mut Cluster, workload: &mut Workload) {
     workload.archive.snapshots.clear();
 }
 
-fn insist_on_creating(cluster: &mut Cluster, order: Order) {
+pub(super) fn insist_on_creating(cluster: &mut Cluster, order: Order) {
     let limit = cluster.now() + PATIENCE;
     while cluster.ask(Request::Order(order.clone())) == Err(Error::NoQuorum) {
         assert!(cluster.now() < limit, "no convergence: no volume can be made");

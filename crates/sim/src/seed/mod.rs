@@ -15,6 +15,7 @@ mod nemesis;
 mod operator;
 mod outage;
 mod padding;
+mod restore;
 mod search;
 mod shipped;
 mod upgrade;
@@ -78,6 +79,9 @@ pub const FIRST_VM_SEED: u64 = FIRST_RESERVE_SEED / 2;
 /// Those from here on also have two lanes, reloads, clients on TCP, and more deeds.
 pub const FIRST_VARIED_VM_SEED: u64 = FIRST_VM_SEED + 1_000_000_000;
 
+/// In those from here on, each round ends with a restore of the monitors.
+pub const FIRST_RESTORE_SEED: u64 = FIRST_VM_SEED + 10_000_000_000;
+
 /// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
 
@@ -111,6 +115,10 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if seed / FIRST_SNAPSHOT_SEED % 2 == 1 {
         mix.add_snapshots(&mut dice);
     }
+    let has_restores = has_vms && seed % FIRST_SNAPSHOT_SEED >= FIRST_RESTORE_SEED;
+    if has_restores {
+        restore::leave_out_removals(&mut mix);
+    }
     trace.note(Time(0), format_args!("{mix:?}"));
     let program = if upgrade.is_some() { Program::Previous } else { Program::This };
     let mut cluster = Cluster::running(program, mix.spec.clone(), trace);
@@ -142,6 +150,10 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         workload.vms = has_vms.then(|| Vms::new(&mut cluster, dice.fork(), round));
         workload.vms.iter_mut().filter(|_| is_varied).for_each(Vms::vary);
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
+        if has_restores {
+            workload.vms.iter_mut().for_each(Vms::keep_volume);
+            workload.backup = Some(restore::Backup::take(&mut cluster, &workload, dice.fork()));
+        }
         upgrade.iter_mut().for_each(|it| it.begin_round(&cluster, round, mix.round));
         storm(&mut cluster, &mut workload, &mut nemesis, flood, upgrade.as_mut(), mix.round);
         let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };

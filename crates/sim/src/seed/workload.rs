@@ -65,6 +65,10 @@ pub(super) struct Workload {
     pub archive: Archive,
     /// Those of this round, in a seed that has any.
     pub vms: Option<Vms>,
+    /// The one that this round will end with, in a seed that has restores.
+    pub backup: Option<super::restore::Backup>,
+    /// So the nodes may hold volumes and layers that no monitor knows of.
+    pub has_been_restored: bool,
 }
 
 impl Shape {
@@ -80,8 +84,18 @@ impl Shape {
 
 impl Workload {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
-        let (volumes, made, tasks, archive, vms) = Default::default();
-        let mut workload = Self { mix: mix.clone(), dice, volumes, made, tasks, archive, vms };
+        let (volumes, made, tasks, archive, vms, backup, has_been_restored) = Default::default();
+        let mut workload = Self {
+            mix: mix.clone(),
+            dice,
+            volumes,
+            made,
+            tasks,
+            archive,
+            vms,
+            backup,
+            has_been_restored,
+        };
         for _ in 0..mix.volumes {
             let (volume, order) = workload.new_volume();
             workload.volumes.push(volume);
@@ -248,6 +262,10 @@ impl Workload {
     /// A coin toss.
     pub fn chance(&mut self, probability: f64) -> bool {
         self.dice.chance(probability)
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.volumes.iter().map(|volume| volume.name.clone()).collect()
     }
 
     pub fn uses(&self, name: &str) -> bool {

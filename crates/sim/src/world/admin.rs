@@ -22,7 +22,9 @@ impl Cluster {
         if let Request::Order(order) = &request {
             self.note_order(order);
         }
-        let key = Key(self.dice.any().into());
+        // Restored monitors refuse a key that has no date.
+        let date = if self.ledger.has_been_restored { 1 } else { 0 };
+        let key = Key::dated(date, self.dice.any());
         self.give(monitor, Input::Admin(key, request));
         key
     }

@@ -281,7 +281,7 @@ impl Cluster {
     }
 
     /// A disk that was damaged past opening is replaced, as an operator would.
-    fn recover(&mut self, node: NodeId) -> Store {
+    pub(super) fn recover(&mut self, node: NodeId) -> Store {
         self.open_store(node).unwrap_or_else(|error| {
             assert!(self.ledger.is_excused(node), "node {node} cannot open its disk: {error}");
             self.replace_disk(node, None);

@@ -20,6 +20,7 @@ mod pipe;
 mod previous;
 mod process;
 mod processes;
+mod restore;
 mod seats;
 mod spec;
 mod trace;

@@ -136,6 +136,19 @@ impl Vms {
         }
     }
 
+    /// A volume that was made after the backup would be lost.
+    pub fn keep_volume(&mut self) {
+        self.deeds.retain(|(deed, _)| *deed != Deed::Recreate);
+    }
+
+    /// Finishes the deed under way. A bare name may be barred afterwards, but an attachment stands.
+    pub fn await_restore(&mut self, cluster: &mut Cluster) {
+        self.carry_on(cluster, |it| it.steps.is_empty());
+        self.entitled.take_if(|vm| self.all[*vm].kind == Kind::Bare);
+        self.has_strangers = true;
+        self.reached.insert("RestoreMonitors".into());
+    }
+
     pub fn end_faults(&mut self, cluster: &mut Cluster) {
         while let Some((_, remedy)) = self.remedies.pop(Time::NEVER) {
             remedy.apply(cluster);
