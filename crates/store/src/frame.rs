@@ -27,9 +27,22 @@ use crate::recover::salvage;
 /// No real counter gets here, and one read from the disk below it cannot overflow.
 pub const MAX_COUNT: u64 = 1 << 62;
 const HEADER_LEN: usize = size_of::<Header>();
+/// That of [`crc`], with its bits reversed. It is also what a flip of the very last bit does to a CRC.
+const POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 
 pub fn crc(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+/// Flips the one bit, if there is one, by which `bytes` differ from those that had the CRC `expected`.
+fn mend_bit(bytes: &mut [u8], expected: u64) {
+    let (wanted, mut effect) = (crc(bytes) ^ expected, POLYNOMIAL);
+    for bit in (0..bytes.len() * 8).rev() {
+        if effect == wanted {
+            return bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+        effect = if effect & 1 == 1 { effect >> 1 ^ POLYNOMIAL } else { effect >> 1 };
+    }
 }
 
 pub trait Item: Serialize + DeserializeOwned {
@@ -262,6 +275,29 @@ impl<'a> Reader<'a> {
         header: &Header,
     ) -> io::Result<Option<Items<T>>> {
         Ok(header.items(secret, &self.bytes(at, header.bytes(self.unit))?, self.unit))
+    }
+
+    /// The frame `at` bytes into the area, if at most one bit of its header and one of its items are wrong.
+    pub fn mended<T: Item>(
+        &mut self,
+        secret: &ChecksumKey,
+        at: u64,
+    ) -> io::Result<Option<(Header, Items<T>)>> {
+        let (head, room) = (self.bytes(at, self.unit)?, self.area.end - self.area.start - at);
+        let flipped = |bit: usize| {
+            let mut bytes = head[..HEADER_LEN].to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Header::parse(&bytes, self.stream)
+        };
+        let header =
+            Header::parse(&head, self.stream).or_else(|| (0..HEADER_LEN * 8).find_map(flipped));
+        let Some(header) = header.filter(|it| it.bytes(self.unit) <= room) else { return Ok(None) };
+        let mut frame = self.bytes(at, header.bytes(self.unit))?.to_vec();
+        mend_bit(
+            &mut frame[HEADER_LEN..][..header.items_len.get() as usize],
+            header.items_crc.get(),
+        );
+        Ok(header.items(secret, &frame.into(), self.unit).map(|items| (header, items)))
     }
 
     /// Visits the intact frames at `positions`, in an area where those wrap at `ring_bytes`.

@@ -35,8 +35,10 @@ const HEARD_BY_ONE: &str = "the order has been carried out, but only one failure
 #[derive(Clone, Copy, PartialEq)]
 enum WithoutNodes {
     Refused,
-    /// It takes something away, which must not wait. Nodes on a full file system may even need that to start.
+    /// It takes a right away, which must not wait. Its giver relies on that, so it is not called done.
     Unconfirmed,
+    /// It is a deletion, which nodes on a full file system may need to start. To undo it loses no data.
+    ConfirmedByOne,
     /// It may take this order to bring a node up.
     Confirmed,
 }
@@ -48,11 +50,9 @@ impl WithoutNodes {
             _ if state.map.groups.is_empty() => return None,
             Order::Enrol(_) | Order::Renew(_) | Order::NoteUse { .. } => return None,
             Order::NameMonitor { .. } | Order::MoveMonitor { .. } => return None,
-            Order::Volume {
-                order: VolumeOrder::Delete | VolumeOrder::Detach(_) | VolumeOrder::Vacate,
-                ..
-            }
-            | Order::Snapshot { order: SnapshotOrder::Delete, .. }
+            Order::Volume { order: VolumeOrder::Delete | VolumeOrder::Vacate, .. }
+            | Order::Snapshot { order: SnapshotOrder::Delete, .. } => Self::ConfirmedByOne,
+            Order::Volume { order: VolumeOrder::Detach(_), .. }
             | Order::Revoke { .. }
             | Order::RevokeHolder { .. }
             | Order::WithdrawTokens => Self::Unconfirmed,
@@ -148,11 +148,11 @@ impl Leader {
         let suffices = match without_nodes {
             WithoutNodes::Confirmed => true,
             // Every disk has failed, as on a full file system, so a node's memory is all that there is.
-            WithoutNodes::Unconfirmed if wanted == 0 => {
+            WithoutNodes::Unconfirmed | WithoutNodes::ConfirmedByOne if wanted == 0 => {
                 count > 0 || self.layers.is_known(state, epoch)
             }
-            WithoutNodes::Unconfirmed => count > 0,
-            WithoutNodes::Refused => count == WANTED_DOMAINS,
+            WithoutNodes::ConfirmedByOne => count > 0,
+            WithoutNodes::Unconfirmed | WithoutNodes::Refused => count == WANTED_DOMAINS,
         };
         let waited = world.now - since;
         if suffices && (count >= wanted || waited >= SPARE_WAIT) {

@@ -160,6 +160,7 @@ pub fn plan(
     }
     draft.group.learners = draft.choose_learners(id, dropped);
     draft.recall_former(group.informed());
+    draft.recall_stale();
     draft.group
 }
 
@@ -422,6 +423,25 @@ impl Draft<'_> {
                 _ = self.group.learners.try_push(Learner { node, wanted: false });
             }
         }
+    }
+
+    /// A copy that was dropped as stale may still show that the members have gone back further, or have
+    /// the writes that they lack. So a group that has no witness waits for that one too.
+    fn recall_stale(&mut self) {
+        let Some(node) = self.doubts.dropped_stale.filter(|_| self.fleet.has_format_9) else {
+            return;
+        };
+        let has_witness = self.members().any(|member| !self.doubts.unproved.contains(&member));
+        let is_given_up = self.fleet.trust_disks || self.fleet.is_lost(node);
+        if has_witness || is_given_up || self.group.involves(node) {
+            return;
+        }
+        let (former, learners) = (self.doubts.former.map(|it| it.node), &mut self.group.learners);
+        if learners.is_full() {
+            let spare = learners.iter().rposition(|it| Some(it.node) != former);
+            learners.remove(spare.expect("only one is the former member"));
+        }
+        learners.push(Learner { node, wanted: false });
     }
 
     fn may_learn(&self, node: NodeId) -> bool {

@@ -105,6 +105,17 @@ fn a_twin_is_rejected_and_named_and_ends_no_node_even_during_a_pause_or_an_elect
     assert_eq!(cluster.status().unwrap().warnings, [""; 0]);
 }
 
+#[test]
+#[should_panic = "known issue k-85"]
+fn nor_during_a_longer_pause() {
+    let (mut cluster, _) = with_a_volume(4);
+    let (address, twin) = (cluster.map().nodes[&NODE].address, Twin::new(&mut cluster));
+    twin.try_for(&mut cluster, seconds(1));
+    cluster.pause(NODE);
+    twin.try_for(&mut cluster, seconds(8));
+    assert!(cluster.map().nodes[&NODE].address == address, "known issue k-85");
+}
+
 /// How long the node, which is down, takes to be in the map at a new address.
 fn time_to_move(cluster: &mut Cluster) -> Duration {
     cluster.renumber(NODE);

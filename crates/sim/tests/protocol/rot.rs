@@ -126,6 +126,15 @@ fn a_learner_that_lacks_a_write_does_not_show_that_it_was_never_acknowledged() {
 /// In a power cut two disks forget the last write, and on the third the bytes of that write or of
 /// the one before it rot. Returns whether a read is answered, which it must be rightly.
 fn goes_on_after_two_forget(honest: usize, rots_itself: bool) -> bool {
+    goes_on_after_two_forget_and(honest, rots_itself, |_, _| ())
+}
+
+/// The same, where something befalls the third as all start again.
+fn goes_on_after_two_forget_and(
+    honest: usize,
+    rots_itself: bool,
+    befall: fn(&mut Script, NodeId),
+) -> bool {
     let mut s = Script::exclusive();
     let (guest, mut forgetful) = (s.guest, Vec::from(&s.cast[..3]));
     let honest = forgetful.remove(honest);
@@ -148,6 +157,7 @@ fn goes_on_after_two_forget(honest: usize, rots_itself: bool) -> bool {
     let disk = s.tamper(honest);
     disk.flip_bit(disk.find(&written[usize::from(rots_itself)])[0], 0);
     all.iter().for_each(|peer| s.start(*peer));
+    befall(&mut s, honest);
     s.run_for(seconds(5));
     s.guest = s.open(gateway(0), VOLUME);
     let read = s.attempt(s.guest, Intent::Read, block(0, 0));
@@ -166,4 +176,17 @@ fn a_write_that_two_disks_forget_is_taken_from_beyond_the_rot_in_the_third() {
 #[test]
 fn if_that_write_has_rotted_itself_the_group_waits() {
     assert!(!(0..3).any(|honest| goes_on_after_two_forget(honest, true)));
+}
+
+#[test]
+fn the_third_is_waited_for_if_it_goes_down_again_before_it_has_been_heard() {
+    assert!(goes_on_after_two_forget_and(2, false, |s, honest| {
+        let reports = s.lose(Route::out_of(honest).only("Report"));
+        s.until("it is dropped", |it| !it.map().groups[0].acting.contains(&honest));
+        s.kill(honest);
+        s.mend(reports);
+        s.run_for(seconds(10));
+        assert_eq!(s.status().expect("there is a quorum").groups.stalled, 1);
+        s.start(honest);
+    }));
 }

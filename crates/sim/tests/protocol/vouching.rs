@@ -165,3 +165,29 @@ fn old_monitors_give_nothing_out_though_two_nodes_have_been_stopped_since_that_v
     s.run_for(seconds(10));
     assert!(s.ask(Request::Query(Query::Volumes)).is_err(), "known issue vouching-1");
 }
+
+#[test]
+fn no_right_is_said_to_have_ended_while_only_one_domain_has_heard_of_that() {
+    let mut s = Script::exclusive();
+    s.cast.into_iter().skip(1).for_each(|node| s.kill(node));
+    s.run_for(seconds(3));
+    let detach = Order::Volume { name: VOLUME.into(), order: VolumeOrder::Detach(None) };
+    for order in [detach, Order::Revoke { serial: 7 }, Order::WithdrawTokens] {
+        let error = s.ask(Request::Order(order)).expect_err("it is confirmed");
+        assert!(error.to_string().contains("only one failure domain"), "{error}");
+    }
+}
+
+#[test]
+#[should_panic = "known issue k-64"]
+fn monitors_cannot_go_back_unnoticed_past_a_setting_that_was_confirmed_with_no_node_up() {
+    let mut s = Script::exclusive();
+    power_off_nodes(&mut s);
+    s.run_for(seconds(10));
+    let old = image_monitors(&mut s);
+    s.order(Order::Set(Setting::RebuildAfter(seconds(77))));
+    start_monitors_on(&mut s, &old);
+    s.cast.into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    assert!(s.ask(Request::Query(Query::Volumes)).is_err(), "known issue k-64");
+}

@@ -3,7 +3,8 @@
 //! Replay stops at the first batch that is not whole. Batches after it prove nothing, since several
 //! are in flight at once. But each says how far the journal was durable when it was written, and
 //! if one vouches for the batch at which replay stopped, that batch was damaged afterwards. If only tenants'
-//! bytes are wrong in it, replay goes on, with marks of damage in their place.
+//! bytes are wrong in it, replay goes on, with marks of damage in their place. So it does past a single wrong
+//! bit in its header or its records, which their CRCs locate.
 //!
 //! Those left behind are never replayed later: their life is lower than that of the batch that
 //! the next opening puts before them.
@@ -149,26 +150,34 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    fn next_header(&mut self) -> io::Result<Option<Header>> {
+    fn is_next(&self, header: &Header) -> bool {
         let Found { start, end, life, .. } = self.found;
-        let sector = self.shape.sector_size as u64;
-        Ok(self.reader.header(end % self.shape.journal_bytes)?.filter(|header| {
-            header.stamp().position == end
-                && header.stamp().life >= life
-                && end + header.bytes(sector) <= start + self.shape.journal_bytes
-        }))
+        header.stamp().position == end
+            && header.stamp().life >= life
+            && end + header.bytes(self.shape.sector_size as u64) <= start + self.shape.journal_bytes
+    }
+
+    fn next_header(&mut self) -> io::Result<Option<Header>> {
+        let header = self.reader.header(self.found.end % self.shape.journal_bytes)?;
+        Ok(header.filter(|header| self.is_next(header)))
     }
 
     fn next_batch(&mut self, secret: &ChecksumKey) -> io::Result<Option<Items<Record>>> {
         let (end, sector) = (self.found.end, self.shape.sector_size as u64);
-        let Some(header) = self.next_header()? else { return Ok(None) };
-        let found = self.reader.items(secret, end % self.shape.journal_bytes, &header)?;
-        let Some(items) = found else { return Ok(None) };
-        let are_whole = items.rotten.is_empty();
-        if !are_whole && !self.is_next_vouched_for()? {
+        let at = end % self.shape.journal_bytes;
+        let mut found = match self.next_header()? {
+            Some(header) => self.reader.items(secret, at, &header)?.map(|items| (header, items)),
+            None => None,
+        };
+        let is_whole = found.as_ref().is_some_and(|(_, items)| items.rotten.is_empty());
+        if !is_whole && !self.is_next_vouched_for()? {
             return Ok(None);
         }
-        self.is_damaged |= !are_whole;
+        if found.is_none() {
+            found = self.reader.mended(secret, at)?.filter(|(header, _)| self.is_next(header));
+        }
+        let Some((header, items)) = found else { return Ok(None) };
+        self.is_damaged |= !is_whole;
         (self.found.end, self.found.life) = (end + header.bytes(sector), header.stamp().life);
         Ok(Some(items))
     }

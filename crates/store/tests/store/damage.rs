@@ -662,7 +662,7 @@ fn a_damaged_store_still_knows_what_was_committed_beyond_the_damage() {
     rig.store.sync();
     let batch = watch(&mut rig, IoClass::Journal, 0)[0];
     (1..4).for_each(|tag| drop(rig.write(KEY, ONE, tag)));
-    rig.disk.flip_bit(batch + 20, 0);
+    (0..2).for_each(|bit| rig.disk.flip_bit(batch + 20, bit));
     let after = rig.after_power_cut(0).after_power_cut(0);
     let [before, after] = [&rig, &after].map(|it| it.store.log(GROUP).unwrap());
     assert_eq!((after.state, after.commit), (CopyState::Unfinished, before.commit));
@@ -684,14 +684,33 @@ fn rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block() {
     assert_eq!(after.read(KEY, Span::block(7), Want::Data), later);
 }
 
-#[test]
-#[should_panic = "known issue core1-1"]
-fn nor_does_rot_in_a_batchs_header() {
+/// Whether a write is still there once `spoil` has been given the place of the batch before it.
+fn is_replayed_past(spoil: impl Fn(&mut Rig, u64)) -> bool {
     let mut rig = Rig::tiny();
+    rig.store.set_has_damage(GROUP, true);
     rig.store.sync();
     let batch = watch(&mut rig, IoClass::Journal, 0)[0];
     let later = rig.write(KEY, ONE, 1);
-    rig.disk.flip_bit(batch + 20, 0);
-    let found = rig.after_power_cut(0).read(KEY, ONE, Want::Data);
-    assert!(found == later, "known issue core1-1: the write after it has not been replayed");
+    spoil(&mut rig, batch);
+    let mut after = rig.after_power_cut(0);
+    assert!(after.store.was_damaged());
+    after.store.commit(GROUP, after.store.log(GROUP).unwrap().last().sequence);
+    after.read(KEY, ONE, Want::Data) == later
+}
+
+/// The header has 56 bytes, and these records have at least three.
+#[test]
+fn nor_does_any_one_bit_of_a_batchs_header_or_records() {
+    for (byte, bit) in (0..59).flat_map(|byte| (0..8).map(move |bit| (byte, bit))) {
+        assert!(
+            is_replayed_past(|rig, batch| rig.disk.flip_bit(batch + byte, bit)),
+            "{byte}.{bit}"
+        );
+    }
+}
+
+#[test]
+#[should_panic = "known issue core1-1"]
+fn nor_does_the_loss_of_their_whole_sector() {
+    assert!(is_replayed_past(|rig, batch| rig.disk.spoil_sector(batch)), "known issue core1-1");
 }
