@@ -131,8 +131,9 @@ impl Tree {
 
     /// The same, when it is known to have come as far as `layer`.
     pub(super) fn adopt_layers_past(&mut self, layer: u32) {
-        let (first, last) = (self.last_layer + 1, layer.saturating_add(LOST_LAYERS));
-        if let Some(head) = self.head.as_mut().filter(|_| last < u32::MAX) {
+        let (first, last) =
+            (self.last_layer + 1, layer.saturating_add(LOST_LAYERS).min(u32::MAX - 1));
+        if let Some(head) = self.head.as_mut().filter(|_| first <= last) {
             head.extend(first, last);
             self.last_layer = last;
         }
