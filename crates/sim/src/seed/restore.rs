@@ -2,7 +2,7 @@
 //!
 //! Whatever the backup has must then read as it last did, and no VM that has been replaced may write.
 
-use ballast_monitor::admin::{Order, Query, Reply, Request};
+use ballast_monitor::admin::{Order, Query, Reply, Request, VolumeOrder};
 
 use super::dismantle::{insist_on_creating, volumes};
 use super::heal::insist;
@@ -53,6 +53,13 @@ impl Backup {
         workload.has_been_restored = true;
         workload.archive.snapshots.retain(|it| self.snapshots.contains(it));
         let kept = volumes(cluster);
+        // The restore has barred their other gateways. The VMs' volume keeps its bars.
+        for name in kept.iter().filter(|it| !it.starts_with("vm")).cloned() {
+            insist(
+                cluster,
+                Request::Order(Order::Volume { name, order: VolumeOrder::ForgetGuests }),
+            );
+        }
         for name in workload.names().into_iter().filter(|name| !kept.contains(name)) {
             let orders = workload.replace(cluster, &name).into_iter();
             let new = orders.filter(|order| matches!(order, Order::CreateVolumes(_)));

@@ -461,20 +461,3 @@ fn a_primary_that_alone_cannot_feed_a_member_has_the_lead_back_ever_more_seldom(
     }
     assert!((1..=3).contains(&stalls), "{stalls} stalls");
 }
-
-#[test]
-fn timings() {
-    let mut bad = Vec::new();
-    for later in (0..260).step_by(13) {
-        let mut scene = filled(7, 820, Setting::KeepRoom(true));
-        scene.0.run_for(millis(later));
-        [0, 1].into_iter().for_each(|node| scene.0.kill(NodeId(node)));
-        let status = after_writes(scene, 1800, Duration::ZERO);
-        bad.push(format!(
-            "{later}: {} {:?}",
-            status.groups.stalled,
-            Vec::from_iter(status.nodes.iter().map(|it| it.used_bytes * 1000 / it.capacity_bytes))
-        ));
-    }
-    panic!("{bad:#?}");
-}
