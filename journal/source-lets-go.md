@@ -61,7 +61,7 @@ Two cases are left, and each has a test that is expected to fail.
 
 A copier with small writes is freed if it still waits when its source is detached. A new leader knows of a waiting copy only once its gateway has repeated the request, so a detach just after an election is not refused.
 
-The simulator's VMs meet no restore of the monitors, and share a volume only between the two sides of a migration (k-98).
+The simulator's VMs share a volume only between the two sides of a migration (k-98).
 
 ## A search of seeds
 

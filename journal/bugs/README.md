@@ -410,6 +410,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends8-5](mends8-5-a-clones-partial-trims-took-space.md): a clone's trims of sectors took space
 - [X8](X8-a-slow-clock-outlasts-a-lease.md), which is open: a slow clock outlasts a lease
 - [k-97](k-97-five-rules-had-no-test.md): the simulator did not notice the removal of five rules
+- [k-85](k-85-a-twin-takes-over.md), which is open: a twin that is left running takes a silent node's place
+- [leaps-1](leaps-1-a-restore-ran-out-of-layers.md): a restore hid a volume's latest writes once its layer numbers ran short
 - [k-88](k-88-mended-pages-are-not-counted.md), which is open: a scrub does not count the pages of checksums that it mends
 - [core2-1](core2-1-a-zeroed-block-came-back.md): a zeroed block got its old bytes back
 - [core2-3](core2-3-a-clones-trims-took-space.md): a clone's trims of what nobody had written filled the cluster

@@ -17,5 +17,13 @@ Replay now goes on past rot in tenants' bytes, and a stale copy's tail can win a
 The last two stories in the simulator's `rot`, and `rot_in_a_tenants_bytes_in_the_journal_costs_no_other_block` in the store, test that. All three failed before the fix, but the stories' set-up was corrected afterwards.
 `a_damaged_batch_is_told_from_a_torn_end` demanded the overwritten bytes of a block whose write had rotted, and now demands that it reads as damaged.
 
-**Still open.** Nothing is replayed past a batch whose header or records have rotted, since it may have freed or taken any extent. The loss is noticed, and only a salvage accepts it.
-The monitors drop a stale member without a witness, and peering then waits for it only while it is a learner.
+**A stale member that went down again.** The monitors dropped it without a witness, and peering waited for it only while it was a learner, so the two old disks won after all.
+From format 9 on, a group with no witness names it as a learner, alive or not, as it does its former member. `rot::the_third_is_waited_for_if_it_goes_down_again_…` tests that.
+It costs a `declare-lost` if such a node dies, and the other two lose power before the group has a third member.
+
+**A wrong bit in a batch's header or records.** Their CRCs locate it, so replay now mends it and goes on, if a later batch vouches for this one. The store still counts as damaged.
+`nor_does_any_one_bit_of_a_batchs_header_or_records` takes the place of the test that was expected to fail, and tries 472 bits. `a_damaged_store_still_knows_…` now flips two, so that replay still stops.
+
+**Still open.** Nothing is replayed past a batch that has lost more, as to a bad sector. The loss is noticed, and only a salvage accepts it. `nor_does_the_loss_of_their_whole_sector` is expected to fail.
+That batch's own writes are on no disk, so no recovery can have them. To apply the later ones without them would give a guest writes without those that it had flushed before, and the batch may have freed or taken any extent.
+Only a second copy of every batch's records would help. That would be a new journal, and has not been built.

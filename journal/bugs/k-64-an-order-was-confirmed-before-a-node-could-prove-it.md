@@ -14,5 +14,9 @@ A rollback that only one node had heard of was half undone by a restore without 
 
 **Cost.** Each order takes a journal write on up to three nodes, and some take another entry of the monitors' log. That was not measured. No volume can be made or changed while only one domain is up. Format 8 waits only for heartbeats.
 
+**One domain was enough for a detach or a revocation,** if no other answered within a second. An operator who is told that a VM is shut out acts on it, so those commands now fail, and say that the order has been carried out.
+`no_right_is_said_to_have_ended_while_only_one_domain_has_heard_of_that` tests it.
+
 **What is left.** While no node is up, orders about nodes, monitors, settings and new credentials are confirmed without a receipt, since they may be needed to start one.
-One domain is enough for a deletion, a detach or a revocation, if no other answers within a second. While every disk fails its writes, as on a full file system, a deletion is confirmed once a node has it in memory.
+Only the monitors can know of such an order, so nothing can show it once they have all gone back. `monitors_cannot_go_back_unnoticed_past_a_setting_…` is expected to fail.
+One domain is enough for a deletion, which may be what the others need on a full file system. While every disk fails its writes, as on a full file system, a deletion is confirmed once a node has it in memory.

@@ -8,4 +8,5 @@
 
 **Test.** `an_attachment_that_the_backup_and_the_nodes_have_both_missed_does_not_count_as_ended` is expected to fail.
 
-**No fix has been tried.** A token that the cluster's key has made could be suspended instead, and `volume confirm` could take it.
+**No fix has been built.** A token that the cluster's key has made could be suspended instead. But every VM that was replaced in the forgotten time has such a token too, and no record says whose each is.
+An operator would have to confirm one by its text, and a mistake would let a replaced VM write, where today's remedy costs a restart.

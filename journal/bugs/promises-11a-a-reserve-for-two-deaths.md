@@ -22,3 +22,6 @@ In both cases a group may still wait for room, and `status` says so. `no_group_w
 
 **Attacked.** Thirteen shapes with unequal disks or racks were filled, and two nodes killed. In nine no group waited. The other four needed more than 27%, and `status` did not say so. A drain or a rebuild could also leave a cluster full for tenants.
 [Their page](space-1-the-reserve-and-odd-shapes.md) has both. The seeds from 125,000,000,000 now run full clusters with the reserve on.
+
+**Other timings.** The reserve had once seemed too small in 2 of 9 simulated timings. That did not repeat: no group waited in 40 runs of five shapes with the deaths up to 700 s apart, nor in 20 of seven nodes with writes racing the verdict.
+The margin is thin, though. In those 20 the fullest disk ended between 98.6% and 99.6% full.
