@@ -15,9 +15,6 @@ use super::sector::{self, BLOCK_SECTORS};
 use super::{Intent, Request, copies, volume_of};
 use crate::world::{Cluster, Image};
 
-/// No run takes this many snapshots, though a restore makes room for far more.
-const MAX_LAYER: u32 = 1000;
-
 /// The no-op that begins an interval is taken however full the tails are.
 const ROOM_FOR_NO_OPS: usize = 128 << 10;
 
@@ -99,8 +96,17 @@ impl RecoveredStore {
 
     /// The stamps that `layers` then show in the block, or nothing if it is damaged.
     fn latest(&mut self, key: ChunkKey, layers: &LayerSet, block: u16) -> Option<Vec<Stamp>> {
-        let numbers = layers.ranges().iter().flat_map(|&(first, last)| first..=last.min(MAX_LAYER));
-        let mut found = numbers.rev().map(|it| self.latest_in_layer(key.in_layer(it), block));
+        let tail = self
+            .store
+            .log(key.group(self.store.group_bits()))
+            .into_iter()
+            .flat_map(|log| &log.tail);
+        let keys = self.store.layers(key).map(|it| it.key).chain(tail.map(|entry| entry.key));
+        let numbers = std::collections::BTreeSet::from_iter(
+            keys.map(|it| it.layer).filter(|it| layers.contains(*it)),
+        );
+        let mut found =
+            numbers.into_iter().rev().map(|it| self.latest_in_layer(key.in_layer(it), block));
         let blocks = found.find(|blocks| blocks.sums[0] != Checksum::HOLE).unwrap_or_default();
         if blocks.is_damaged() {
             return None;
@@ -129,6 +135,10 @@ impl Cluster {
             let layers = match self.ledger.stacks.get(&id) {
                 Some(_) if self.ledger.deleting.contains(name) => continue,
                 Some(layers) => layers.clone(),
+                // A restore forgets a volume that was both made and deleted after its backup.
+                None if self.ledger.has_been_restored && self.ledger.deleting.contains(name) => {
+                    continue;
+                }
                 None => LayerSet::up_to(0),
             };
             let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);

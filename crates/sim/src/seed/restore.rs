@@ -50,6 +50,7 @@ impl Backup {
         cluster.restore(&self.bytes).expect("the restore is allowed");
 
         workload.forget_guests();
+        cluster.end_lost_guests();
         workload.has_been_restored = true;
         workload.archive.snapshots.retain(|it| self.snapshots.contains(it));
         let kept = volumes(cluster);

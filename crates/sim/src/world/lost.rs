@@ -54,6 +54,11 @@ impl Cluster {
         }
     }
 
+    /// No guest that has been lost so far comes back.
+    pub fn end_lost_guests(&mut self) {
+        self.guests.lost.alive.clear();
+    }
+
     /// How many lost guests have come back and been let in, and how many have been refused.
     pub fn returns_of_lost_guests(&self) -> (u64, u64) {
         (self.guests.lost.readmitted, self.guests.lost.refused)

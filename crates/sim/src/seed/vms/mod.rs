@@ -141,10 +141,10 @@ impl Vms {
         self.deeds.retain(|(deed, _)| *deed != Deed::Recreate);
     }
 
-    /// Finishes the deed under way. A bare name may be barred afterwards, but an attachment stands.
+    /// Finishes the deed under way. A bare name may be barred afterwards, and an attachment suspended.
     pub fn await_restore(&mut self, cluster: &mut Cluster) {
         self.carry_on(cluster, |it| it.steps.is_empty());
-        self.entitled.take_if(|vm| self.all[*vm].kind == Kind::Bare);
+        self.entitled = None;
         self.has_strangers = true;
         self.reached.insert("RestoreMonitors".into());
     }
