@@ -78,3 +78,6 @@ The first two were seen, and have no script. The others were only read.
 - A fold still gives a page up if the label reads rightly between two garbled readings of both twins. A disk that garbles most reads, but not all, can do that (mends1-3).
 - `Primary::bare` can also go stale if a merge's lower layer is freed as empty in the middle of a step, and is then made again. A fix of core2-1 should cover that.
 - A revival asks `can_spare` of the node's own map, and counts every primary there as present (`daemon/src/node/mod.rs`).
+
+They were read again later, and not run. `--wait` now outlasts the search, and `Primary::bare` went with core2-1. The other three stand.
+A fold gives a page up only when it has no room left for loose checksums, and other copies then mend it.

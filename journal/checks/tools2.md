@@ -134,3 +134,6 @@ Each was followed once unless a count is given, most of them under checked load.
 - By reading, a bar that a restore recalls lacks its domain's name, so another domain's start there may lift it.
 - By reading, about 90 restores of one backup can use up a volume's layer numbers, and `adopt_layers_past` then does nothing in silence.
 - NVMe hosts and Cinder were not taken through a restore or an upgrade.
+
+The lead about layer numbers became [leaps-1](../bugs/leaps-1-a-restore-ran-out-of-layers.md). The salvages after a restore stay: no inventory tells an entry that was never acknowledged from one that two disks have forgotten,
+and a group without a witness would need an operator to give the failed node up in any case.

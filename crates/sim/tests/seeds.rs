@@ -1,8 +1,8 @@
 //! Random runs. See `docs/internals/simulator.md`.
 
 use ballast_sim::seed::{
-    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED,
-    FIRST_VARIED_VM_SEED, FIRST_VM_SEED, run, search,
+    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_RESTORE_SEED, FIRST_SHIPPED_SEED,
+    FIRST_SNAPSHOT_SEED, FIRST_VARIED_VM_SEED, FIRST_VM_SEED, run, search,
 };
 use ballast_sim::world::Trace;
 
@@ -95,4 +95,12 @@ fn seeds_pass_in_which_vms_meet_reloads_second_lanes_and_sharing() {
     for deed in ["Reload", "ChangeLanes", "Succeed", "ShareAndMigrate", "StrandAndShutDown"] {
         assert!(summary.reached.contains_key(&format!("vm {deed}")), "no seed reached {deed}");
     }
+}
+
+#[test]
+fn seeds_pass_in_which_the_monitors_are_restored_beside_vms_and_snapshots() {
+    let firsts = [FIRST_RESTORE_SEED, FIRST_RESTORE_SEED + FIRST_SNAPSHOT_SEED];
+    let summary = search(firsts.into_iter().flat_map(|first| first..first + 75), cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.reached.contains_key("vm RestoreMonitors"));
 }
