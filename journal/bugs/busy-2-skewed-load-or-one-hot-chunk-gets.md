@@ -19,7 +19,7 @@ So the timing measured the whole queue. The simulator's disks serve in order, an
 
 **A wrong guess.** The check suspected the excuse for busy nodes, which no disk can earn once the median is half full, and proposed another. None was needed.
 
-**Tests.** `an_operation_that_is_overtaken_was_not_alone` and `what_a_pause_has_held_waits_until_its_trial_is_over`. The check's two scripts were run again: neither gave a verdict, in 70 and 180 s. They take minutes, and are last in ea1e0084.
+**Tests.** `an_operation_that_is_overtaken_was_not_alone` and `what_a_pause_has_held_waits_until_its_trial_is_over`. The check's two scripts were run again: skewed load gave no verdict in four runs of a minute on disks of 500 operations a second, nor in one on disks of 10,000, and the hot chunk none in 180 s.
 
 **Cost.** A pause lasts one operation longer.
 

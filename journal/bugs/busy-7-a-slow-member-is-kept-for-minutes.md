@@ -17,3 +17,5 @@ The sentence in `status` is unconditional (`daemon/src/diagnosis/mod.rs:337`).
 The test is `tenants_are_said_to_wait_for_a_node_that_some_group_must_keep`.
 
     ./a-slow-member-is-kept-for-minutes.py [dead]
+
+**Since repair has had a least share of the disk,** the script was run once with two slow members and once with one dead, on crowded cores. Each time the group was rid of its slow member within the 90 s, but tenants still wait for it until then.

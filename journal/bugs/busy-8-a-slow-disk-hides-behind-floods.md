@@ -17,9 +17,9 @@ The other way to a verdict needs operations with nothing ahead of them, and a bu
 | --- | --- |
 | Let every disk run empty once a second | not built: a fast, healthy disk would hold its tenants behind each large write, for nothing |
 | Only a disk that is in doubt | found in 15 s on real disks of 1,000 operations a second, and not in 30 s on those of 500. Their limit was six whole probes, which is about 50 ms |
-| **The same, with the limit taken from half a probe,** which is one operation | 18 simulated runs of 18 in 5 to 10 s. |
+| **The same, with the limit taken from half a probe,** which is one operation | 18 simulated runs of 18 in 5 to 10 s. On real disks of 500, within 15 to 20 s in three runs of three; of 1,000 and 10,000, within 5 s in one each |
 
-**Test.** `a_slow_disk_does_not_hide_behind_floods`. Without the new timings, 4 of its 12 runs had no verdict in half a minute. The check's script is last in ea1e0084.
+**Test.** `a_slow_disk_does_not_hide_behind_floods`. Without the new timings, 4 of its 12 runs had no verdict in half a minute.
 
 **Cost.** A disk with a standing queue of over 5 ms is drained about once a second, and then does two operations alone. That is rationed to a two-hundredth of a healthy disk's time.
 

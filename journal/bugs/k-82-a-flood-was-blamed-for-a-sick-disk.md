@@ -4,8 +4,11 @@ It was noted when [the command](../volume-explain.md) was written, and broke P13
 
 **Cause.** A node named whoever had two thirds of its disk's work, whether or not the disk was slow without them. An operator would have limited an innocent volume, and kept the disk.
 
-**Fix.** Since [busy-8](busy-8-a-slow-disk-hides-behind-floods.md), a disk with a standing queue is timed alone. If it then takes over 5 ms plus twice its own best, the node names no crowd, and the time goes to the node.
+**Fix.** Since [busy-8](busy-8-a-slow-disk-hides-behind-floods.md), a disk with a standing queue is timed alone. If it then takes over 5 ms plus twice its own best, and over 10 ms plus three times its peers' quickest recent acknowledgement, the node names no crowd, and the time goes to the node.
+
+**A first form was wrong.** It compared the disk only with its own past, and so blamed nodes when all disks had become slower together. The older tests of a flood and of a repair failed in five runs of five.
+The second compared it with the peers' median acknowledgement too, and then the sick disk was not named, probably because the flood lengthens that.
 
 **Test.** `a_slow_disk_is_named_though_a_neighbour_floods_it`, on real processes.
 
-**What is left.** A disk that has been slow since its node started has no better past, and the flood is still blamed. A gateway's crash still loses up to a minute of its history, and a reboot all of it.
+**What is left.** Under a flood of large requests, a disk that is 50 ms slow is not named in every second, so the test uses 100 ms. A disk that has been slow since its node started has no better past, and the flood is still blamed. A gateway's crash still loses up to a minute of its history, and a reboot all of it.

@@ -31,6 +31,9 @@ use self::trials::Trials;
 const REPORT_EVERY: Duration = Duration::from_millis(900);
 /// A read that fails counts against the disk as a wait of this length would.
 const FAILED_READ: Duration = Duration::from_millis(30);
+/// A disk is far slower than its peers if it takes so many of their quickest acknowledgements, and this.
+const FAR_SLOWER: (u32, Duration) = (3, Duration::from_millis(10));
+const ACK_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -38,6 +41,8 @@ pub(crate) struct Health {
     released_from: ballast_map::Epoch,
     /// For acknowledgements from other nodes.
     acks: Waits,
+    /// When the quickest of late came, and what it took. Any other may have met a queue.
+    quickest_ack: (Time, Duration),
     /// The groups that may be owed one.
     creditors: Vec<GroupId>,
     /// For the node's own disk, whose usual wait says nothing of its peers'.
@@ -104,6 +109,9 @@ impl Health {
 
     pub fn handle_ack(&mut self, now: Time, debt: Debt) {
         self.acks.end(now, debt);
+        if now - debt.since <= self.quickest_ack.1 || now - self.quickest_ack.0 > ACK_MEMORY {
+            self.quickest_ack = (now, now - debt.since);
+        }
         // A node that is out for being slow must not make that its standard.
         if debt.stake == Stake::Tenant {
             self.acks.learn(now - debt.since, Some(debt.node));
@@ -137,9 +145,10 @@ impl Health {
         }
     }
 
-    /// Whether the disk is far slower than it was, even with nothing else to do.
+    /// Whether the disk, with nothing else to do, is far slower than it was and than its peers are at work.
     pub fn has_slow_disk(&self, now: Time) -> bool {
-        self.disk.trials.iter().any(|it| it.has_turned_slow(now))
+        let limit = self.quickest_ack.1 * FAR_SLOWER.0 + FAR_SLOWER.1;
+        self.disk.trials.iter().any(|it| it.has_turned_slow(now) && it.took > limit)
     }
 
     /// The node lags, so it takes the timings that a verdict needs. See [`Echo::ping`] for `peers`.
