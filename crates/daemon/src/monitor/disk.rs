@@ -28,6 +28,26 @@ fn path_in(dir: &Path) -> PathBuf {
     dir.join("monitor.redb")
 }
 
+/// By default redb believes every page of a file that was closed in good order.
+fn open_verified(backend: impl StorageBackend) -> Result<Database, redb::Error> {
+    Ok(Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(backend)?)
+}
+
+/// Whether the file would not open because of what it holds.
+pub fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        // No release has written an older format of redb's, which reads that byte before its checksum.
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
+        redb::Error::Io(error) => {
+            matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        }
+        _ => false,
+    }
+}
+
 impl StateFile {
     pub fn open(dir: &Path) -> Result<(Self, Stored), redb::Error> {
         fs::create_dir_all(dir)?;
@@ -35,8 +55,7 @@ impl StateFile {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let backend = WithSpareRoom::new(options.open(path_in(dir))?, dir)?;
-        let database =
-            Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?;
+        let database = open_verified(backend)?;
         fs::File::open(dir)?.sync_all()?;
         let stored = Self::read(&database)?;
         Ok((Self(database), stored))
@@ -48,8 +67,7 @@ impl StateFile {
         let (bytes, copy) = (fs::read(path_in(dir)).ok()?, InMemoryBackend::new());
         copy.set_len(bytes.len() as u64).and_then(|()| copy.write(0, &bytes)).ok()?;
         drop(bytes);
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(copy);
-        Self::read(&database.ok()?).ok()
+        Self::read(&open_verified(copy).ok()?).ok()
     }
 
     fn read(database: &Database) -> Result<Stored, redb::Error> {
@@ -107,7 +125,10 @@ impl StateFile {
                 log.insert(index, &**record)?;
             }
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        // redb takes a damaged last commit for one that a crash has torn, and silently goes back to the
+        // one before. So the last must be one that changes nothing.
+        Ok(self.0.begin_write()?.commit()?)
     }
 
     /// Writes whatever is sent to the returned end, and reports each outcome to `done`.
@@ -144,5 +165,55 @@ mod tests {
             file.write(&save).unwrap();
             expected.apply(save);
         }
+    }
+
+    /// Spoils each bit of redb's header in turn, and a few of each page that is in use.
+    fn assert_rot_is_noticed_or_harmless(is_closed: bool) {
+        const HEADER: usize = 320;
+        const PAGE: usize = 4096;
+        let dir = tempfile::tempdir().unwrap();
+        let path = path_in(dir.path());
+        let (file, mut expected) = StateFile::open(dir.path()).unwrap();
+        for index in 1..=6u8 {
+            let save = Save {
+                promises: vec![index; 50].into(),
+                snapshot: (index == 1).then(|| vec![9; 5000].into()),
+                entries: vec![(index.into(), vec![index; 1000].into())],
+            };
+            file.write(&save).unwrap();
+            expected.apply(save);
+        }
+        let crashed = fs::read(&path).unwrap();
+        drop(file);
+        let sound = if is_closed { fs::read(&path).unwrap() } else { crashed };
+
+        let pages = (PAGE..sound.len()).step_by(PAGE).filter(|at| sound[*at] != 0);
+        let places = || (0..128).chain((128..2048).step_by(61));
+        let bits = (0..HEADER * 8).chain(pages.flat_map(|at| places().map(move |it| at * 8 + it)));
+        let mut noticed = 0;
+        for bit in bits {
+            let copy = tempfile::tempfile_in("/dev/shm").unwrap();
+            let copy = redb::backends::FileBackend::new(copy);
+            copy.write(0, &sound).unwrap();
+            copy.write(bit as u64 / 8, &[sound[bit / 8] ^ (1 << (bit % 8))]).unwrap();
+            match open_verified(copy).and_then(|it| StateFile::read(&it)) {
+                Ok(stored) => assert!(stored == expected, "bit {bit} has changed the state"),
+                Err(error) => {
+                    assert!(is_damage(&error), "bit {bit} stops the monitor: {error}");
+                    noticed += 1;
+                }
+            }
+        }
+        assert!(noticed > 500, "only {noticed} bits mattered");
+    }
+
+    #[test]
+    fn no_rotten_bit_is_believed_after_a_stop() {
+        assert_rot_is_noticed_or_harmless(true);
+    }
+
+    #[test]
+    fn no_rotten_bit_is_believed_after_a_crash() {
+        assert_rot_is_noticed_or_harmless(false);
     }
 }

@@ -6,7 +6,6 @@ mod founded;
 mod spare_room;
 
 use std::collections::HashMap;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, SystemTime};
@@ -164,9 +163,7 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
             Err(StoredError::Damaged) => {}
             outcome => return Ok((outcome?, file)),
         },
-        Err(redb::Error::Corrupted(_)) => {}
-        Err(redb::Error::Io(error))
-            if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {}
+        Err(error) if disk::is_damage(&error) => {}
         Err(error) => return Err(error.into()),
     }
     tracing::error!("the state is damaged; starting empty, to catch up from the other monitors");
