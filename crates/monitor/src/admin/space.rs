@@ -86,11 +86,16 @@ fn scaled(bytes: u64, times: u64, over: u64) -> u64 {
 
 impl Space {
     /// All but the losses, which take the placement to work out.
-    pub(crate) fn of(nodes: &[NodeStatus], groups: usize, reserve_percent: u8) -> Self {
+    pub(crate) fn of(
+        nodes: &[NodeStatus],
+        used: impl Fn(&NodeStatus) -> u64,
+        groups: usize,
+        reserve_percent: u8,
+    ) -> Self {
         let disks = nodes.iter().map(|node| Disk {
             name: &node.name,
             capacity: node.capacity_bytes,
-            used: node.used_bytes,
+            used: used(node),
             homes: node.homes.into(),
             acting: node.acting.into(),
         });

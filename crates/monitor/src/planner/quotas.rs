@@ -155,6 +155,12 @@ impl Quotas {
         Some(Room { capacity, left, led, are_sizes_known })
     }
 
+    /// The segments that `node` would hold once it had caught up, if its groups' sizes are all known.
+    pub fn due_to(&self, state: &State, node: NodeId) -> Option<u32> {
+        let room = self.room_on(state, node).filter(|it| it.are_sizes_known)?;
+        Some(room.led.into_values().flatten().fold(0, u32::saturating_add))
+    }
+
     /// Nothing else in `status` would explain the refusals, since no disk need be full.
     pub fn warnings(&self, world: &World) -> impl Iterator<Item = String> {
         let state = world.state;

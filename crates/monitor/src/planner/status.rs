@@ -35,6 +35,12 @@ impl Planner {
         let alive =
             nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));
         let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
+        // What a dead node last said takes no account of what has been deleted since.
+        let used = |node: &NodeStatus| {
+            let dead = (node.state == NodeCondition::Down).then_some(NodeId(node.id));
+            let due = dead.and_then(|id| self.quotas.due_to(state, id));
+            due.map_or(node.used_bytes, |it| node.used_bytes.min(u64::from(it) * SEGMENT_SIZE))
+        };
         Status {
             epoch: state.map.epoch.0,
             format: state.map.settings.format.0,
@@ -52,7 +58,12 @@ impl Planner {
             used_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
             space: Space {
                 losses: state.worst_losses(),
-                ..Space::of(&nodes, state.map.groups.len(), state.map.settings.reserve_percent)
+                ..Space::of(
+                    &nodes,
+                    used,
+                    state.map.groups.len(),
+                    state.map.settings.reserve_percent,
+                )
             },
             rebuild_obstacle: state.rebuild_obstacle(),
             nodes,
