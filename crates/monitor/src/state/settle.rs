@@ -179,7 +179,7 @@ impl State {
     }
 
     /// A view has gone, so the volume's floor may have dropped.
-    fn note_garbage(&mut self, volume: VolumeId) {
+    pub(super) fn note_garbage(&mut self, volume: VolumeId) {
         self.forest.tree_mut(volume).has_garbage = true;
         self.revise(volume);
     }
