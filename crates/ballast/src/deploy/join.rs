@@ -181,7 +181,10 @@ impl JoinArgs {
         }
         let disk = path.map(|path| self.open(path, name)).transpose()?;
         if self.dry_run {
-            return Ok(());
+            // The monitors answer only the bearer of a token that they know.
+            return self
+                .begun(name)
+                .map_or_else(|| self.ask_if_revoked(name).map(drop), |_| Ok(()));
         }
         let credential = self.begun(name).map_or_else(|| self.apply(role, name), Ok)?;
         _ = fs::remove_file(self.file(name, "join-key"));
@@ -245,8 +248,12 @@ impl JoinArgs {
 
     /// A finished join may be repeated with a token that has expired, or while the monitors are away.
     fn is_revoked(&self, name: &str) -> bool {
+        self.ask_if_revoked(name).unwrap_or(false)
+    }
+
+    fn ask_if_revoked(&self, name: &str) -> anyhow::Result<bool> {
         let path = ["join", &self.token.secret, "revoked", name];
-        self.token.client().is_ok_and(|client| client.post(&path, &()).unwrap_or(false))
+        Ok(self.token.client()?.post(&path, &())?)
     }
 
     fn ask_if_removed(&self, node: NodeId) -> anyhow::Result<bool> {
