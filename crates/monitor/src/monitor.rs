@@ -61,6 +61,8 @@ pub struct Restored {
     pub disk: Stored,
     /// The names that stand in for those that volumes were given after the backup.
     pub renamed: Vec<String>,
+    /// Some lost volumes' names are unknown, so any new volume may have one.
+    pub doubts_new_names: bool,
 }
 
 impl Stored {
@@ -73,7 +75,7 @@ impl Stored {
     ) -> Result<Restored, crate::RestoreError> {
         let (state, renamed) = decode_backup(backup)?.restored(config, inventories, options)?;
         let disk = consensus::restored_disk(config, state.map.epoch, encode_state(&state));
-        Ok(Restored { disk, renamed })
+        Ok(Restored { disk, renamed, doubts_new_names: state.doubts_new_names() })
     }
 }
 

@@ -95,8 +95,7 @@ pub struct Restore {
 }
 
 impl Restore {
-    /// Returns the names that it has given to volumes that had been renamed.
-    fn run(&self) -> anyhow::Result<Vec<String>> {
+    fn run(&self) -> anyhow::Result<ballast_monitor::Restored> {
         let read = |path: &PathBuf| {
             serde_json::from_str(&files::read(path)?)
                 .with_context(|| format!("{} is not an inventory", path.display()))
@@ -124,7 +123,7 @@ impl Monitor {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         match self {
             Self::Restore(restore) => {
-                let renamed = restore.run()?;
+                let ballast_monitor::Restored { renamed, doubts_new_names, .. } = restore.run()?;
                 let mut advice =
                     "Restored. Start every monitor, the others with empty state.\n\
                     Any gateway may have lost clients since the backup, so a volume's next change bars \
@@ -134,6 +133,12 @@ impl Monitor {
                     So are the uses of join tokens. A grant that was narrowed since the backup names at most \
                     one gateway. Repeat any revocation, grant or change of sharing that came after the \
                     backup and before `upgrade finish`.".to_owned();
+                if doubts_new_names {
+                    advice += "\nThe names of some lost volumes are unknown, so any new volume may have one. \
+                        Its first write bars the other gateways, and a rollback or an import bars them all. \
+                        Once the VMs of all lost volumes have ended, and before you make new ones, run \
+                        `ballast volume forget-guests '*'`.";
+                }
                 if !renamed.is_empty() {
                     advice += &format!(
                         "\nThese volumes were renamed after the backup, and their last names are \

@@ -93,14 +93,13 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     .serve()
 }
 
-/// Fills the empty state directory of a monitor that is not running from a backup. Returns
-/// [`Restored::renamed`].
+/// Fills the empty state directory of a monitor that is not running from a backup.
 pub fn restore(
     config: &MonitorConfig,
     backup: &[u8],
     inventories: &[Inventory],
     options: ballast_monitor::RestoreOptions,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<Restored> {
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
     if let Some(stray) = inventories.iter().find(|it| it.cluster != keyring.identity().cluster) {
         bail!("{} belongs to another cluster", stray.boot.name);
@@ -108,8 +107,8 @@ pub fn restore(
     let machine =
         Config { unix_ms_at_zero: unix_ms_at(now()), ..machine_config(config, &keyring)? };
     let restored = Stored::restore(backup, &machine, inventories, options);
-    let Restored { disk: Stored { promises, snapshot, .. }, renamed } =
-        restored.context("cannot restore the backup")?;
+    let restored = restored.context("cannot restore the backup")?;
+    let Stored { promises, snapshot, .. } = restored.disk.clone();
     let dir = config.state.display();
     let (file, present) = StateFile::open(&config.state)
         .with_context(|| format!("cannot use {dir}; if anything is in it, move it away first"))?;
@@ -119,7 +118,7 @@ pub fn restore(
     );
     StateFile::give_to_owner_of(&config.state).context("cannot give the state to its monitor")?;
     file.write(&Save { promises, snapshot: Some(snapshot), entries: Vec::new() })?;
-    Ok(renamed)
+    Ok(restored)
 }
 
 fn machine_config(config: &MonitorConfig, keyring: &Keyring) -> anyhow::Result<Config> {

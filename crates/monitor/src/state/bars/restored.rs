@@ -71,6 +71,11 @@ fn all_lost_before(restore: Epoch) -> Loser {
 }
 
 impl State {
+    /// Whether a restore has lost names that it cannot list.
+    pub fn doubts_new_names(&self) -> bool {
+        self.tail.lost_names.are_some_unknown
+    }
+
     /// A backup knows nothing of the clients that have been lost since. The nodes know of the bars.
     pub(in crate::state) fn doubt_all_names(&mut self, missed: &Rewrites) {
         let mut writers = BTreeMap::new();
