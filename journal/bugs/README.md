@@ -405,6 +405,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core2-4](core2-4-joined-gaps-stopped-a-sound-group.md): once a gateway was unheard, later power cuts had sound disks called old
 - [tools2-6](tools2-6-a-restore-awaits-the-backups-gateways.md): after a restore, `status` blamed a power cut for a wait
 - [core2-6](core2-6-a-blind-last-copy-was-exchanged.md): a last copy that read nothing for 20 s was exchanged for empty ones
+- [core3-1](core3-1-a-rotten-log-was-believed.md): a monitor whose log had rotted away voted as if it were sound
+- [core3-2](core3-2-a-rotten-bit-crashed-a-monitor.md): one rotten bit made a monitor panic at every start
+- [core3-3](core3-3-forgotten-snapshots-kept-their-space.md): snapshots that a restore had forgotten kept their space
+- [tools3-1](tools3-1-a-dead-node-kept-a-cluster-full.md): a dead node kept an emptied cluster "full"
+- [tools3-2](tools3-2-a-dry-run-passed-a-bad-token.md): a dry run passed a join whose token was refused
+- [tools3-3](tools3-3-a-restore-gave-no-word-of-doubted-names.md): a restore did not say that it doubted every new name
 - [mends8-3](mends8-3-a-reach-outlived-its-history.md): a marker kept a history that had been given up
 - [mends8-4](mends8-4-replay-dropped-a-proved-checksum.md): a block that had rotted in one journal gave EIO beside two good copies
 - [mends8-5](mends8-5-a-clones-partial-trims-took-space.md): a clone's trims of sectors took space
@@ -575,6 +581,7 @@ These are the costs that an operator is most likely to meet.
 | [own-2](own-2-a-gateways-evidence.md) | After a whole group has restarted, a silent gateway delays reads of its volumes by up to 10 s. The monitors keep a proof for each group that has been wholly silent, and a read of a shared volume brings one. |
 | [clients-2b](clients-2-a-waiting-guest-looked-closed.md) | After a gateway has lost a client, a rollback, a rename or the reuse of that name bars that gateway from it, until the client is known to have ended. |
 | [clients-6](clients-6-a-replaced-guest-came-back.md) | A guest must be restarted if another gateway has written to its volume while its own was away. A new client of its gateway may need `volume forget-guests`. |
+| [core3-1](core3-1-a-rotten-log-was-believed.md) | Each write of a monitor takes two flushes. |
 | [streams-5](streams-5-a-killed-import.md) | The volume of a killed import must be deleted or rolled back before it opens. |
 | [core-3](core-3-eio-after-a-rebuild.md) | A read waits for a dead or hung node that may have a block's one good copy, even after its rebuild, until it is declared lost. |
 | [verdicts-3](verdicts-3-a-sudden-shortage.md) | Six or more nodes that go silent at once in three or more domains are marked down after 1.0 s, where it was 0.36 s. |
