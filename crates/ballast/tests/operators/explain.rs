@@ -118,14 +118,12 @@ fn a_slow_disk_is_named_though_a_neighbour_floods_it() {
     let noisy = cluster.create_volume("noisy", 64 * MIB).unwrap();
     io(&noisy, "write 0 64M");
     let _guest = quiet_guest(&cluster);
-    for_all_disks(&cluster, "limit 32 1600");
     let _flood = fio(&noisy, "--rw=randrw --bs=256k --iodepth=64");
     cluster.disk_fault("node-2", "slow 100 100 1").unwrap();
     let is_named = |sample: &Value| blame(sample) == json!(["node", "node-2"]);
     eventually("three samples in a row that name the disk", || {
         next_samples(&cluster, 3).iter().all(is_named).then_some(())
     });
-    for_all_disks(&cluster, "limit 0 0");
 }
 
 #[test]
