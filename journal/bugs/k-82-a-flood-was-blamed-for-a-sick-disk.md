@@ -11,4 +11,4 @@ The second compared it with the peers' median acknowledgement too, and then the 
 
 **Test.** `a_slow_disk_is_named_though_a_neighbour_floods_it`, on real processes.
 
-**What is left.** If the flood fills the healthy disks too, the slow one is named only in some seconds: with all limited to 32 MiB/s, the test took 11 to 49 s to see three in a row. So it does not limit them. A disk that has been slow since its node started has no better past, and the flood is still blamed. A gateway's crash still loses up to a minute of its history, and a reboot all of it.
+**What is left.** If the flood fills the healthy disks too, the slow one is named only in some seconds: with all limited to 32 MiB/s, the test took 11 to 49 s to see three in a row. With no limit it took 18 to 57 s on crowded cores, so the flood is still blamed in some seconds there too. A disk that has been slow since its node started has no better past, and the flood is still blamed. A gateway's crash still loses up to a minute of its history, and a reboot all of it.

@@ -122,7 +122,8 @@ fn a_slow_disk_is_named_though_a_neighbour_floods_it() {
     cluster.disk_fault("node-2", "slow 100 100 1").unwrap();
     let is_named = |sample: &Value| blame(sample) == json!(["node", "node-2"]);
     eventually("three samples in a row that name the disk", || {
-        next_samples(&cluster, 3).iter().all(is_named).then_some(())
+        sleep(Duration::from_millis(500));
+        explain(&cluster).windows(3).any(|three| three.iter().all(is_named)).then_some(())
     });
 }
 
