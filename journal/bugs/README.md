@@ -5,6 +5,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 
 - [ci-8](ci-8-an-export-made-litter-after-clearing-up.md): an export made litter after it had cleared up
 - [C34](C34-restarts-put-scrubs-off.md): restarts put the weekly scrub off for ever
+- [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md): cutting off both ends of a migration let its target write
+- [fronts3-3](fronts3-3-a-restore-hid-hosts-from-cinders-driver.md): a restore hid hosts from Cinder's driver
+- [fronts3-5](fronts3-5-a-migrations-target-wrote-a-multiattach-volume-at.md): a migration's target wrote a multiattach volume at once
+- [fronts3-6](fronts3-6-an-updated-record-left-its-old-host-writing.md): an updated record left its old host writing
+- [fronts3-10](fronts3-10-a-stopping-gateway-leaves-before-its-domain-has.md), which is open: a stopping gateway leaves before its domain has departed
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

@@ -4,6 +4,7 @@ Any monitor can answer, and a request that is repeated under the same key takes 
 client does not work out which monitors are well: it asks each in turn until one answers.
 """
 
+import hashlib
 import http.client
 import json
 import secrets
@@ -108,3 +109,10 @@ def _problem(answer):
         return json.loads(answer)["error"]
     except (ValueError, KeyError, TypeError):
         return answer
+
+
+def unknown_holder(nqn: str) -> str:
+    """What a restore of the monitors calls a host of which the nodes have kept only a hash. That hash is part of their format."""
+    name = nqn.encode()
+    length = [len(name)] if len(name) < 128 else [len(name) % 128 + 128, len(name) // 128]
+    return "unknown-" + hashlib.sha256(bytes(length) + name).digest()[3::-1].hex()

@@ -259,17 +259,14 @@ class BallastDriver(driver.VolumeDriver):
     def _attach(self, volume: objects.Volume, host: str) -> str:
         """Returns the name by which `host` opens the volume. Its instances share that, and their one connection."""
         self._cut_off_forgotten(volume)
-        named, holders = self._hosts(volume)
-        others, mode = (named | holders) - {host}, "plain"
-        if others and not volume.multiattach:
-            _check_is_migration(volume, host)
+        named, holders = self._hosts(volume, host)
+        others = (named | holders) - {host}
+        is_migration = bool(others) and _is_migration(volume, host)
         if host in named:
             return volume.name
-        if others and host not in holders:
-            if volume.multiattach:
-                self._order(volume, {"share": True})
-            else:
-                mode = "migrating"
+        if others and host not in holders and not is_migration:
+            self._order(volume, {"share": True})
+        mode = "migrating" if is_migration and host not in holders else "plain"
         return _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]
 
     def _cut_off_forgotten(self, volume: objects.Volume) -> None:
@@ -308,7 +305,7 @@ class BallastDriver(driver.VolumeDriver):
         return next(iter(found), None)
 
     def _is_needed(self, volume: objects.Volume, host: str, leaving: Connector | None = None) -> bool:
-        is_only_host = set().union(*self._hosts(volume)) == {host}
+        is_only_host = set().union(*self._hosts(volume, host)) == {host}
 
         def has_users(records: Records) -> bool:
             return bool(records.staying_on(host, is_only_host, leaving))
@@ -319,7 +316,7 @@ class BallastDriver(driver.VolumeDriver):
         """Whether Nova has given up a host that still has other instances. The one that leaves could write through their connection."""
         records = Records(volume)
         staying = records.staying_on(host, is_only_host=False, leaving=leaving)
-        if host not in set().union(*self._hosts(volume)):
+        if host not in set().union(*self._hosts(volume, host)):
             return True
         why = "a detach that is forced does not show that its instance has stopped"
         if not (is_forced and staying):
@@ -355,12 +352,16 @@ class BallastDriver(driver.VolumeDriver):
     def _cut_off(self, volume: objects.Volume, leaving: Collection[str] | None) -> None:
         """Once this returns, no write through the attachments of these hosts can land. None means all hosts."""
         with contextlib.suppress(client.NotFound):
-            named, holders = self._hosts(volume)
-            leaving = set(named | holders | self._unknown_holders(volume) if leaving is None else leaving)
+            named, holders = self._hosts(volume, *(leaving or ()))
+            leaving = set(named | holders if leaving is None else leaving)
+            # A migration's target goes first, or its source's end would let its waiting writes in.
+            targets = {host for host, state in self._holders(volume, leaving).items() if host in leaving and state == "migrating"}
+            for host in targets:
+                _once_closed(self._order, volume, {"detach": host})
             for host in named & leaving:
                 self._order(volume, {"disallow_host": host})
             # If an earlier call was cut short, the attachment has gone but its writes may not have ended.
-            for host in leaving:
+            for host in leaving - targets:
                 _once_closed(self._order, volume, {"detach": host})
             if len((named | holders) - leaving) <= 1:
                 self._unshare(volume)
@@ -379,19 +380,18 @@ class BallastDriver(driver.VolumeDriver):
         except client.Conflict as error:
             LOG.warning("%s stays shared, which makes its reads slower: %s", volume.name, error)
 
-    def _hosts(self, volume: objects.Volume) -> tuple[set[str], set[str]]:
-        """The hosts that the volume names, and those that hold an attachment. Other holders are an operator's."""
+    def _hosts(self, volume: objects.Volume, *callers: str) -> tuple[set[str], set[str]]:
+        """The hosts that the volume names, and those that hold an attachment."""
         try:
-            detail = self._client.get("volumes", volume.name)
+            return set(self._client.get("volumes", volume.name)["nvme_hosts"]), set(self._holders(volume, callers))
         except client.NotFound:
             return set(), set()
-        holders = {it["holder"] for it in detail["attachments"] if it["holder"].startswith("nqn.")}
-        return set(detail["nvme_hosts"]), holders
 
-    def _unknown_holders(self, volume: objects.Volume) -> set[str]:
-        """A restore of the monitors has lost their text, so any of them may be a host."""
+    def _holders(self, volume: objects.Volume, callers: Collection[str]) -> dict[str, str]:
+        """The state of each host's attachment. A holder whose text a restore has lost may be a host. The rest are an operator's."""
+        hosts = {client.unknown_holder(it): it for it in Records(volume).hosts().union(callers) if it}
         attachments = self._client.get("volumes", volume.name)["attachments"]
-        return {it["holder"] for it in attachments if it["holder"].startswith("unknown-")}
+        return {hosts.get(it["holder"], it["holder"]): it["state"] for it in attachments if it["holder"].startswith(("nqn.", "unknown-"))}
 
     def _order(self, volume, order):
         return self._client.post("volumes", volume.name, body=order)
@@ -420,15 +420,19 @@ def _once_recorded(volume: objects.Volume, is_enough: Callable[[Records], bool])
     return records
 
 
-def _check_is_migration(volume: objects.Volume, host: str) -> None:
-    """Without multiattach, nothing else may bring a volume to a second host."""
+def _is_migration(volume: objects.Volume, host: str) -> bool:
+    """Only that, or another instance of a multiattach volume, may bring a volume to a second host."""
     records = Records(volume)
-    if not records.are_of_one_instance():
+    if not (records.pending or records.unplaced or records.on(host)):
+        why = "has an attachment on another host, and one cannot be moved"
+    elif volume.multiattach and not (records.pending and records.are_of_one_instance()):
+        return False
+    elif not records.are_of_one_instance():
         why = "is still attached to another instance"
     elif records.pending and (records.on(host) or len(records.hosts()) > 1):
         why = "is still attached to both hosts of an earlier migration"
     else:
-        return
+        return True
     raise client.Conflict(f"{volume.name} {why}. Delete the attachment that is left over, with `openstack volume attachment delete`")
 
 
