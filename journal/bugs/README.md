@@ -10,6 +10,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts3-5](fronts3-5-a-migrations-target-wrote-a-multiattach-volume-at.md): a migration's target wrote a multiattach volume at once
 - [fronts3-6](fronts3-6-an-updated-record-left-its-old-host-writing.md): an updated record left its old host writing
 - [fronts3-10](fronts3-10-a-stopping-gateway-leaves-before-its-domain-has.md), which is open: a stopping gateway leaves before its domain has departed
+- [mends15-2, mends15-3](mends15-2-the-driver-went-by-an-evacuations-status.md): the driver went by an evacuation's status
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

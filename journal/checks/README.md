@@ -30,3 +30,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [core3](core3.md), with its [verdicts](core3-verdicts.md) | replication, the store and the monitors, at b527a7a2 |
 | [fronts3](fronts3.md), with its [verdicts](fronts3-verdicts.md) | the fronts, libvirt and Cinder, at b527a7a2 |
 | [tools3](tools3.md), with its [verdicts](tools3-verdicts.md) | the operator's tools, at b527a7a2 |
+| [mends15](mends15.md) | the sharers' doors, and Cinder's question to Nova |

@@ -321,7 +321,7 @@ class BallastDriver(driver.VolumeDriver):
         why = "a detach that is forced does not show that its instance has stopped"
         if not (is_forced and staying):
             try:
-                return any(evacuations.is_under_way(it) for it in records.awaited_elsewhere(host, leaving))
+                return any(evacuations.has_begun_since(it) for it in records.moving(host, leaving))
             except client.Conflict as error:
                 why = f"{error}. Check the [nova] section of cinder.conf"
         raise client.Conflict(

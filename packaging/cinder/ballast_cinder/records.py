@@ -49,10 +49,9 @@ class Records:
         gone = {it.id for it in self._ended_by(leaving, host)} if leaving else set()
         return [it for it in here if it.id not in gone]
 
-    def awaited_elsewhere(self, host: str, leaving: Connector) -> set[str]:
-        """The leaving instances that may be evacuated. Nova then reserves the next record before it ends the last."""
-        later = {it.id for record in self._ended_by(leaving, host) for it in self._after(record)}
-        return {_instance(it) for it in self.pending if it.id in later}
+    def moving(self, host: str, leaving: Connector) -> list[Record]:
+        """The leaving records whose instances may have been evacuated. Nova then reserves the next before it ends the last."""
+        return [it for it in self._ended_by(leaving, host) if self._is_moving(it, host)]
 
     def _after(self, record: Record) -> list[Record]:
         """Its instance's later records."""

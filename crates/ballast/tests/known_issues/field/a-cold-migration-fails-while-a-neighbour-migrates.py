@@ -17,7 +17,7 @@ disk.write("at first")
 moved = connect(attach(volume, 1, neighbour), 1)
 if CONTROL:
     detach(volume, other)
-start_nova((instance, "evacuation", "done"), (instance, "migration", "migrating"), (neighbour, "live-migration", "running"))
+start_nova((instance, "evacuation", "done", 1), (instance, "migration", "migrating"), (neighbour, "live-migration", "running"))
 reserved = API.attachment_create(ADMIN, volume, instance)
 try:
     detach(volume, own)

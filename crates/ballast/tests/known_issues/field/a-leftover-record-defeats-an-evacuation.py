@@ -13,6 +13,8 @@ instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True
 attachment = attach(volume, 0, instance)
 disk = connect(attachment, 0)
 disk.write("at first")
+# Only while the volume has another instance is the second migration let in beside the leftover record.
+visitor = attach(volume, 2)
 for host in (1, 0):
     arriving = attach(volume, host, instance)
     next_disk = connect(arriving, host)
@@ -21,6 +23,7 @@ for host in (1, 0):
     if CONTROL or host == 0:
         detach(volume, attachment)
     attachment, disk = arriving, next_disk
+detach(volume, visitor)
 
 cluster.signal("gateway-0", signal.SIGSTOP)
 reserved = API.attachment_create(ADMIN, volume, instance)

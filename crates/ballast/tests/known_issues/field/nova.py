@@ -2,6 +2,7 @@
 
 import json
 import threading
+from datetime import datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import parse_qs, urlparse
 
@@ -10,14 +11,18 @@ from oslo_config import cfg
 
 
 def serve(*moves):
-    """Each is an instance, a type and a status."""
+    """Each is an instance, a type, a status, and perhaps how many days ago it began."""
+
+    def describe(instance, kind, status, days=0):
+        began = (datetime.utcnow() - timedelta(days)).isoformat()
+        return {"id": 1, "instance_uuid": instance, "migration_type": kind, "status": status, "created_at": began}
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             url = urlparse(self.path)
             assert url.path == "/os-migrations", url
             own = [it for it in moves if [it[0]] == parse_qs(url.query)["instance_uuid"]]
-            listed = [{"id": 1, "instance_uuid": instance, "migration_type": kind, "status": status} for instance, kind, status in own]
+            listed = [describe(*it) for it in own]
             self.send_response(200), self.end_headers()
             self.wfile.write(json.dumps({"migrations": listed}).encode())
 
