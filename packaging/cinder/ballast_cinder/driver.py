@@ -323,7 +323,7 @@ class BallastDriver(driver.VolumeDriver):
             try:
                 return any(evacuations.has_begun_since(it) for it in records.moving(host, leaving))
             except client.Conflict as error:
-                why = f"{error}. Check the [nova] section of cinder.conf"
+                why = f"{error}. First mend the [nova] section of cinder.conf"
         raise client.Conflict(
             f"{host} could still write {volume.name}, for the sake of {', '.join(it.id for it in staying)}, and {why}. If those "
             f"attachments are left over, delete them. To cut the whole host off, run `ballast volume detach {volume.name} --holder {host}`"

@@ -30,6 +30,7 @@ try:
     detach(volume, attachment)
 except Exception as error:
     assert not CONTROL and "nova" not in sys.argv and left.id in str(error), error
+    start_nova((instance, "evacuation", "failed"), (neighbour, "live-migration", "completed"))
     detach(volume, left), detach(volume, attachment)
 new = connect(attach(volume, 2, reserved=reserved), 2)
 new.write("the evacuated instance's write")
