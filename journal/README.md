@@ -46,6 +46,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **sharing a disk** | [scheduler](scheduler.md) | one scheduler | |
 | | [windows](windows.md) | overload waits at its source | |
 | | [repair-brake](repair-brake.md) | a brake that measures what repair costs | |
+| | [least-share](least-share.md) | repair's least share of the disk | |
 | | [one-queue](one-queue.md) | a first trial of one fair queue for all volumes | |
 | | [repair](repair.md) | a repair that starts quickly, and a false verdict | [repair-brake](repair-brake.md) |
 | | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |

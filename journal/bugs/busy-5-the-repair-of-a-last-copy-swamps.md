@@ -1,6 +1,6 @@
 # busy-5: the repair of a last copy swamps other tenants
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+An independent check of a busy cluster found it. Its paths are under `crates/`, and its line numbers are of that time.
 
 **Broken promise,** P8. It takes two deaths. The page on repair says that this work is never braked, but neither the promise nor the known issues make an exception for it.
 
@@ -11,6 +11,11 @@ Disks of 2,500 operations a second gave 100 ms, against 13 before and 19 after. 
 **Cause.** `is_rescuing` takes any queue for an overload that hurts tenants anyway (`node/src/scheduler/mod.rs:426-428`). Nine operations at the disk, once in a second, are such a queue (`device.rs:37,151`).
 The rescue then keeps up to 128 pieces of 256 KiB under way, outside the device's window, and so maintains the queue that justifies it.
 
-**A fix to try.** Give a rescue a large share of the disk, but through the short window, so that tenants can still pass it.
+A second cause was in the store. Repair's writes advance the clock by which checkpoints are paced, so the destination's checkpoints seemed late, and gave the disk about 50 writes at once.
 
-    ./a-rescue-swamps-other-tenants.py
+**Fix.** A last copy goes through the short window, with [more places](../least-share.md) only in a long queue. Its writes keep a checkpoint going, but count for an eighth in hurrying it.
+
+**Test.** `a_rebuild_does_not_hurry_a_checkpoint_that_is_behind`, and the script `a-rescue-swamps-other-tenants.py`. In one run on a crowded machine, p99 was 47 ms before, 47 during and 32 after, and the destination never lagged.
+The old build gave 25, 89 and 56 ms there, with 42 lags. Those baselines are noisy, and no quiet machine was tried.
+
+**Cost.** The copy was no slower. A destination's checkpoints may be later, so it has more to check after a crash; that was not measured.

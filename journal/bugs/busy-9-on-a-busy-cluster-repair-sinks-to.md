@@ -1,6 +1,6 @@
 # busy-9: on a busy cluster repair sinks to under 0.5 MiB/s
 
-**This bug is open.** An independent check found it, and this is that check's entry. Its paths are under `crates/`, and its line numbers may have moved. Its test is in `known_issues/scripts.txt`.
+An independent check of a busy cluster found it. Its paths are under `crates/`, and its line numbers are of that time.
 
 **Broken promise,** P9 and P48, as far as a test can show it. It takes one fault, and the known issues admit it for groups of 1 GiB.
 
@@ -9,6 +9,10 @@ On disks of 2,000 operations a second it ran at 0.42 MiB/s. At 60%, a node that 
 
 **Cause.** The load that the survivors inherit counts as the repair's harm, and `LIMIT_AT_FLOOR` keeps it at the floor (`node/src/scheduler/mod.rs:86,249-254`). That is 16 KiB for every 60 latencies of the disk (`pacer.rs:12`).
 
-**A fix to try.** Make the floor a share of the disk's bytes, with larger pieces where operations are what is scarce.
+A slow rebuild also slowed itself: tenants' writes cut what was left into fragments, and each took a piece of its own.
 
-    ./known-a-rebuild-sinks-to-its-floor.py
+**Fix.** Repair has [a least share](../least-share.md) of the disk's time, in larger slices. A new copy asks across the gaps between fragments.
+
+**Test.** `a_rebuild_has_its_least_share_of_disks_that_are_short_of_operations` allows 90 s for a case that took 291. In one run of `known-a-rebuild-sinks-to-its-floor.py` the rebuild ended after 123 s, at 3.4 MiB/s. `big-groups` has not been played since.
+
+**Cost.** In that run p99 was 2.1 times its baseline, so [own-7](busy-10-own-7-on-real-processes.md) begins at about 70% of the peak of such disks.

@@ -37,6 +37,8 @@ const MAX_REST: Duration = Duration::from_millis(20);
 const SLICES: u32 = 8;
 /// It counts as no longer than this, so that the least share is over five slices a second behind any queue.
 const MAX_SLICE_TIME: Duration = Duration::from_millis(6);
+/// The time for a block is the least of about so many operations.
+const BLOCK_TIMES: u32 = 64;
 /// Beyond a queue of this many operations, urgent repair has one more place in it for every so many.
 const LONG_QUEUE: usize = 16;
 const PLACES: usize = 8;
@@ -71,6 +73,8 @@ pub(super) struct Device {
     repair_in_flight: usize,
     /// How long they have lately taken, with their wait behind tenants.
     slice_time: Option<Duration>,
+    /// The least time that they have lately taken for each block.
+    block_time: Option<Duration>,
 }
 
 /// The store bounds what can wait here.
@@ -114,6 +118,7 @@ impl Default for Device {
             last_progress,
             repair_in_flight: 0,
             slice_time: None,
+            block_time: None,
         }
     }
 }
@@ -228,6 +233,11 @@ impl Device {
         self.slice_time().min(MAX_SLICE_TIME) * cost / share::cost(slice)
     }
 
+    /// The device moves a block in no longer than this.
+    pub fn block_time(&self) -> Duration {
+        self.block_time.unwrap_or(self.latency())
+    }
+
     fn slice_time(&self) -> Duration {
         self.slice_time.unwrap_or(self.latency())
     }
@@ -260,6 +270,9 @@ impl Device {
         }
         (self.latest_latency, self.last_progress) = (latency, now);
         if flight.class == IoClass::Background {
+            let each = latency / (flight.cost - share::cost(0)).max(1);
+            self.block_time =
+                Some(self.block_time.map_or(each, |it| each.min(it + it / BLOCK_TIMES)));
             let mean = self.slice_time();
             self.slice_time =
                 Some((mean * (SLICES - 1) + latency.min(2 * MAX_SLICE_TIME)) / SLICES);

@@ -83,6 +83,8 @@ const FLOOD_LIMIT: f64 = 1.8;
 
 /// A slice of repair may have a block for each time that this goes into tenants' usual p99.
 const TAIL_FOR_A_BLOCK: Duration = Duration::from_micros(200);
+/// On a narrow disk it has fewer, so that it takes no more than this part of that p99.
+const SLICE_OF_TAIL: f64 = 0.4;
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
@@ -348,13 +350,14 @@ impl Scheduler {
         let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
         let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
-        Credit::new(0.0, share::blocks_for(cost).max(self.least_slice())).piece_blocks()
+        Credit::new(0.0, share::blocks_for(cost).max(self.least_slice(now))).piece_blocks()
     }
 
     /// The blocks that repair may always move at once. Tenants that are used to a queue hardly feel a larger slice,
     /// and many small ones would use up a disk that is short of operations.
-    fn least_slice(&self) -> usize {
-        let blocks = self.usual_p99().div_duration_f64(TAIL_FOR_A_BLOCK).clamped();
+    fn least_slice(&self, now: Time) -> usize {
+        let felt = self.device.block_time().div_f64(SLICE_OF_TAIL * self.haste(now));
+        let blocks = self.usual_p99().div_duration_f64(felt.max(TAIL_FOR_A_BLOCK)).clamped();
         Credit::new(0.0, blocks).piece_blocks().into()
     }
 
@@ -380,7 +383,7 @@ impl Scheduler {
         self.shares.charge_repair(now, cost);
         self.users.charge(now, None, cost);
         let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
-        let time = self.device.time_for(cost, self.least_slice()).mul_f64(PACE_OF_WHOLE_DISK);
+        let time = self.device.time_for(cost, self.least_slice(now)).mul_f64(PACE_OF_WHOLE_DISK);
         let time = time.div_f64(self.haste(now));
         let whole = self.device.latency().mul_f64(PIECE_LATENCIES / 2.0);
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
@@ -526,7 +529,7 @@ impl Scheduler {
         Terms {
             queue,
             defers_checkpoints,
-            least_slice: self.least_slice(),
+            least_slice: self.least_slice(now),
             is_urgent: now < self.urgent_until,
             is_flooded: is_flooded || floods.is_some(),
         }

@@ -1,0 +1,26 @@
+# Repair's least share of the disk
+
+**The problem.** On disks of 1,000 operations a second, a rebuild [sank to 0.3 MiB/s](bugs/busy-9-on-a-busy-cluster-repair-sinks-to.md), [kept a busy spell's limit](bugs/busy-6-a-rebuild-keeps-the-limit-of-the.md), and the repair of a last copy [swamped other tenants](bugs/busy-5-the-repair-of-a-last-copy-swamps.md).
+
+**The rule.** The brake sets the share of the time for which repair has work at the disk, and never below 1/32. Slices grow with the queue that tenants are used to.
+The rescue mode is gone, and so is the rule by which a repair that had once touched its floor stayed there. The share among floods and the haste of urgent repair remain.
+We did not take [the draft with pauses](repair-brake.md), which changes messages and stalled on slow, idle disks.
+
+These are **simulated** rebuilds, one draw each. Each cell is the time, and p99 in the worst 10 s against its baseline.
+
+| design | 1,000 operations a second, at 70% | 20 MiB/s, at 60% | thin disks, at 20% |
+| --- | --- | --- | --- |
+| before | 291 s; 2.18 | 99 s; 1.97 | 6.6 s; 1.12 |
+| 1/32, with a block in a slice for each 400 µs of p99 | 137 s; 2.00 | 111 s; 1.81 | 6.7 s; 1.14 |
+| the same, but a fragment is charged as a whole operation | 357 s; 2.06 | 214 s; 1.79 | 5.2 s; 1.33 |
+| 1/16 | 78 s; 2.15 | 71 s; 1.80 | 4.6 s; **1.85** |
+| 1/32, with a block for each 200 µs | 78 s; 2.18 | 65 s; 1.86 | 6.7 s; 1.14 |
+| **the same, five slices a second at least, and asking across gaps** | 33 s; 2.45 | 69 s; 1.77 | |
+
+In the first column p99 was 1.7 to 2.6 times its baseline in the two seconds after the rebuild, so eight such disks miss promise 5 by themselves. The least share adds to that, which is its cost.
+
+## Wrong guesses
+
+- **That a last copy's own operations swamped tenants.** With one slice at a time, and rests between them, writes' p99 on real processes stayed at 63 to 80 ms. A trace then showed about 50 writes of a checkpoint at the destination's disk.
+- **That tenants' p99 alone could size a slice.** On disks of 10 MiB/s such a slice took longer than the brake's limit, so a scrub stayed at the floor, and `a_scrub_takes_little_longer_among_stalls` failed.
+  A slice is now also bounded by the least time that the disk has lately taken for a block. The table, and the runs on real processes unless they say otherwise, are from before that bound.
