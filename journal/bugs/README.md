@@ -81,11 +81,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [busy-2](busy-2-skewed-load-or-one-hot-chunk-gets.md): skewed load, or one hot chunk, got healthy nodes sidelined
 - [busy-3](busy-3-with-one-node-dead-short-lags-set.md): with one node dead, short lags set off needless rescues
 - [busy-4](busy-4-the-third-copy-delays-the-second.md): the third copy delays the second
-- [busy-5](busy-5-the-repair-of-a-last-copy-swamps.md), which is open: the repair of a last copy swamps other tenants
+- [busy-5](busy-5-the-repair-of-a-last-copy-swamps.md): the repair of a last copy swamps other tenants
 - [busy-6](busy-6-a-rebuild-keeps-the-limit-of-the.md), which is open: a rebuild keeps the limit of the busy spell in which it began
 - [busy-7](busy-7-a-slow-member-is-kept-for-minutes.md), which is open: a slow member is kept for minutes, and `status` denies it
 - [busy-8](busy-8-a-slow-disk-hides-behind-floods.md): a slow disk hid behind floods
-- [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md), which is open: on a busy cluster repair sinks to under 0.5 MiB/s
+- [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md): on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
 - [mends8-1](mends8-1-rebuilt-data-counted-twice.md): data that had been rebuilt counted twice, and held up the next rebuild
