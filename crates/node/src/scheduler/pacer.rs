@@ -25,6 +25,8 @@ const UNFELT_AFTER: Duration = Duration::from_millis(10);
 const SETTLING: Duration = Duration::from_millis(100);
 /// However slow the device has been, repair never pauses for longer.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// A request that takes this many times its limit, and at least so long, has met a stall.
+const STALL: (u32, Duration) = (4, Duration::from_millis(20));
 /// A late timer may be made up for by this much.
 const CATCH_UP: Duration = Duration::from_micros(500);
 
@@ -36,6 +38,7 @@ pub(super) struct Pacer {
     last_request: Time,
     /// When the process last went on after standing still.
     last_standstill: Time,
+    last_stall: Time,
     /// The pace that was really used, as of the last piece.
     used: f64,
 }
@@ -50,6 +53,7 @@ impl Default for Pacer {
             last_piece: None,
             last_request: Time(0),
             last_standstill: Time(0),
+            last_stall: Time(0),
             used: 0.0,
         }
     }
@@ -60,8 +64,14 @@ impl Pacer {
         &self.brake
     }
 
-    /// A request that is late beyond `limit` has taken `latency`.
+    /// A request that is late beyond `limit` has taken `latency`. Those that met the same stall count once.
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration) {
+        if latency > (limit * STALL.0).max(STALL.1) {
+            if now - latency < self.last_stall {
+                return;
+            }
+            self.last_stall = now;
+        }
         self.brake.observe(now, latency, limit, self.is_binding(now));
     }
 
