@@ -85,6 +85,8 @@ const FLOOD_LIMIT: f64 = 1.8;
 const TAIL_FOR_A_BLOCK: Duration = Duration::from_micros(200);
 /// On a narrow disk it has fewer, so that it takes no more than this part of that p99.
 const SLICE_OF_TAIL: f64 = 0.4;
+/// With a p99 as long as this, an operation's time is mostly queueing, and does not show how narrow the disk is.
+const QUEUED_TAIL: Duration = Duration::from_millis(6);
 /// A piece of repair is what the brake allows in this many latencies of the device.
 const PIECE_LATENCIES: f64 = 24.0;
 /// It is no more than this many of the device's windows.
@@ -357,6 +359,7 @@ impl Scheduler {
     /// and many small ones would use up a disk that is short of operations.
     fn least_slice(&self, now: Time) -> usize {
         let felt = self.device.block_time().div_f64(SLICE_OF_TAIL * self.haste(now));
+        let felt = if self.usual_p99() < QUEUED_TAIL { felt } else { Duration::ZERO };
         let blocks = self.usual_p99().div_duration_f64(felt.max(TAIL_FOR_A_BLOCK)).clamped();
         Credit::new(0.0, blocks).piece_blocks().into()
     }
