@@ -24,3 +24,7 @@ In the first column p99 was 1.7 to 2.6 times its baseline in the two seconds aft
 - **That a last copy's own operations swamped tenants.** With one slice at a time, and rests between them, writes' p99 on real processes stayed at 63 to 80 ms. A trace then showed about 50 writes of a checkpoint at the destination's disk.
 - **That tenants' p99 alone could size a slice.** On disks of 10 MiB/s such a slice took longer than the brake's limit, so a scrub stayed at the floor, and `a_scrub_takes_little_longer_among_stalls` failed.
   A slice is now also bounded by the least time that the disk has lately taken for a block. The table, and the runs on real processes unless they say otherwise, are from before that bound.
+- **That this bound could hold everywhere.** On a busy disk that time is mostly queueing, and the first column's rebuild took 174 and 194 s. So it holds only where the usual p99 is under 6 ms. A disk that is both narrow and busy still gets slices that are too long; below 20 MiB/s that was not tried.
+
+With the bound, `a_rebuild_takes_little_longer_among_stalls` took 21.9 s when calm and 32.9 among stalls, which is just over its limit. Requests that met one stall now count once against the brake.
+After that, and other changes that moved its draw, it took 30.3 and 36.4 s, and the scrub's went from 42 and 51 s to 79 and 83. So the ratio improved because the calm run was slower, which was not traced. twins-3 stays open.
