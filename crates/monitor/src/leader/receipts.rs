@@ -55,6 +55,8 @@ impl WithoutNodes {
             Order::Volume { order: VolumeOrder::Detach(_), .. }
             | Order::Revoke { .. }
             | Order::RevokeHolder { .. }
+            | Order::RevokeAs { .. }
+            | Order::RevokeExcept { .. }
             | Order::WithdrawTokens => Self::Unconfirmed,
             Order::CreateVolumes(_)
             | Order::Volume { .. }
