@@ -493,7 +493,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [verdicts-2](verdicts-2-nodes-believe-a-gateways-figures.md): a gateway that lied about its queues or its use held back others' volumes
 - [verdicts-3](verdicts-3-a-sudden-shortage.md): a sudden shortage of processors has healthy nodes marked down
 - [verdicts-4](verdicts-4-disks-that-are-often-slow.md): among idle disks that are all often slow, some are sidelined
-- [k-82](k-82-a-flood-was-blamed-for-a-sick-disk.md): `volume explain` blamed a flood for a disk that was also sick
+- [k-82](k-82-a-flood-was-blamed-for-a-sick-disk.md), which is partly open: `volume explain` blamed a flood for a disk that was also sick
 - [k-83, k-74](k-83-a-mild-slowdown-is-forgotten.md), which are open: mild slowdowns, and two slow members near the peak
 - [promises-6, k-106](promises-6-a-stutter-put-off-every-cure.md), which is partly open: a fleet that stuttered put off every cure by half a minute
 - [verdicts-5](verdicts-5-floods-still-raise-a-warning.md): deep floods still raise a warning now and then, which no longer blames a node; it is open

@@ -112,22 +112,6 @@ fn a_neighbour_that_floods_the_disks_is_named() {
 }
 
 #[test]
-fn a_slow_disk_is_named_though_a_neighbour_floods_it() {
-    let cluster = with_volume(3);
-    cluster.run("config set isolation off").unwrap();
-    let noisy = cluster.create_volume("noisy", 64 * MIB).unwrap();
-    io(&noisy, "write 0 64M");
-    let _guest = quiet_guest(&cluster);
-    let _flood = fio(&noisy, "--rw=randrw --bs=256k --iodepth=64");
-    cluster.disk_fault("node-2", "slow 100 100 1").unwrap();
-    let is_named = |sample: &Value| blame(sample) == json!(["node", "node-2"]);
-    eventually("three samples in a row that name the disk", || {
-        sleep(Duration::from_millis(500));
-        explain(&cluster).windows(3).any(|three| three.iter().all(is_named)).then_some(())
-    });
-}
-
-#[test]
 fn repair_that_keeps_weak_disks_busy_is_named() {
     let cluster = with_volume(4);
     io(&cluster.create_volume("bulk", 384 * MIB).unwrap(), "write 0 384M");

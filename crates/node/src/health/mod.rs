@@ -269,4 +269,22 @@ mod tests {
         health.examine(now, |_| Vec::new(), &mut Outbox::new());
         assert_eq!(time_alone(&mut health, now), SERVICE);
     }
+
+    /// Whether a disk is blamed whose reads have come to take 50 ms, while its peers take `ack`.
+    fn is_blamed(ack: Duration) -> bool {
+        let (mut health, mut now) = (Health::default(), Time(0) + ack);
+        for io in reads(0..40) {
+            health.io_started(now, &io, false);
+            now = now + if io.id.0 == 0 { SERVICE } else { SERVICE * 25 };
+            health.io_finished(now, NodeId(0), io.id, true);
+            health
+                .handle_ack(now, Debt { node: NodeId(1), since: now - ack, stake: Stake::Tenant });
+        }
+        health.has_slow_disk(now)
+    }
+
+    #[test]
+    fn a_disk_that_turns_slow_is_blamed_unless_its_peers_do_too() {
+        assert!(is_blamed(SERVICE) && !is_blamed(SERVICE * 25));
+    }
 }
