@@ -68,7 +68,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-71](k-71-a-revoked-admin-could-declare-a-monitor-lost.md): a revoked admin could have a monitor declared lost
 - [k-105](k-105-nodes-could-keep-gateways-from-the-map.md): three nodes could keep every gateway from its map
 - [mends7-2](mends7-2-a-stale-first-monitor-undid-finish.md): a stale first monitor undid `finish`
-- [k-66](k-66-a-node-can-make-passes.md), which is open: a node can make any gateway's passes
+- [k-66](k-66-a-node-can-make-passes.md), which is partly open: a node can make any gateway's passes
+- [k-108](k-108-the-units-had-never-run.md), which is partly open: the units had never run under systemd
 - [k-67](k-67-a-local-user-opens-any-volume.md), which is partly open: any local user opened every volume through a port on loopback
 - [k-68](k-68-an-nvme-host-is-who-it-says.md), which is partly open: any local user could pose as an NVMe host
 - [k-69](k-69-two-keys-cannot-be-replaced.md), which is open: the keys for passes and for the map cannot be replaced

@@ -12,4 +12,4 @@
 
 **Reloads.** A reload waits for handshakes, and tells a host that it is holding back to try again. `a_reload_answers_a_host_that_it_was_holding` was seen to fail without the latter.
 
-**What is left.** A gateway that dies in the middle of a handshake still costs Linux a timeout of 60 s. Only a holder that followed each handshake could answer in its place.
+**What is left.** A gateway that dies in the middle of a handshake still costs Linux a timeout of 60 s. Only a holder that followed each handshake could answer in its place, and that has not been tried. `a-death-in-an-nvme-handshake-leaves-no-answer.py` is expected to fail.

@@ -12,7 +12,7 @@ pub enum Daemon {
         /// Format the disk even if it holds foreign data, or another cluster's
         #[arg(long)]
         force: bool,
-        /// Only make this user the owner of the disk, if it is this node's
+        /// Only make this user the owner of the disk, and a file's only reader, if it is this node's
         #[arg(long, value_name = "USER", conflicts_with = "force")]
         give_disk_to: Option<String>,
     },

@@ -22,7 +22,8 @@ fn the_package_holds_the_program_its_manuals_and_hardened_units() {
                 sed "s,/usr/bin/ballast,$PWD/root&," > $role.service
             systemd-analyze verify --man=no ./$role.service 2>&1 | (! grep "$role.service" >&2)
             systemd-analyze security --offline=true --threshold=25 ./$role.service >&2
-        done"#
+        done
+        [ "$(grep -h ^User= *.service | sort -u | wc -l)" = 3 ]"#
     );
     output_of(Command::new("bash").args(["-ec", &script]).current_dir(&dir)).unwrap();
 }

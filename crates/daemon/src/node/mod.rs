@@ -170,6 +170,11 @@ pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
     let _held = open_vetted(&config.disk, true, identity.cluster, node, &by_identity(config))?;
     let status = Command::new("chown").args(["--", user]).arg(&config.disk).status();
     ensure!(status.context("cannot run chown")?.success(), "cannot give the disk to {user}");
+    // `truncate` and the like make a file that everyone may read.
+    if config.disk.is_file() {
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o600);
+        std::fs::set_permissions(&config.disk, private).context("cannot make the disk private")?;
+    }
     Ok(())
 }
 
