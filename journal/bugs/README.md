@@ -14,6 +14,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-91, k-92, k-93, k-94, k-95, k-96, k-100](k-91-tests-and-promises-of-03-that-had-been.md): tests and promises of 0.3 that had been loosened
 - [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md): leads of 0.3 that needed no fix of their own
 - [k-87](k-87-volumes-from-02-can-share-a-serial-number.md), which is open: volumes from 0.2 can share a serial number
+- [mends17-1, mends17-2](mends17-1-two-fixes-of-cinders-driver-harmed-a-neighbour.md): two fixes of Cinder's driver harmed a neighbour
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

@@ -31,3 +31,6 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [fronts3](fronts3.md), with its [verdicts](fronts3-verdicts.md) | the fronts, libvirt and Cinder, at b527a7a2 |
 | [tools3](tools3.md), with its [verdicts](tools3-verdicts.md) | the operator's tools, at b527a7a2 |
 | [mends15](mends15.md) | the sharers' doors, and Cinder's question to Nova |
+| [changed-tests-3](changed-tests-3.md) | the tests and promises that changed from 077f8b46 to 782f54cc, by reading only |
+| [mends16](mends16.md) | the fixes of kept parents, receipts, loopback ports and TLS |
+| [mends17](mends17.md) | the fixes of the monitors' file, Cinder's driver and the detector |

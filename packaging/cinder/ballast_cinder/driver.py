@@ -264,7 +264,8 @@ class BallastDriver(driver.VolumeDriver):
         is_migration = bool(others) and _is_migration(volume, host)
         if host in named:
             return volume.name
-        if others and host not in holders and not is_migration:
+        # That also frees the target of a migration that began while the volume had one instance.
+        if others and not is_migration and not (host in holders and Records(volume).are_of_one_instance()):
             self._order(volume, {"share": True})
         mode = "migrating" if is_migration and host not in holders else "plain"
         return _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]

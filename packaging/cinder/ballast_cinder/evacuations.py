@@ -15,11 +15,12 @@ LIMIT = 20
 
 
 def has_begun_since(record: Record) -> bool:
-    """One that has ended or failed counts too. This uses the account in the `[nova]` section of `cinder.conf`."""
+    """One that has failed counts until the next move. This uses the account in the `[nova]` section of `cinder.conf`."""
     instance, since = record.instance_uuid, record.created_at.replace(tzinfo=None)
     try:
         api = nova.novaclient(context.get_admin_context(), privileged_user=True, timeout=LIMIT, api_version=API_VERSION)
         moves = api.migrations.list(instance_uuid=instance)
     except Exception as error:  # Keystone's, Nova's and the configuration's have no other base in common.
         raise client.Conflict(f"Nova cannot be asked whether {instance} is being evacuated: {error!r}") from error
-    return any(it.migration_type == "evacuation" and datetime.fromisoformat(it.created_at) > since for it in moves)
+    later = sorted((it for it in moves if datetime.fromisoformat(it.created_at) > since), key=lambda it: it.created_at)
+    return any(it.migration_type == "evacuation" and (it.status in ("done", "completed") or it is later[-1]) for it in later)
