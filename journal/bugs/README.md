@@ -15,6 +15,12 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md): leads of 0.3 that needed no fix of their own
 - [k-87](k-87-volumes-from-02-can-share-a-serial-number.md), which is open: volumes from 0.2 can share a serial number
 - [mends17-1, mends17-2](mends17-1-two-fixes-of-cinders-driver-harmed-a-neighbour.md): two fixes of Cinder's driver harmed a neighbour
+- [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md), which is open: a kept parent leaves a rebuild no room
+- [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent
+- [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md), which is open: a replaced VM's image is restored onto a token
+- [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md), which is open: a moved attachment outdates a sound image
+- [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
+- [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md), which is open: a source that has written frees its stranded target
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

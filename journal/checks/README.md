@@ -34,3 +34,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [changed-tests-3](changed-tests-3.md) | the tests and promises that changed from 077f8b46 to 782f54cc, by reading only |
 | [mends16](mends16.md) | the fixes of kept parents, receipts, loopback ports and TLS |
 | [mends17](mends17.md) | the fixes of the monitors' file, Cinder's driver and the detector |
+| [reproducers](reproducers.md) | the scripts of the bugs of 0.3, as we ran them on ea1e0084 |
