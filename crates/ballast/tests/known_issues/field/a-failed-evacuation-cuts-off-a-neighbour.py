@@ -14,7 +14,8 @@ instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True
 first = attach(volume, 0, instance)
 neighbour = connect(attach(volume, 0), 0)
 neighbour.write("before")
-start_nova(*[(instance, "evacuation", "error")] * (not CONTROL), (instance, "migration" if "cold" in sys.argv else "live-migration", "running"))
+move = "migration" if "cold" in sys.argv else "live-migration"
+start_nova(*[(instance, "evacuation", "error")] * (not CONTROL), (instance, move, "running"))
 if "cold" in sys.argv:
     API.attachment_create(ADMIN, volume, instance)
 else:
