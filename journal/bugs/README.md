@@ -4,6 +4,7 @@ One page for each bug, or for several with one cause: how it showed, what caused
 Those that are still open are in the [known issues](../../README.md#known-issues).
 
 - [ci-8](ci-8-an-export-made-litter-after-clearing-up.md): an export made litter after it had cleared up
+- [ci-9](ci-9-a-common-slowdown-counted-as-proof.md): a slowdown of every disk counted as proof against a few
 - [C34](C34-restarts-put-scrubs-off.md): restarts put the weekly scrub off for ever
 - [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md): cutting off both ends of a migration let its target write
 - [fronts3-3](fronts3-3-a-restore-hid-hosts-from-cinders-driver.md): a restore hid hosts from Cinder's driver

@@ -155,7 +155,9 @@ impl Health {
             let place = (accuser != delay.node.into()).then_some(place);
             if !is_excused && !record.reflex.is_saturated() {
                 let limit = ledger::limit(self.usual_delay, self.norms.ack);
-                record.proof.handle_delay(now, ((accuser, place), delay.overdue), limit);
+                // Accusers take seconds to learn that every node has become slower. Probes show it sooner.
+                let overdue = delay.overdue.saturating_sub(self.norms.excess);
+                record.proof.handle_delay(now, ((accuser, place), overdue), limit);
             }
             if !is_excused && record.reflex.may_be_charged(now - delay.age) {
                 let charged = record.account.charge(now, (accuser, place), delay.overdue);

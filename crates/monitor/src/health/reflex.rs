@@ -56,7 +56,7 @@ pub struct Norms {
     /// What a probe takes when all is well.
     pub past: Duration,
     /// How much longer than its past the latest probe took.
-    excess: Duration,
+    pub excess: Duration,
     hiccup: Duration,
     /// How long real entries take to be acknowledged.
     pub ack: Duration,
