@@ -281,6 +281,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [leads-24](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md): a snapshot that ended a dead holder failed, and blamed a stalled group
 - [seeds4-1](seeds4-1-a-target-took-its-sources-place.md): a target took the place of its source's ended lane
+- [fronts3-1](fronts3-1-a-replaced-sharer-returned-early.md): a replaced sharer returned before its successor wrote
+- [fronts3-4](fronts3-4-a-close-was-forgotten.md): a reload or an election forgot that a source had closed
+- [fronts3-7](fronts3-7-an-old-image-on-a-token.md): an old image was restored onto an operator's attachment
+- [fronts3-8](fronts3-8-a-reading-host-made-the-next-read-only.md): an NVMe host that had read made the next one read-only
+- [seeds4-1b](seeds4-1b-another-vms-close-freed-a-target.md): another VM's close freed a replaced one's target
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served
 - [mends11-3](mends11-3-a-look-from-its-machine.md): a look from its machine let a replaced client back in

@@ -316,10 +316,7 @@ impl Gateway {
             return;
         }
         let opened = Opened { size, tenure: Tenure { volume: id, incarnation } };
-        for Opening { client, key, opener, .. } in ready {
-            if matches!(opener, Opener::Companion) && key.is_none() && volume.has_reading_host() {
-                volume.precedence.readers.insert(client);
-            }
+        for Opening { client, key, .. } in ready {
             let door = volume.door_for(key.as_deref()).expect("it is ready");
             let mut others = volume.clients.iter().map(|it| self.lane.volumes.clients[it].entry);
             let joined_at = others.any(|it| it.door == door.id).then_some(revision);

@@ -168,13 +168,6 @@ impl Volume {
             && resumed.any(|it| self.presence.origins.get(&it.client) == Some(origin))
     }
 
-    /// Whether an NVMe host may only read. Nothing here says which host a new queue belongs to.
-    pub(crate) fn has_reading_host(&self) -> bool {
-        let mut readers =
-            self.precedence.readers.iter().filter_map(|it| self.presence.origins.get(it));
-        readers.any(|it| matches!(it.identity, Some(Identity::NvmeHost(_))))
-    }
-
     /// Counts as lost those who have gone without leaving.
     pub(crate) fn note_lost_clients(&mut self) {
         let Self { presence, clients, opening, .. } = self;
@@ -235,6 +228,16 @@ impl Gateway {
             && !volume.layers.is_read_only()
             && self.lane.feed.map().settings.format >= Format::NINE;
         volume.presence.origins.get(&client).copied().filter(|_| is_sharer)
+    }
+
+    /// This client is a queue of an NVMe `host` that has the bare name, and may write only if that may.
+    pub fn note_queue(&mut self, client: ClientId, host: Option<Identity>) {
+        let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let Volume { precedence, presence, .. } = &self.lane.volumes[slot];
+        let mut readers = precedence.readers.iter().filter_map(|it| presence.origins.get(it));
+        if readers.any(|it| it.identity == host) {
+            self.note_reader(client);
+        }
     }
 
     /// This client only reads from now on.

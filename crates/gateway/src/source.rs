@@ -68,7 +68,8 @@ impl Volume {
         }
         let source = &mut self.doors.source;
         source.last_write = source.last_write.max(entry.last_write);
-        let is_source = entry.last_write > source.lost_at
+        // An NVMe host writes through its queues, and closes the volume through its controller.
+        let is_source = source.last_write.max(self.doors.last_write) > source.lost_at
             || source.watched_from > Some(client.0.max(source.lost_at));
         match parting {
             Parting::Closed if is_source => source.closed = Some(entry.door),

@@ -495,6 +495,15 @@ impl Claim {
         Closer { lane_handle: self.place.lane_handle.clone(), client: self.place.client }
     }
 
+    /// See [`Gateway::note_queue`](ballast_gateway::Gateway::note_queue).
+    pub fn note_queue(&self, host: Origin) {
+        if let Some(client) = self.place.client {
+            self.place
+                .lane_handle
+                .tell(move |lane, _| lane.gateway.note_queue(client, host.identity));
+        }
+    }
+
     /// Moves the guest to the volume's lane.
     pub fn seat(self, guest: impl Guest + 'static) {
         Self::seat_all(vec![(self, Box::new(guest))]);

@@ -37,7 +37,8 @@ pub struct Doors {
     words: Words,
     lost_sources: BTreeSet<(VolumeId, GatewayId)>,
     /// The volumes whose sources have written and then closed, each with its [uses](Volume::uses) then.
-    pub closed: BTreeMap<VolumeId, u64>,
+    /// One with nothing has lost its source. In format 9 they are here only until that is on record.
+    pub closed: BTreeMap<VolumeId, Option<u64>>,
 }
 
 struct Step {
@@ -82,10 +83,8 @@ impl Doors {
             DoorRequest::SourceLost(volume) | DoorRequest::SourceWrote(volume) => {
                 let held = state.holder(life.0, life.1, volume).and(state.catalogue.get(volume));
                 if let Some(held) = held.filter(|it| !it.is_mere_target(life.0)) {
-                    match request {
-                        DoorRequest::SourceWrote(_) => self.closed.insert(volume, held.uses),
-                        _ => self.closed.remove(&volume),
-                    };
+                    let has_closed = matches!(request, DoorRequest::SourceWrote(_));
+                    self.closed.insert(volume, has_closed.then_some(held.uses));
                 }
                 self.lost_sources
                     .extend(state.holder(life.0, life.1, volume).map(|_| (volume, life.0)));
@@ -122,8 +121,15 @@ impl Doors {
             is_news
         });
         self.closed.retain(|id, uses| {
-            let volume = state.catalogue.get(*id).filter(|it| it.uses == *uses);
-            volume.is_some_and(|it| it.attachments.standing.values().any(|it| it.is_target()))
+            let volume =
+                state.catalogue.get(*id).filter(|it| uses.is_none_or(|uses| it.uses == uses));
+            let matters =
+                volume.is_some_and(|it| it.attachments.standing.values().any(|it| it.is_target()));
+            let is_news = matters && uses.is_some() != state.has_source_closed(*id);
+            if is_news && state.has_format_9() {
+                commands.push(Command::Doors(*id, DoorCommand::CloseSource(*uses)));
+            }
+            is_news
         });
         let words = Some(&self.words).filter(|_| !state.has_format_9());
         let mut turn = Turn { world, gateways, words, commands };

@@ -103,7 +103,7 @@ impl Write {
                 world.tell_gateway(lane, ToGateway::HandOver(question));
             }
         }
-        let is_free = volume.attachments.is_freed_by_close(door)
+        let is_free = world.state.is_freed_by_close(id, door)
             && self.source(world, volume, attachment) == Source::Closed
             && !self.may_be_copy();
         is_free.then_some(DoorCommand::Write { lane, life, door })
@@ -149,11 +149,13 @@ impl Leader {
         let Ok((id, volume)) = world.state.catalogue.find(name) else { return Ok(()) };
         let Some(door) = world.state.freed_by_detach(volume, holder) else { return Ok(()) };
         let target = &volume.attachments.standing[&door];
+        let has_closed =
+            self.doors.closed.get(&id).map_or(world.state.has_source_closed(id), Option::is_some);
         let is_suspect = |write: &Write| match write.source(world, volume, target) {
             _ if write.writer == Writer::Mirror => true,
             Source::Closed => false,
             Source::Open => write.only_zeroes && write.writer == Writer::Bulk,
-            Source::Lost => write.may_be_copy() && !self.doors.closed.contains_key(&id),
+            Source::Lost => write.may_be_copy() && !has_closed,
         };
         let mut writes = self.doors.writes.iter();
         if !writes.any(|(&(_, of, at), write)| (of, at) == (id, door) && is_suspect(write)) {
@@ -206,8 +208,9 @@ fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> 
     let client = state.client_at(volume, lane, door);
     if let Some(domain) = client.and_then(|it| volume.held_sharer(lane.number, it)).map(quoted) {
         return format!(
-            "a write to {name} waits at a migration's target, domain {domain} on {place}. If that is the \
-             instance to keep, end its source and run `ballast volume confirm {name} --holder {domain}`. \
+            "a write to {name} waits at a migration's target or a replaced instance, domain {domain} on \
+             {place}. If that is the instance to keep, end the other \
+             and run `ballast volume confirm {name} --holder {domain}`. \
              If not, destroy the domain there"
         );
     }

@@ -32,6 +32,9 @@ pub enum DoorCommand {
     LoseSource(GatewayId),
     /// A lane has been slow to hear of a save, and may have written since. Format 9 only.
     DoubtImages,
+    /// A migration's source has written, and has closed the volume when that had had so many uses. With
+    /// none, it has been lost after all. Format 9 only.
+    CloseSource(Option<u64>),
 }
 
 impl Volume {
@@ -240,6 +243,7 @@ impl State {
                     self.let_write(id, lane, door);
                 }
             }
+            DoorCommand::CloseSource(uses) => self.close_source(id, uses),
             DoorCommand::Refuse(number) => self.refuse_target(id, number),
             DoorCommand::LoseSource(lane) => self.lose_source(id, lane),
         }
@@ -275,7 +279,7 @@ impl State {
             _ if volume.attachments.standing.get(&door).is_some_and(|it| it.may_be_stale) => return,
             None if volume.is_beside(lane) && self.has_format_9() => return,
             Some(Role::Writer) | None => {}
-            Some(_) if self.has_format_9() && !volume.attachments.is_freed_by_close(door) => return,
+            Some(_) if self.has_format_9() && !self.is_freed_by_close(id, door) => return,
             Some(Role::Heir) => self.set_role(id, door, Role::Writer),
             Some(_) => self.hand_over(id, door),
         }

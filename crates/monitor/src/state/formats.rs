@@ -19,6 +19,8 @@ pub struct Tail {
     pub(super) unmarked: super::unheard::Unmarked,
     pub lost_names: super::bars::LostNames,
     pub(super) evicted: super::handover::Evicted,
+    /// The volumes whose sources have written and then closed, each with its `uses` then.
+    pub(super) closed_sources: std::collections::BTreeMap<ballast_map::VolumeId, u64>,
     pub(super) readers: super::readers::Readers,
     pub unvouched: Option<super::Takeover>,
     pub originals: super::originals::Originals,

@@ -56,15 +56,31 @@ impl Attachments {
         let [only] = self.heirs()[..] else { return None };
         Some((only, &self.standing[&only])).filter(|(_, it)| !it.is_suspended && !it.may_be_stale)
     }
-
-    /// Whether it is enough for this target that the source has closed the volume. A domain's source
-    /// does that too when it is shut down after a migration that has failed.
-    pub fn is_freed_by_close(&self, number: u64) -> bool {
-        self.heir().is_some_and(|(heir, it)| heir == number && !it.is_domain)
-    }
 }
 
 impl State {
+    /// Whether it is enough for this target that the source has closed the volume. A domain's source
+    /// does that too when it is shut down after a migration that has failed. And once a holder has been
+    /// detached, the target's guest may have come from that, and not from the one that has closed.
+    pub fn is_freed_by_close(&self, id: VolumeId, number: u64) -> bool {
+        let heir = self.catalogue.get(id).and_then(|it| it.attachments.heir());
+        heir.is_some_and(|(heir, it)| heir == number && !it.is_domain)
+            && !self.tail.evicted.0.contains_key(&id)
+    }
+
+    /// Whether it is on record that a migration's source has written, and then closed the volume.
+    pub fn has_source_closed(&self, id: VolumeId) -> bool {
+        self.catalogue.get(id).is_some_and(|it| self.tail.closed_sources.get(&id) == Some(&it.uses))
+    }
+
+    /// Takes a [`DoorCommand::CloseSource`](super::DoorCommand::CloseSource).
+    pub(super) fn close_source(&mut self, id: VolumeId, uses: Option<u64>) {
+        let mut closed = self.tail.closed_sources.clone();
+        closed.retain(|it, _| *it != id && self.has_source_closed(*it));
+        closed.extend(uses.map(|it| (id, it)));
+        self.tail.closed_sources = closed;
+    }
+
     /// The source has let go. Among several targets only an operator can choose.
     pub(super) fn pass_to_heir(&mut self, id: VolumeId) {
         let all = &self.volume_mut(id).attachments;

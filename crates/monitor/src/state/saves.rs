@@ -122,6 +122,10 @@ impl Saved {
         if let Self::Recorded(.., sharers) = self { Some(sharers) } else { None }
     }
 
+    pub(super) fn runs_mut(&mut self) -> &mut Runs {
+        self.recorded().1
+    }
+
     pub(super) fn sharers_mut(&mut self) -> &mut Sharers {
         self.recorded().2
     }
@@ -320,7 +324,10 @@ impl State {
             if all.is_empty() {
                 self.volume_mut(id).attachments.saved = Saved::Unknown;
             }
-        } else if all.values().all(|it| volume.is_shared() && !it.is_suspended) {
+        } else if all
+            .values()
+            .all(|it| !it.is_suspended && (volume.is_shared() || it.is_owner() && !it.is_domain))
+        {
             self.volume_mut(id).attachments.saved.add(Record::WORD);
             self.revise_doors(id);
         }

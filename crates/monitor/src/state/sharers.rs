@@ -114,7 +114,8 @@ impl State {
         });
     }
 
-    /// Takes a [`DomainStep::Connect`].
+    /// Takes a [`DomainStep::Connect`]. Once a domain's latest instance runs, its others write no more. A
+    /// start that fails before then stops nobody.
     pub(super) fn connect_sharer(
         &mut self,
         id: VolumeId,
@@ -122,7 +123,20 @@ impl State {
         domain: &str,
         client: Origin,
     ) {
+        let is_latest =
+            self.volume_mut(id).attachments.saved.runs_mut().place_of(domain) == Some(gateway);
         self.change_sharers(id, |sharers| {
+            let is_replaced = |it: &&mut Instance| {
+                is_latest
+                    && it.domain == domain
+                    && it.gateway != gateway
+                    && it.awaits == Awaits::Nothing
+            };
+            sharers
+                .0
+                .iter_mut()
+                .filter(is_replaced)
+                .for_each(|it| it.awaits = Awaits::Confirmation);
             let place = sharers.place_of(domain, gateway);
             let clients = &mut sharers.0[place].clients;
             if clients.len() > MAX_IDENTIFIED {
@@ -134,27 +148,30 @@ impl State {
 
     /// An operator says that the domain's latest instance is the rightful one. Returns whether that was held.
     pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
-        let found = self.catalogue.find(name).ok();
-        let id = found.and_then(|(id, it)| it.attachments.saved.sharers().map(|_| id));
-        id.is_some_and(|id| {
-            self.change_sharers(id, |sharers| {
-                if let Some(latest) = sharers.0.iter_mut().rfind(|it| it.domain == domain) {
-                    latest.awaits = Awaits::Nothing;
-                }
-            })
-        })
+        let Ok((id, volume)) = self.catalogue.find(name) else { return false };
+        let sharers = volume.attachments.saved.sharers();
+        let latest = sharers.and_then(|it| it.0.iter().rfind(|it| it.domain == domain));
+        let Some(gateway) = latest.filter(|it| it.awaits != Awaits::Nothing).map(|it| it.gateway)
+        else {
+            return false;
+        };
+        self.volume_mut(id).attachments.saved.runs_mut().confirm(domain, gateway);
+        self.change_sharers(id, |sharers| {
+            for it in sharers.0.iter_mut().filter(|it| it.domain == domain) {
+                it.awaits =
+                    if it.gateway == gateway { Awaits::Nothing } else { Awaits::Confirmation };
+            }
+        });
+        true
     }
 
-    /// Returns whether that concerned a held instance, and so the volume's doors.
-    fn change_sharers(&mut self, id: VolumeId, change: impl FnOnce(&mut Sharers)) -> bool {
+    fn change_sharers(&mut self, id: VolumeId, change: impl FnOnce(&mut Sharers)) {
         let sharers = self.volume_mut(id).attachments.saved.sharers_mut();
         let before = Vec::from_iter(sharers.held().cloned());
         change(sharers);
-        let has_changed = sharers.held().ne(&before);
-        if has_changed {
+        if sharers.held().ne(&before) {
             self.revise_doors(id);
         }
-        has_changed
     }
 
     /// No hook is told where a guest comes from, so the rightful instance's departure could free a replaced

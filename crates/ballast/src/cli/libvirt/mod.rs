@@ -113,7 +113,7 @@ impl Domain<'_> {
 
     fn use_of(&self, disk: &Disk) -> Use {
         Use {
-            volume: disk.export.clone(),
+            volume: disk.volume().into(),
             uuid: self.uuid.into(),
             is_read_only: !disk.is_writable(),
         }
@@ -124,9 +124,10 @@ impl Domain<'_> {
         self.disks.iter().filter(|disk| disk.export == disk.volume())
     }
 
-    /// Those of them that it only reads. Even a snapshot can be deleted, and another given its name.
+    /// Those whose images are checked as a reader's are: they fit until the volume is next written. Even a
+    /// snapshot can be deleted, and another given its name.
     fn read_disks(&self) -> impl Iterator<Item = &Disk<'_>> {
-        self.bare_disks().filter(|it| !it.is_writable())
+        self.disks.iter().filter(|it| !it.is_writable() || it.export != it.volume())
     }
 
     fn expect_restore(&self) -> anyhow::Result<()> {
@@ -193,8 +194,7 @@ impl Domain<'_> {
              copies, and with that option QEMU can crash when a volume refuses to be copied"
         );
         for disk in self.disks.iter().filter(|it| it.is_copied() && copies_storage) {
-            let used = Use { volume: disk.volume().into(), ..self.use_of(disk) };
-            used.begin(&disk.directory, DomainStep::Copy)?;
+            self.use_of(disk).begin(&disk.directory, DomainStep::Copy)?;
         }
         let Record { path, pid } = record;
         // The gateway is another user. The directory decides who may connect.
@@ -250,6 +250,9 @@ impl Domain<'_> {
                     began_ms,
                     ended_ms,
                     is_read_only: true,
+                    is_shareable: self.read_disks().any(|it| {
+                        it.volume() == used.volume && it.is_writable() && it.is_shareable()
+                    }),
                     ..Save::default()
                 }),
                 Some(Ending::Migrated) => DomainStep::DepartAsReader,

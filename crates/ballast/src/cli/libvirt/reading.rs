@@ -1,4 +1,4 @@
-//! The volumes and snapshots that a domain only reads.
+//! The volumes and snapshots that a domain only reads, or has by an operator's attachment.
 //!
 //! libvirt names a backing store from an image's header at `start`, but neither at `prepare` nor when the
 //! domain ends. So a note carries the step forward to `start`, and the whole list to the end.
@@ -56,7 +56,7 @@ impl Domain<'_> {
     pub(super) fn end_reading(&self) -> Vec<(PathBuf, Use)> {
         let noted = self.reading().into_iter().flat_map(|it| it.done);
         _ = fs::remove_file(self.note(NOTE));
-        let named = self.read_disks().map(|it| (Some(it.directory.clone()), it.export.clone()));
+        let named = self.read_disks().map(|it| (Some(it.directory.clone()), it.volume().into()));
         let resolve = |(directory, volume): (Option<PathBuf>, _)| {
             let used = Use { volume, uuid: self.uuid.into(), is_read_only: false };
             (directory.unwrap_or_else(|| self.directory.into()), used)
@@ -71,7 +71,9 @@ impl Domain<'_> {
     fn go_on(&self, mut reading: Reading) -> anyhow::Result<()> {
         for disk in self.read_disks() {
             let directory = Some(disk.directory.clone()).filter(|it| it != self.directory);
-            if reading.done.insert((directory, disk.export.clone())) {
+            // Its operator migrates an attachment.
+            let is_due = reading.step.begins_to_read() || disk.export == disk.volume();
+            if reading.done.insert((directory, disk.volume().into())) && is_due {
                 self.use_of(disk).begin(&disk.directory, reading.step)?;
             }
         }

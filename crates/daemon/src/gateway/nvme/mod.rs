@@ -192,6 +192,9 @@ impl Target {
         }
         self.controllers.check(connect)?;
         let claim = open(volume, resumed, None, lanes).await?;
+        if split_token(volume).1.is_none() {
+            claim.note_queue(origin::of_host(socket, lanes.route, &connect.host));
+        }
         let Shared { pings, waits, terms } =
             self.controllers.adopt(connect, socket, claim.closer())?;
         let (waiter, stalls) = (Waiter::new(waits), self.stalls.clone());

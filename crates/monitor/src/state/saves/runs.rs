@@ -29,6 +29,19 @@ impl Runs {
         self.0.iter().all(|it| it.domain != domain || it.gateway == Some(gateway))
     }
 
+    /// The gateway of its latest instance, if that is known.
+    pub fn place_of(&self, domain: &str) -> Option<u32> {
+        self.0.iter().find(|it| it.domain == domain)?.gateway
+    }
+
+    /// An operator says that the instance on this gateway is the rightful one.
+    pub fn confirm(&mut self, domain: &str, gateway: u32) {
+        if let Some(run) = self.0.iter_mut().find(|it| it.domain == domain) {
+            run.gateway = Some(gateway);
+            run.targets.remove(&gateway);
+        }
+    }
+
     /// Every instance on this gateway has ended.
     pub fn end_on(&mut self, gateway: u32) {
         self.0.iter_mut().for_each(|it| _ = it.targets.remove(&gateway));

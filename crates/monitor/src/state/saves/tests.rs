@@ -233,6 +233,18 @@ fn on_a_shared_volume_only_the_save_of_a_domains_latest_instance_counts() {
 }
 
 #[test]
+fn a_target_that_is_confirmed_is_the_latest_instance() {
+    let mut history = History::new(true);
+    history.step(0, DomainStep::Start);
+    history.step(1, DomainStep::Arrive);
+    history.change("a", VolumeOrder::Confirm(Some(DOMAIN.into())));
+    for (gateway, fits) in [(0, false), (1, true)] {
+        let image = history.save(gateway, Save { is_shareable: true, ..Save::default() });
+        assert_eq!(history.admits(image), fits);
+    }
+}
+
+#[test]
 fn a_confirmation_outlasts_a_write_only_for_a_guest_that_expects_it() {
     let mut history = History::new(true);
     history.open(2);
