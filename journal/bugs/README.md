@@ -286,6 +286,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts3-7](fronts3-7-an-old-image-on-a-token.md): an old image was restored onto an operator's attachment
 - [fronts3-8](fronts3-8-a-reading-host-made-the-next-read-only.md): an NVMe host that had read made the next one read-only
 - [seeds4-1b](seeds4-1b-another-vms-close-freed-a-target.md): another VM's close freed a replaced one's target
+- [fronts3-9](fronts3-9-a-migration-shut-an-idle-sharer-out.md): a neighbour's migration shut an idle sharer out
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served
 - [mends11-3](mends11-3-a-look-from-its-machine.md): a look from its machine let a replaced client back in

@@ -54,6 +54,23 @@ impl Replaced {
         }
     }
 
+    /// This client is a migration's target, and replaces only those whom one of its `sources` would have.
+    pub(super) fn inherit(
+        &mut self,
+        id: VolumeId,
+        target: (u32, Origin),
+        sources: &[(u32, Origin)],
+    ) {
+        let all = self.preceding.iter_mut().filter(|(key, _)| key.0 == id);
+        let (own, others): (Vec<_>, Vec<_>) =
+            all.map(|(key, losers)| ((key.1.number, key.2), losers)).partition(|it| it.0 == target);
+        for (_, losers) in own {
+            losers.retain(|loser| {
+                others.iter().any(|it| sources.contains(&it.0) && it.1.contains(loser))
+            });
+        }
+    }
+
     /// The lane has no clients left.
     pub(super) fn forget_lane(&mut self, id: VolumeId, lane: GatewayId) {
         self.preceding.retain(|it, _| (it.0, it.1) != (id, lane));

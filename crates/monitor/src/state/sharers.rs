@@ -144,6 +144,15 @@ impl State {
             }
             clients.insert(client);
         });
+        let all = self.volume_mut(id).attachments.saved.sharers_mut().0.iter();
+        let (own, others): (Vec<_>, Vec<_>) =
+            all.filter(|it| it.domain == domain).partition(|it| it.gateway == gateway);
+        if own.iter().any(|it| it.awaits == Awaits::Departure) {
+            let sources =
+                others.iter().flat_map(|it| it.clients.iter().map(|client| (it.gateway, *client)));
+            let sources = Vec::from_iter(sources);
+            self.tail.replaced.inherit(id, (gateway, client), &sources);
+        }
     }
 
     /// An operator says that the domain's latest instance is the rightful one. Returns whether that was held.
