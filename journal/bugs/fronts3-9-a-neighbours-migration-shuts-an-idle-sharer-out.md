@@ -9,3 +9,5 @@
 **Fix to try.** Let it replace only those whom its source would have.
 
 **Test.** `leads/a-neighbours-migration-shuts-an-idle-sharer-out.py` is expected to fail.
+
+An untested draft of a fix is in the history as 32a2c0af. It is not applied.
