@@ -3,6 +3,11 @@
 One page for each bug, or for several with one cause: how it showed, what caused it, how it was mended, which test shows it, and what that cost.
 Those that are still open are in the [known issues](../../README.md#known-issues).
 
+- [sides-1, sides-2](sides-1-two-losses-known-only-by-name.md): two losses that are known only by name
+- [k-77, k-78](k-77-a-gateway-far-behind-needs-a-monitor.md), which are open: two waits that are the price of a guard
+- [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md), which are open: latency in a large fleet, under floods and on an overloaded machine
+- [k-98](k-98-what-the-seeds-never-play.md): what the seeds never played
+- [X47, X48, X61](X47-late-writes-that-look-rightful.md), which are open: late writes that look rightful
 - [ci-8](ci-8-an-export-made-litter-after-clearing-up.md): an export made litter after it had cleared up
 - [ci-9](ci-9-a-common-slowdown-counted-as-proof.md): a slowdown of every disk counted as proof against a few
 - [C34](C34-restarts-put-scrubs-off.md): restarts put the weekly scrub off for ever
@@ -52,7 +57,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [rescue-18](rescue-18-a-refused-node-remove-a-b-has.md): a refused `node remove A B` has removed and revoked A, and does not say so
 - [steps-9](steps-9-up-forgets-a-node-that-was-added.md): `up` forgets a node that was added while it waited
 - [field-10](field-10-nbd-does-not-list-the-context-of.md): NBD did not list the context of changes
-- [leads-28](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
+- [leads-28, daily-8](leads-28-volume-export-that-gets-sigint-leaves-its.md): `volume export` that gets SIGINT leaves its snapshot, and says nothing
 - [mons-4](mons-4-two-confirmed-orders-undo-each-other.md): two confirmed orders undo each other
 - [mons-8](mons-8-a-refused-create-count-or-clone-count.md): a refused `create --count` or `clone --count` has made 1,000 volumes
 - [daily-4](daily-4-df-says-that-a-loss-fits-which.md): `df` says that a loss fits which does not
@@ -68,7 +73,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [guards-6](guards-6-reinstate-revives-the-wrong-certificate.md): `reinstate` revives the wrong certificate
 - [guards-7](guards-7-slow-connections-keep-daemons-out-of-the.md): slow connections keep daemons out of the monitors
 - [guards-10](guards-10-a-backup-ends-up-as-another-users.md): a backup ends up as another user's
-- [guards-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md): replacing the signing key revokes the cluster's own daemons
+- [guards-1, mons-1](guards-1-replacing-the-signing-key-revokes-the-clusters.md): replacing the signing key revokes the cluster's own daemons
 - [guards-9](guards-9-another-clusters-key-crashes-the-monitors.md): another cluster's key crashes the monitors
 - [mons-2](mons-2-a-removal-and-a-revocation-that-come.md): a removal and a revocation that come together end the quorum for good
 - [guards-13](guards-13-a-slow-clock-stops-recover-admin.md): a slow clock stops `recover-admin`
@@ -94,7 +99,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [busy-6](busy-6-a-rebuild-keeps-the-limit-of-the.md), which is open: a rebuild keeps the limit of the busy spell in which it began
 - [busy-7](busy-7-a-slow-member-is-kept-for-minutes.md), which is open: a slow member is kept for minutes, and `status` denies it
 - [busy-8](busy-8-a-slow-disk-hides-behind-floods.md): a slow disk hid behind floods
-- [busy-9](busy-9-on-a-busy-cluster-repair-sinks-to.md): on a busy cluster repair sinks to under 0.5 MiB/s
+- [busy-9, k-79](busy-9-on-a-busy-cluster-repair-sinks-to.md): on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
 - [mends8-1](mends8-1-rebuilt-data-counted-twice.md): data that had been rebuilt counted twice, and held up the next rebuild
@@ -229,7 +234,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-6](attach-6-a-remade-shared-volume.md): an image was restored onto a shared volume that had been made anew
 - [clients1-7](clients1-7-a-reader-was-restored-onto-another-volume.md): a domain with a read-only disk was restored onto another volume
 - [attach-15](attach-15-a-replaced-vms-image.md): a replaced VM's image was restored in place of its successor's
-- [leads-4](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock (k-5)
+- [leads-4, k-5](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock
 - [k-63](k-63-snapshots-and-block-devices.md): the hook checked neither snapshots nor the host's block devices
 - [fronts2-2](fronts2-2-a-migrated-reader-held-nothing.md): a migrated domain no longer held a volume that it read
 - [fronts2-3](fronts2-3-a-stranger-outlived-its-domain.md): a refused write landed once the volume's domain had ended
@@ -296,7 +301,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends9-3](mends9-3-a-backup-barred-a-sharer.md): a backup barred another sharer
 - [mends9-4](mends9-4-a-trim-kept-a-closed-source-attached.md): a trim kept a closed source attached
 - [field-4](field-4-a-gateways-twin-shares-its-attachments-and.md): a gateway's twin shared its attachments
-- [leads-24](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
+- [leads-24, mons-7](leads-24-a-volume-delete-force-that-is-refused.md): a `volume delete --force` that was refused had ended the VM's attachment
 - [leads-31](leads-31-a-snapshot-that-ends-a-dead-holder.md): a snapshot that ended a dead holder failed, and blamed a stalled group
 - [seeds4-1](seeds4-1-a-target-took-its-sources-place.md): a target took the place of its source's ended lane
 - [fronts3-1](fronts3-1-a-replaced-sharer-returned-early.md): a replaced sharer returned before its successor wrote
@@ -366,7 +371,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [vms-7](vms-7-a-stall-used-up-the-retries.md): a long stall used up the retries of an NVMe host without multipath
 - [guests-9b, guests-9c, layers-7, guests-10, guests-13a](guests-9-10-13-one-tenant-took-a-lane.md): one tenant took a lane's time, memory or places
 - [layers-10, layers-11c](layers-10-11c-waits-for-the-wrong-thing.md): a deletion ended a gateway, and a dead client's volume stayed open
-- [a test](ci-one-copy-test-compared-unlike-runs.md) of one-copy groups' priority compared unlike runs
+- [ci-one-copy](ci-one-copy-test-compared-unlike-runs.md): a test of one-copy groups' priority compared unlike runs
 - [layers-1, layers-11d](layers-1-sectors-beneath-snapshots.md): small writes beneath many snapshots stopped the cluster, and reads there had no bound on memory
 - [quorum-4, quorum-6, quorum-R](quorum-4-replacing-monitors.md): replacing monitors, and the wall clock
 - [operator-11, operator-21, monitor-R4](operator-11-restores-that-failed.md): restores that were refused, or left the monitors unfit

@@ -6,6 +6,6 @@
 
 **Fix.** It now ends every earlier target too.
 
-**Test.** `a_target_that_passed_its_guest_on_without_writing_is_ended_by_the_next_ones_write` failed before. Other changes have redrawn the seed, so it was not replayed with the fix.
+**Test.** One failed before. Since a target's write no longer takes a volume, it is `a_target_that_passed_its_guest_on_without_writing_is_ended_by_its_departure`. Other changes have redrawn the seed, so it was not replayed with the fix.
 
 **Cost.** If a dead hypervisor has left a target behind, the next hand-over bars its gateway from the name, as for any VM that may still run.

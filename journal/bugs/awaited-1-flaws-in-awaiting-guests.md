@@ -26,4 +26,4 @@ assume that it has written. So the guest is shut out, and its VM must be restart
 **Fix.** To ask for a volume now ends nobody. A guest loses its volume only to a forced attachment, or to a first write, which the monitors hear of before it is sent.
 A gateway that died while it waited has sent none.
 
-**Test.** `a_domain_on_a_silent_gateway_loses_its_volume_to_a_write_and_not_to_a_look`, and for a guest with no attachment `a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it`, which was expected to fail until then.
+**Test.** `a_domain_on_a_silent_gateway_keeps_its_volume_from_a_look_and_from_a_write`, and for a guest with no attachment `a_gateway_that_died_while_it_waited_for_a_volume_has_not_taken_it`, which was expected to fail until then.

@@ -13,3 +13,5 @@ Found by an independent tester of the clients and connectors.
 
 **Cost.** If the source's machine dies and no hook ends the migration, the volume stays shared for ten minutes where it was one. The monitors' state has one more field.
 With a longer `reconnect-delay`, or a source that did not have the volume open as the migration began, the lock-out can still happen: end the target's QEMU, or share the volume.
+
+**Since then** [attachments](../attachments.md) have replaced that timer, and its test went with it. `a_source_that_is_shut_down_frees_no_target_but_a_confirmation_then_does` tests today's rule.

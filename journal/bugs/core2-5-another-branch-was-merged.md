@@ -8,6 +8,6 @@
 
 **Fix.** Unproved bytes are taken down only if the volume itself is known to read both layers (`Map::reads_both`). From format 9 on, the map lists the deleted volumes whose layers are kept.
 
-**Tests.** The last two stories in the simulator's `merges`. They failed before the fix, but for core1-6, which was mended with it. The check's script failed before, and passes.
+**Tests.** `nor_is_a_layer_of_another_branch_that_has_been_trimmed` and `nor_the_top_layer_of_a_volume_that_has_been_deleted`, in the simulator's `merges`. They failed before the fix, but for core1-6, which was mended with it. The check's script failed before, and passes.
 
 **Cost.** Where that is not known, what is kept for the operator is the lower layer's older block.

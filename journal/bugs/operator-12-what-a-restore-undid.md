@@ -13,7 +13,7 @@ so `upgrade status` offered a way back that the disks had closed (operator-22).
   `OLD-NAME.renamed-NUMBER`, and lists it.
 - The restored format is the highest of the backup's and the disks'.
 
-**Tests.** Three in `state/restore.rs`, each of which failed with its part of the fix taken out. The scoreboard's restore after a resize required
+**Tests.** Three in `state/restore.rs`, such as `a_volume_keeps_the_size_that_a_resize_or_a_rollback_last_gave_it`, each of which failed with its part of the fix taken out. The scoreboard's restore after a resize required
 the old size, which was the bug. It now requires the new one, and reads what lies past the old end with no second resize.
 
 **Reproducers.** `restore-undoes-renames.sh`: the name serves nothing. `restore-hides-growth.py`: the snapshot, its backup and the clone agree.
