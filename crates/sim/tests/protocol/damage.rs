@@ -812,6 +812,25 @@ fn a_lost_block_that_has_been_overwritten_goes_with_its_snapshot() {
 }
 
 #[test]
+fn a_block_that_is_lost_in_a_snapshot_ends_no_wait_for_the_good_copy_of_its_overwrite() {
+    let mut s = with_rot_between_snapshots(3, 0).without_spares();
+    let [a, b, c, ..] = s.cast;
+    s.order(Order::Scrub);
+    s.run_for(seconds(60));
+    assert_eq!(s.seen().lost_blocks.len(), 1);
+    s.kill(c);
+    s.until_active(&[a, b]);
+    [a, b].into_iter().for_each(|node| s.rot(node, 3));
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(20));
+    assert!(!s.is_answered(read), "{}", s.history.request(read));
+    s.start(c);
+    s.await_answer(read);
+    assert!(s.history.request(read).done().is_some());
+    s.history.check();
+}
+
+#[test]
 fn a_merge_keeps_the_one_good_copy_on_a_disk_that_fails_every_read_for_minutes() {
     let mut s = Script::exclusive();
     let [a, b, c, ..] = s.cast;

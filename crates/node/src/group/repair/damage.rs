@@ -218,10 +218,10 @@ impl Damage {
         self.chunks.get(&key).is_some_and(|chunk| chunk.lost.contains(block))
     }
 
-    /// Whether one of the damaged `blocks` has been given up, in whichever layer of the chunk.
+    /// Whether one of the damaged `blocks` has been given up, whichever layer it was read from.
     pub fn is_any_lost(&self, key: ChunkKey, blocks: &Blocks) -> bool {
-        let mut layers = self.chunks.range(key.in_layer(0)..=key.in_layer(u32::MAX));
-        layers.any(|(_, chunk)| !chunk.lost.and(BlockSet::damaged_in(blocks)).is_empty())
+        let is_lost = |block: Span| self.is_lost_in_every_layer(key, block.first);
+        blocks.is_damaged() && BlockSet::damaged_in(blocks).runs(1).any(is_lost)
     }
 
     /// Whether the block is damaged in some layer of the chunk, and has been given up in all such.
