@@ -22,7 +22,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-87](k-87-volumes-from-02-can-share-a-serial-number.md), which is open: volumes from 0.2 can share a serial number
 - [mends17-1, mends17-2](mends17-1-two-fixes-of-cinders-driver-harmed-a-neighbour.md): two fixes of Cinder's driver harmed a neighbour
 - [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md), which is open: a kept parent leaves a rebuild no room
-- [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent
+- [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md): a restore freed a kept parent
+- [core3-4](core3-4-a-snapshots-lost-block-ended-a-wait.md): a snapshot's lost block ended the wait for a good copy of its overwrite
+- [tools3-4](tools3-4-a-removed-nodes-inventory.md): a restore did not say that an inventory was of a removed node
 - [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md), which is open: a replaced VM's image is restored onto a token
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md), which is open: a moved attachment outdates a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::{Change, Epoch, ImportBase, LayerSet, Rewrite, Rewrites, VolumeId};
+use ballast_map::{Change, Epoch, Format, ImportBase, LayerSet, Rewrite, Rewrites, VolumeId};
 
 use super::imports::Import;
 use super::tree::{Snapshot, Tree};
@@ -69,8 +69,9 @@ impl Missed {
 }
 
 impl State {
-    /// Every volume must already have adopted the layers that it may have gained.
-    pub(super) fn replay(&mut self, missed: &Rewrites) {
+    /// Every volume must already have adopted the layers that it may have gained. The cluster is to go
+    /// on in `format`.
+    pub(super) fn replay(&mut self, missed: &Rewrites, format: Format) {
         let mut rollbacks = BTreeMap::<VolumeId, Vec<(u32, u32)>>::new();
         let mut imports = BTreeMap::new();
         for rewrite in missed.iter() {
@@ -97,7 +98,7 @@ impl State {
         for rewrite in missed.iter() {
             match rewrite {
                 Rewrite::Flattened(clone) if self.forest.ancestors(clone).next().is_some() => {
-                    self.finish_flattening(clone);
+                    self.finish_flattening(clone, format);
                 }
                 Rewrite::Deleted(id) if self.catalogue.get(id).is_some() => self.delete_volume(id),
                 // Otherwise the gateways' proofs of those writes would be good again.

@@ -1,6 +1,6 @@
 //! Orders about snapshots and clones. Each only begins its change, which [`super::settle`] ends.
 
-use ballast_map::{CautionChange, Change, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
+use ballast_map::{CautionChange, Change, Format, GatewayId, Incarnation, Peer, Rewrite, VolumeId};
 use ballast_wire::control::Limits;
 use ballast_wire::share::Weight;
 
@@ -249,14 +249,17 @@ impl State {
         let volume = self.catalogue.get(export).expect("a flattening is an export");
         let Some(clone) = volume.owner.filter(|_| done >= volume.size) else { return };
         self.note_rewrite(Rewrite::Flattened(clone));
-        if self.has_format_9() && !self.forest.giving_up_lost.contains(&export) {
-            self.keep_original(clone);
-        }
-        self.finish_flattening(clone);
+        self.finish_flattening(clone, self.map.settings.format);
     }
 
-    pub(super) fn finish_flattening(&mut self, clone: VolumeId) {
-        if let Some(export) = self.flattening_of(clone) {
+    /// The cluster runs in `format`, which during a restore may be later than the backup's.
+    pub(super) fn finish_flattening(&mut self, clone: VolumeId, format: Format) {
+        let export = self.flattening_of(clone);
+        let gives_up_lost = export.is_some_and(|it| self.forest.giving_up_lost.contains(&it));
+        if format >= Format::NINE && !gives_up_lost {
+            self.keep_original(clone);
+        }
+        if let Some(export) = export {
             // Another holder may still be copying, so the parent stays until every node refuses it.
             if self.catalogue.get(export).is_some_and(|it| it.holders.len() > 1) {
                 self.forest.note_fence(export, self.step.epoch);

@@ -169,3 +169,12 @@ fn a_node_that_has_joined_again_since_the_backup_is_on_record_with_its_certifica
     state.revoke_removed_node("n200000");
     assert!(state.is_revoked(9));
 }
+
+#[test]
+fn the_inventory_of_a_node_that_the_backup_has_removed_is_refused_by_name() {
+    let mut state = cluster();
+    boot(&mut state, NodeId(3), Mark::default());
+    let mut backup = cluster();
+    backup.removed.insert(NodeId(3));
+    assert!(matches!(restore(backup, &state), Err(RestoreError::Removed(name)) if name == "n3"));
+}
