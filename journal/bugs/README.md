@@ -311,8 +311,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts3-7](fronts3-7-an-old-image-on-a-token.md): an old image was restored onto an operator's attachment
 - [fronts3-8](fronts3-8-a-reading-host-made-the-next-read-only.md): an NVMe host that had read made the next one read-only
 - [seeds4-1b](seeds4-1b-another-vms-close-freed-a-target.md): another VM's close freed a replaced one's target
-- [mends15-5](mends15-5-a-stranded-sharer-takes-its-sources-departure.md), which is open: a stranded sharer takes its source's departure
-- [mends15-6](mends15-6-a-restore-frees-a-stranded-sharer.md), which is open: a restore frees a stranded sharer
+- [mends15-5](mends15-5-a-stranded-sharer-takes-its-sources-departure.md): a stranded sharer took its source's departure
+- [mends15-6](mends15-6-a-restore-frees-a-stranded-sharer.md): a restore freed a stranded sharer
 - [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md), which is open: sharers that fail over replace each other
 - [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md), which is open: a lost reader still stops a migrated sharer
 - [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md), which is open: a neighbour's migration shuts an idle sharer out

@@ -32,7 +32,9 @@ pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use leaves::{Leaves, Lineup};
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Settings};
 pub use placement::FailureDomain;
-pub use rewrites::{ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing};
+pub use rewrites::{
+    Hold, ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing,
+};
 pub use tally::{LEAP, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};

@@ -136,6 +136,30 @@ pub enum Rewrite {
         /// A hash of the gateway's name and the client's origin.
         client: u32,
     },
+    /// An instance of a domain is kept from writing a shared volume, or no longer is.
+    Sharer {
+        /// Which volume.
+        volume: VolumeId,
+        /// Puts in order those of one epoch.
+        revision: u64,
+        /// A hash of the domain's UUID.
+        domain: u32,
+        /// The number of the instance's gateway.
+        gateway: u32,
+        /// Which of the two.
+        hold: Hold,
+    },
+}
+
+/// What has become of the hold on a [sharer](Rewrite::Sharer).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hold {
+    /// The instance has ended.
+    Ended,
+    /// It may write.
+    Lifted,
+    /// It may not, and nor may the client whose origin has this hash.
+    Covers(Option<u32>),
 }
 
 impl Rewrite {
@@ -150,6 +174,7 @@ impl Rewrite {
                 | Self::ManyNamed
                 | Self::Undoubted(_)
                 | Self::Replaced { .. }
+                | Self::Sharer { .. }
         )
     }
 }

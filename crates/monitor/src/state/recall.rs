@@ -14,7 +14,6 @@ use super::State;
 use super::attachments::{Attachment, Role};
 use super::replay::Missed;
 use super::restore::SHORT_LEAP;
-use super::saves::Saved;
 use crate::admin::{Error, EventKind};
 
 impl Attachment {
@@ -24,7 +23,7 @@ impl Attachment {
     }
 }
 
-fn hash(holder: &str) -> u32 {
+pub(super) fn hash(holder: &str) -> u32 {
     hash_of_unknown(holder).unwrap_or_else(|| hash_of_name(holder))
 }
 
@@ -53,6 +52,7 @@ impl State {
                 self.recall_attachment(volume, number, standing);
             }
         }
+        self.recall_sharers(&missed.rewrites);
         let sure = missed.rewrites.after(missed.rewrites.horizon_of_attachments());
         let sure = BTreeSet::from_iter(sure.iter().filter_map(|rewrite| match rewrite {
             Rewrite::Attachment { volume, number, .. } => Some((volume, number)),
@@ -83,7 +83,7 @@ impl State {
         let token = self.token_of(id, number);
         let volume = self.volume_mut(id);
         let (since, all) = (volume.revision, &mut volume.attachments);
-        (all.last, all.saved) = (all.last.max(number), Saved::Outdated);
+        all.last = all.last.max(number);
         let known = all.standing.remove(&number);
         let Some(Standing { holder, gateway, is_domain, is_owner }) = standing else { return };
         let source = known.as_ref().and_then(|it| it.source);

@@ -4,11 +4,17 @@
 //! until a rightful source has departed. Its gateway says which client it is before that is served, and
 //! the client then waits at a [door of its own](ballast_wire::control::Door::of_client).
 
+mod restored;
+
+use std::collections::BTreeSet;
+
 use ballast_map::VolumeId;
 use ballast_wire::control::{AttachError, DomainStep};
+use ballast_wire::holders::{hash_of, hash_of_unknown};
 use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
+use super::recall::hash;
 use super::{State, Volume};
 
 const MAX_INSTANCES: usize = 4096;
@@ -19,10 +25,11 @@ pub struct Sharers(Vec<Instance>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Instance {
+    /// A restore may know only its hash.
     domain: String,
     gateway: u32,
-    /// It is one of these, unless there are none.
-    clients: Origins,
+    /// Hashes of origins. It is one of these, unless there are none.
+    clients: BTreeSet<u32>,
     awaits: Awaits,
 }
 
@@ -37,11 +44,21 @@ enum Awaits {
 
 impl Instance {
     fn new(domain: &str, gateway: u32) -> Self {
-        Self { domain: domain.into(), gateway, clients: Origins::new(), awaits: Awaits::Nothing }
+        Self { domain: domain.into(), gateway, clients: BTreeSet::new(), awaits: Awaits::Nothing }
+    }
+
+    fn is_of(&self, domain: &str) -> bool {
+        let is_unknown =
+            || [domain, &self.domain].into_iter().any(|it| hash_of_unknown(it).is_some());
+        self.domain == domain || is_unknown() && hash(&self.domain) == hash(domain)
+    }
+
+    fn is_held(&self) -> bool {
+        self.awaits != Awaits::Nothing
     }
 
     fn may_be_among(&self, origins: &Origins) -> bool {
-        origins.iter().any(|it| self.clients.is_empty() || self.clients.contains(it))
+        origins.iter().any(|it| self.clients.is_empty() || self.clients.contains(&hash_of(it)))
     }
 }
 
@@ -52,11 +69,12 @@ impl Sharers {
     }
 
     fn held(&self) -> impl Iterator<Item = &Instance> {
-        self.0.iter().filter(|it| it.awaits != Awaits::Nothing)
+        self.0.iter().filter(|it| it.is_held())
     }
 
     /// One that is not known has had its disk plugged in, or began in format 8.
     fn place_of(&mut self, domain: &str, gateway: u32) -> usize {
+        self.0.iter_mut().filter(|it| it.is_of(domain)).for_each(|it| it.domain = domain.into());
         let known = self.0.iter().position(|it| it.domain == domain && it.gateway == gateway);
         known.unwrap_or_else(|| {
             self.0.drain(..self.0.len().saturating_sub(MAX_INSTANCES));
@@ -86,7 +104,8 @@ impl Volume {
     /// The domain for whose source this client's writes wait.
     pub fn held_sharer(&self, gateway: u32, client: Origin) -> Option<&str> {
         let mut held = self.attachments.saved.sharers()?.held();
-        held.find(|it| it.gateway == gateway && it.clients.contains(&client)).map(|it| &*it.domain)
+        held.find(|it| it.gateway == gateway && it.clients.contains(&hash_of(&client)))
+            .map(|it| &*it.domain)
     }
 }
 
@@ -126,23 +145,22 @@ impl State {
         let is_latest =
             self.volume_mut(id).attachments.saved.runs_mut().place_of(domain) == Some(gateway);
         self.change_sharers(id, |sharers| {
+            let place = sharers.place_of(domain, gateway);
+            // After a restore, the one that was latest in the backup may be held.
+            let is_rightful = is_latest && !sharers.0[place].is_held();
             let is_replaced = |it: &&mut Instance| {
-                is_latest
-                    && it.domain == domain
-                    && it.gateway != gateway
-                    && it.awaits == Awaits::Nothing
+                is_rightful && it.domain == domain && it.gateway != gateway && !it.is_held()
             };
             sharers
                 .0
                 .iter_mut()
                 .filter(is_replaced)
                 .for_each(|it| it.awaits = Awaits::Confirmation);
-            let place = sharers.place_of(domain, gateway);
             let clients = &mut sharers.0[place].clients;
             if clients.len() > MAX_IDENTIFIED {
                 clients.pop_first();
             }
-            clients.insert(client);
+            clients.insert(hash_of(&client));
         });
     }
 
@@ -150,14 +168,13 @@ impl State {
     pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
         let Ok((id, volume)) = self.catalogue.find(name) else { return false };
         let sharers = volume.attachments.saved.sharers();
-        let latest = sharers.and_then(|it| it.0.iter().rfind(|it| it.domain == domain));
-        let Some(gateway) = latest.filter(|it| it.awaits != Awaits::Nothing).map(|it| it.gateway)
-        else {
+        let latest = sharers.and_then(|it| it.0.iter().rfind(|it| it.is_of(domain)));
+        let Some(gateway) = latest.filter(|it| it.is_held()).map(|it| it.gateway) else {
             return false;
         };
         self.volume_mut(id).attachments.saved.runs_mut().confirm(domain, gateway);
         self.change_sharers(id, |sharers| {
-            for it in sharers.0.iter_mut().filter(|it| it.domain == domain) {
+            for it in sharers.0.iter_mut().filter(|it| it.is_of(domain)) {
                 it.awaits =
                     if it.gateway == gateway { Awaits::Nothing } else { Awaits::Confirmation };
             }
@@ -165,17 +182,20 @@ impl State {
         true
     }
 
-    fn change_sharers(&mut self, id: VolumeId, change: impl FnOnce(&mut Sharers)) {
-        let sharers = self.volume_mut(id).attachments.saved.sharers_mut();
-        let before = Vec::from_iter(sharers.held().cloned());
-        change(sharers);
-        if sharers.held().ne(&before) {
-            self.revise_doors(id);
-        }
+    /// It has gone if it is no client that its gateway serves, has lost or refuses.
+    fn may_still_run(&self, volume: &Volume, instance: &Instance) -> bool {
+        let (name, gateway) = (&volume.name, instance.gateway);
+        let mut clients = self.replaced_on(name, gateway);
+        clients.extend(self.bars.lost_on(name, &self.name_of_gateway(gateway)));
+        clients.extend(
+            self.catalogue.find(name).iter().flat_map(|it| self.bars.present_on(it.0, gateway)),
+        );
+        instance.awaits == Awaits::Departure || instance.may_be_among(&clients)
     }
 
     /// No hook is told where a guest comes from, so the rightful instance's departure could free a replaced
-    /// one's target. No instance may therefore arrive while one that has been replaced may still run.
+    /// one's target. No instance may therefore arrive while one that has been replaced may still run, or
+    /// while two are held: one of those may be the rightful one's target, and the other this one's source.
     pub(super) fn check_sharers_arrival(
         &self,
         volume: &Volume,
@@ -183,14 +203,24 @@ impl State {
         domain: &str,
     ) -> Result<(), AttachError> {
         let saved = &volume.attachments.saved;
+        let all = saved.sharers().into_iter().flat_map(|it| &it.0);
+        let mut others = all.filter(|it| it.is_of(domain) && it.gateway != gateway);
+        let held = others.clone().filter(|it| it.is_held() && self.may_still_run(volume, it));
+        let places = Vec::from_iter(held.map(|it| self.name_of_gateway(it.gateway)));
+        if places.len() > 1 {
+            return Err(AttachError::Attached(format!(
+                "instances of this domain that wait to write, on {}. Let a migration end first, and destroy \
+                 those that are not to be kept. If they have gone, run `ballast volume forget-guests {}`",
+                places.join(" and "),
+                volume.name
+            )));
+        }
         let is_replaced = |it: &&Instance| {
-            it.domain == domain
-                && it.gateway != gateway
-                && !saved.is_latest_run(domain, it.gateway)
+            !saved.is_latest_run(domain, it.gateway)
                 && (it.may_be_among(&self.replaced_on(&volume.name, it.gateway))
                     || self.check_unbarred(&volume.name, it.gateway).is_err())
         };
-        let Some(old) = saved.sharers().and_then(|it| it.0.iter().find(is_replaced)) else {
+        let Some(old) = others.find(is_replaced) else {
             return Ok(());
         };
         Err(AttachError::Attached(format!(

@@ -1,0 +1,188 @@
+//! Which instances of a domain may write a shared volume, before a restore and after it.
+
+use ballast_map::GatewayId;
+use ballast_wire::control::DomainStep::{self, Arrive, Release, Start};
+use ballast_wire::control::Door;
+use ballast_wire::origin::{ClientReport, Identity, Origin};
+
+use super::*;
+use crate::state::DoorCommand;
+
+const ID: VolumeId = VolumeId(1);
+const DOMAIN: &str = "vm";
+const DEPART: DomainStep = DomainStep::Depart { was_attached: true };
+
+/// The shared volume `a`, and four gateways.
+#[derive(Clone)]
+struct Hosts(State);
+
+fn process(pid: u32) -> Origin {
+    Origin { boot: Some(1), identity: Some(Identity::Process { namespace: 1, pid }) }
+}
+
+fn lane(number: u32) -> GatewayId {
+    GatewayId { number, lane: 0 }
+}
+
+impl Hosts {
+    /// The domain runs on the first. Its process on each gateway has that gateway's number.
+    fn new() -> Self {
+        let mut hosts = Self(cluster());
+        hosts.0.change_settings(|it| it.format = Format::NINE);
+        hosts.order(VolumeOrder::Share(true));
+        (0..4).for_each(|it| hosts.boot(it));
+        hosts.begin(0, Start);
+        hosts
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.0.apply(Proposal { unix_ms: 0, commands: vec![command] });
+    }
+
+    fn order(&mut self, order: VolumeOrder) {
+        give(&mut self.0, [change("a", order)]);
+    }
+
+    fn confirm(&mut self) {
+        self.order(VolumeOrder::Confirm(Some(DOMAIN.into())));
+    }
+
+    fn volume(&self) -> &crate::state::Volume {
+        self.0.catalogue.get(ID).unwrap()
+    }
+
+    fn tell(&mut self, gateway: u32, command: GatewayCommand) {
+        self.apply(Command::Gateway(lane(gateway), self.0.map.gateways[&lane(gateway)], command));
+    }
+
+    /// It opens the volume, and has lost whatever clients it had.
+    fn boot(&mut self, number: u32) {
+        let (gateway, name, nonce) = (lane(number), format!("g{number}"), self.0.entries);
+        let version = Default::default();
+        self.apply(Command::BootGateway { gateway, nonce, name, version, machine_boot: None });
+        let token = self.0.entries;
+        self.tell(
+            number,
+            GatewayCommand::Attach { volume: ID, token, resumes: None, attachment: None },
+        );
+    }
+
+    /// These are the gateway's clients now, and any others have left.
+    fn serve(&mut self, gateway: u32, pids: &[u32]) {
+        let present = pids.iter().copied().map(process).collect();
+        let report = ClientReport { present, ..ClientReport::default() };
+        self.0.take_report(lane(gateway), ID, self.0.entries, report);
+    }
+
+    fn step(&mut self, gateway: u32, step: DomainStep) {
+        let (lane, token) = (lane(gateway), self.0.entries);
+        let (life, holder) = (self.0.map.gateways[&lane], DOMAIN.into());
+        self.apply(Command::Doors(ID, DoorCommand::Domain { lane, life, token, holder, step }));
+    }
+
+    fn connect(&mut self, gateway: u32) {
+        self.serve(gateway, &[gateway]);
+        self.step(gateway, DomainStep::Connect(process(gateway)));
+    }
+
+    /// Says whether the hook lets it.
+    fn begin(&mut self, gateway: u32, step: DomainStep) -> bool {
+        let is_allowed = self.0.hindrances(self.volume(), gateway, DOMAIN, step).is_ok();
+        if is_allowed {
+            self.step(gateway, step);
+            self.connect(gateway);
+        }
+        is_allowed
+    }
+
+    fn end(&mut self, gateway: u32, step: DomainStep) {
+        self.serve(gateway, &[]);
+        self.step(gateway, step);
+    }
+
+    /// The gateways on which the domain's writes wait.
+    fn held(&self) -> Vec<u32> {
+        let is_held = |it: &u32| {
+            let own = Door::of_client(process(*it)).id;
+            self.0.doors(self.volume(), lane(*it)).iter().any(|it| it.id == own && it.is_target)
+        };
+        (0..4).filter(is_held).collect()
+    }
+
+    /// The instances on the `running` gateways then connect again.
+    fn restore(&mut self, backup: &Self, running: &[u32]) {
+        self.0 = restore(backup.0.clone(), &self.0).unwrap().0;
+        (0..4).for_each(|it| self.boot(it));
+        running.iter().for_each(|it| self.connect(*it));
+    }
+}
+
+#[test]
+fn a_departure_frees_no_target_that_may_have_come_from_a_stranded_one() {
+    let mut hosts = Hosts::new();
+    assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
+    assert!(!hosts.begin(3, Arrive));
+    hosts.end(0, DEPART);
+    assert_eq!(hosts.held(), [1]);
+    assert!(hosts.begin(3, Arrive));
+    hosts.end(1, DEPART);
+    assert_eq!(hosts.held(), [3]);
+}
+
+#[test]
+fn stranded_targets_hinder_a_migration_until_they_are_destroyed_or_forgotten() {
+    let mut hosts = Hosts::new();
+    assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
+    let mut destroyed = hosts.clone();
+    destroyed.end(2, Release);
+    assert!(destroyed.begin(3, Arrive));
+    hosts.boot(1);
+    assert!(!hosts.begin(3, Arrive));
+    hosts.order(VolumeOrder::ForgetGuests);
+    assert!(hosts.begin(3, Arrive));
+    hosts.end(0, DEPART);
+    hosts.connect(1);
+    assert_eq!(hosts.held(), [1, 2]);
+}
+
+#[test]
+fn a_restore_keeps_each_hold_and_each_release_whatever_its_backup_knows() {
+    type Deed = fn(&mut Hosts);
+    let deeds: [(Deed, &[u32]); 7] = [
+        (|it| assert!(it.begin(1, Arrive)), &[0, 1]),
+        (|it| it.end(0, DEPART), &[1]),
+        (|it| assert!(it.begin(2, Arrive)), &[1, 2]),
+        (|it| _ = attachments::attach(&mut it.0, "a", "neighbour"), &[1, 2]),
+        (Hosts::confirm, &[1, 2]),
+        (|it| it.end(1, Release), &[2]),
+        (|it| assert!(it.begin(3, Start)), &[2, 3]),
+    ];
+    let mut hosts = Hosts::new();
+    let mut backups = vec![hosts.clone()];
+    for (deed, running) in deeds {
+        deed(&mut hosts);
+        backups.push(hosts.clone());
+        for (age, backup) in backups.iter().rev().enumerate() {
+            let mut restored = hosts.clone();
+            for _ in 0..2 {
+                restored.restore(backup, running);
+                assert_eq!(restored.held(), hosts.held(), "{running:?} with a backup of age {age}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hold_that_a_restore_knows_only_by_hashes_ends_with_a_confirmation_and_not_a_departure() {
+    let mut backup = Hosts::new();
+    backup.end(0, Release);
+    let mut hosts = backup.clone();
+    assert!(hosts.begin(0, Start) && hosts.begin(1, Arrive));
+    hosts.restore(&backup, &[]);
+    hosts.serve(1, &[1]);
+    let mut departed = hosts.clone();
+    departed.end(0, DEPART);
+    assert_eq!(departed.held(), [1]);
+    hosts.confirm();
+    assert_eq!(hosts.held(), [0; 0]);
+}
