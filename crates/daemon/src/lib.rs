@@ -33,7 +33,9 @@ use serde::de::DeserializeOwned;
 
 use crate::config::{LogConfig, MonitorConfig, NodeConfig};
 pub use monitor::restore;
-pub use node::{MayFormat, check_size, claim, erase, give_disk, inventory, open_vetted, owner};
+pub use node::{
+    MayFormat, check_middle, check_size, claim, erase, give_disk, inventory, open_vetted, owner,
+};
 pub use switch_secret::SwitchSecret;
 
 /// Runs the monitor that the file at `path` configures, until it is told to stop.

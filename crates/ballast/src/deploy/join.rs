@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ballast_daemon::api::Application;
@@ -20,7 +20,7 @@ use ballast_monitor::admin;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
-use super::{Token, application, certify, open_if_removed};
+use super::{Token, application, certify, check_middle, open_if_removed};
 use crate::output::note;
 
 const NBD_SOCKET: &str = "nbd.sock";
@@ -52,6 +52,11 @@ pub struct JoinArgs {
     /// Erase the disk even if it holds foreign data, another cluster's, or a removed node's
     #[arg(long, requires = "disks", conflicts_with = "all_disks")]
     force: bool,
+    /// Take a disk for blank if its first and last MiB are, without reading the rest
+    // Off by default, since data in between is then lost. It saves the time of one read of the whole
+    // disk, so use it for drives that are new. See journal/bugs/tools3-4-a-disk-was-judged-by-its-ends.md.
+    #[arg(long, requires = "node")]
+    trust_ends: bool,
     /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later
     // Off by default, for that reason. Use it for trials, and for disks in memory; the time that it
     // saves was not measured. See `NodeConfig::sparse`, and journal/relay.md.
@@ -79,7 +84,7 @@ pub fn join(args: &JoinArgs) -> anyhow::Result<String> {
     }
     let (mut joined, mut failures) = (Vec::new(), Vec::new());
     for disk in args.disks()? {
-        match args.join_one(role, Some(&disk)) {
+        match disk.and_then(|disk| args.join_one(role, Some(&disk))) {
             Ok(outcome) => joined.push(outcome),
             Err(error) => failures.push(format!("{error:#}")),
         }
@@ -106,10 +111,12 @@ fn hostname() -> io::Result<String> {
 }
 
 impl JoinArgs {
-    fn disks(&self) -> anyhow::Result<Vec<PathBuf>> {
+    /// Each disk that is to join, or why one that was named may not.
+    fn disks(&self) -> anyhow::Result<Vec<anyhow::Result<PathBuf>>> {
         if !self.all_disks {
-            return Ok(self.disks.clone());
+            return Ok(self.read_through(&self.disks));
         }
+        let leave = |why: &anyhow::Error| note(format!("left alone: {why:#}"));
         let mut disks = Vec::new();
         for disk in drive::unpartitioned("/".as_ref()) {
             let verdict = match self.node_on(&disk) {
@@ -118,13 +125,26 @@ impl JoinArgs {
                 None if drive::is_open(&disk) => Err(anyhow!("{} is in use", disk.display())),
                 None => self.name_for(Some(&disk)).and_then(|it| self.open(&disk, &it)).map(drop),
             };
-            match verdict {
-                Ok(()) => disks.push(disk),
-                Err(why) => note(format!("left alone: {why:#}")),
-            }
+            disks.extend(verdict.inspect_err(leave).map(|()| disk));
         }
+        let mut disks = self.read_through(&disks);
+        disks.retain(|verdict| verdict.as_ref().inspect_err(|why| leave(why)).is_ok());
         ensure!(!disks.is_empty(), "this machine has no blank drive; name one with --disk");
         Ok(disks)
+    }
+
+    /// Refuses the new disks that are blank only at their ends. A drive takes long, so all are read at once.
+    fn read_through(&self, disks: &[PathBuf]) -> Vec<anyhow::Result<PathBuf>> {
+        let check = |disk: &PathBuf| {
+            if !self.force && !self.trust_ends && self.node_on(disk).is_none() {
+                check_middle(disk, "--trust-ends")?;
+            }
+            Ok(disk.clone())
+        };
+        thread::scope(|scope| {
+            let readers = Vec::from_iter(disks.iter().map(|disk| scope.spawn(|| check(disk))));
+            readers.into_iter().map(|it| it.join().expect("a reader does not panic")).collect()
+        })
     }
 
     fn join_one(&self, role: Role, disk: Option<&Path>) -> anyhow::Result<String> {

@@ -13,9 +13,12 @@ pub use token::{Token, TokenCommand};
 use std::path::Path;
 
 use ballast_daemon::api::{Application, Certified, Client};
+use ballast_daemon::units::show_size;
 use ballast_map::{ClusterId, NodeId};
 use ballast_runtime::Disk;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
+
+use crate::output::note;
 
 /// Makes a key here, and has the monitors sign it at `path`.
 pub fn obtain(
@@ -42,6 +45,14 @@ fn certify(
 ) -> anyhow::Result<Credential> {
     let Certified { certificates } = client.post(path, application)?;
     Ok(key.complete(&certificates)?)
+}
+
+/// Fails if a disk is blank only at its ends. The operator is told that `option` skips a long read.
+pub fn check_middle(path: &Path, option: &str) -> anyhow::Result<()> {
+    ballast_daemon::check_middle(path, |size| {
+        let (size, path) = (show_size(size), path.display());
+        note(format!("reading all {size} of {path}, to see that it is blank; {option} skips that"));
+    })
 }
 
 /// Opens a disk if it holds the store of a node that has been removed from this cluster.

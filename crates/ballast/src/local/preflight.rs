@@ -35,6 +35,9 @@ pub fn check_disks<'a>(
             ballast_daemon::check_size(size).with_context(|| node.name())?;
             continue;
         }
+        if !force {
+            crate::deploy::check_middle(&node.disk(), "--force")?;
+        }
         let (id, format) = (Some(node.node_id()), MayFormat::by_order(force));
         held.push(open_vetted(&node.disk(), false, cluster, id, &format)?);
     }

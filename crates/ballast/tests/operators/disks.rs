@@ -102,6 +102,23 @@ fn a_node_writes_nothing_to_a_disk_that_has_been_put_to_another_use() {
 }
 
 #[test]
+fn a_disk_that_is_blank_only_at_its_ends_is_taken_only_by_order() {
+    script(
+        &start(),
+        r#"truncate -s 256M a b c
+        printf precious | dd of=a bs=1 seek=104857605 conv=notrunc; cp a before
+        dd if=/dev/zero of=b bs=1M count=20 seek=100 conv=notrunc
+        refused 'holds data at byte 104857605' join --disk a --dry-run
+        refused 'holds data' ballast node add --disk a
+        refused 'holds data' join --disk a --disk b --disk c
+        cmp a before; test -e etc/h-b.toml -a -e etc/h-c.toml -a ! -e etc/h-a.pem
+        join --disk a --trust-ends --dry-run | grep 'would join'
+        join --disk a --force | grep 'has joined'
+        join --disk a | grep 'had already joined'"#,
+    );
+}
+
+#[test]
 fn a_removed_nodes_disk_joins_again_only_by_force() {
     script(
         &start(),
@@ -223,7 +240,9 @@ fn all_disks_leaves_a_drive_that_is_open_without_a_lock() {
         exec 8<$device
         refused 'is in use' join --all-disks --dry-run 8<&-
         exec 8<&-
-        join --all-disks --dry-run | grep 'would join'"#;
+        join --all-disks --dry-run | grep 'would join'
+        printf precious | dd of=$device bs=1M seek=100 conv=fsync
+        refused 'left alone: .*holds data' join --all-disks"#;
     fs::write(cluster.scratch("lines"), lines).unwrap();
     script(&cluster, "export -f ballast join refused; unshare --mount bash -e lines");
 }

@@ -174,14 +174,39 @@ pub fn owner(disk: &mut Disk, cluster: ClusterId) -> Option<NodeId> {
 
 /// Reads the whole disk, unless it finds something first. What cannot be read may be anything.
 pub fn is_all_zeroes(disk: &mut Disk) -> bool {
-    let (size, zeroes) = (disk.size(), vec![0; END_BYTES]);
-    (0..size).step_by(END_BYTES).all(|offset| {
-        let len = END_BYTES.min((size - offset).clamped());
-        disk.read(offset, len).is_ok_and(|bytes| bytes[..] == zeroes[..len])
-    })
+    matches!(first_data(disk), Ok(None))
 }
 
-/// Makes a disk blank, so that neither Ballast nor any other program finds a trace of what it held.
+/// Fails if a disk that an operator has just named passes for blank by its ends, and holds something
+/// between them. `announce` is given the size of one that has to be read to learn that.
+pub fn check_middle(path: &Path, announce: impl FnOnce(u64)) -> anyhow::Result<()> {
+    let disk = &mut Disk::open(path, true)?;
+    let check = || {
+        if !matches!(Store::inspect(disk)?, Contents::Blank) || disk.skip_holes(0) >= disk.size() {
+            return Ok(());
+        }
+        announce(disk.size());
+        let Some(offset) = first_data(disk)? else { return Ok(()) };
+        bail!("it holds data at byte {offset}; --force erases that and formats it")
+    };
+    check().with_context(|| format!("cannot use the disk {}", path.display()))
+}
+
+/// The offset of the first byte that is not zero.
+fn first_data(disk: &mut Disk) -> io::Result<Option<u64>> {
+    let (mut offset, zeroes) = (disk.skip_holes(0), vec![0; END_BYTES]);
+    while offset < disk.size() {
+        let len = END_BYTES.min((disk.size() - offset).clamped());
+        let bytes = disk.read(offset, len)?;
+        if bytes[..] != zeroes[..len] {
+            return Ok(Some(offset + bytes.iter().take_while(|byte| **byte == 0).count() as u64));
+        }
+        offset = disk.skip_holes(offset + len as u64);
+    }
+    Ok(None)
+}
+
+/// Clears a disk's ends, so that neither Ballast nor any other program recognises what it held.
 pub fn erase(disk: &mut Disk) -> Result<(), OpenError> {
     let zeroes = vec![0; END_BYTES];
     disk.write(disk.size() - END_BYTES as u64, &zeroes)?;

@@ -31,7 +31,7 @@ use nix::sys::socket::SockaddrStorage;
 use tokio::sync::oneshot;
 
 use self::claim::Claim;
-pub use self::claim::{MayFormat, check_size, claim, erase, open_vetted, owner};
+pub use self::claim::{MayFormat, check_middle, check_size, claim, erase, open_vetted, owner};
 pub use self::inventory::inventory;
 use self::permission::Answer;
 use self::removal::Removal;

@@ -144,6 +144,15 @@ impl Disk {
             && rustix::fs::fstatvfs(&self.file).is_ok_and(is_short)
     }
 
+    /// Where the first block from `offset` on begins that is not known to be in a file's hole.
+    pub fn skip_holes(&self, offset: u64) -> u64 {
+        match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
+            Ok(data) => data - data % BLOCK_SIZE as u64,
+            Err(Errno::NXIO) => self.size,
+            Err(_) => offset,
+        }
+    }
+
     /// What the memory of a write must be aligned to.
     pub(super) fn alignment(&self) -> usize {
         if self.is_direct { self.sector_size } else { 1 }
