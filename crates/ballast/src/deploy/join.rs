@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::{fs, io, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -68,6 +69,9 @@ pub struct JoinArgs {
     /// A node's rack; required if racks are the cluster's failure domains
     #[arg(long)]
     rack: Option<String>,
+    /// How many of the token's uses a dry run has counted on so far.
+    #[arg(skip)]
+    trials: AtomicU32,
 }
 
 /// Returns what to tell the operator. One disk that cannot join does not keep out the others.
@@ -195,16 +199,14 @@ impl JoinArgs {
                 open_if_removed(path, self.token.cluster, |it| self.ask_if_removed(it))?
         {
             if self.dry_run {
-                return Ok(());
+                return self.try_to_apply(role, name);
             }
             ballast_daemon::erase(&mut disk)?;
         }
         let disk = path.map(|path| self.open(path, name)).transpose()?;
         if self.dry_run {
-            // The monitors answer only the bearer of a token that they know.
-            return self
-                .begun(name)
-                .map_or_else(|| self.ask_if_revoked(name).map(drop), |_| Ok(()));
+            let has_credential = self.begun(name).is_some() && !self.is_removed(name)?;
+            return if has_credential { Ok(()) } else { self.try_to_apply(role, name) };
         }
         let credential = self.begun(name).map_or_else(|| self.apply(role, name), Ok)?;
         _ = fs::remove_file(self.file(name, "join-key"));
@@ -223,17 +225,35 @@ impl JoinArgs {
 
     /// The key is saved first, since the monitors give a name's certificate again only for the same key.
     fn apply(&self, role: Role, name: &str) -> anyhow::Result<Credential> {
-        admin::check_name(name)?;
-        let path = self.file(name, "join-key");
-        let saved = fs::read_to_string(&path).ok().and_then(|pem| KeyRequest::from_pem(&pem).ok());
-        let key = saved.map_or_else(KeyRequest::generate, Ok)?;
-        files::replace_secret(&path, key.to_pem())?;
-        let (route, lacks_rack) =
-            (["join", &self.token.secret], role == Role::Node && self.rack.is_none());
-        let application = Application { lacks_rack, ..application(&key, role, name) };
+        let (key, application) = self.application(role, name)?;
+        files::replace_secret(&self.file(name, "join-key"), key.to_pem())?;
+        let route = ["join", &self.token.secret];
         let credential = certify(key, &self.token.client()?, &route, &application)?;
         files::replace_secret(&self.file(name, "pem"), credential.to_pem())?;
         Ok(credential)
+    }
+
+    /// Fails as [`Self::apply`] would, and changes nothing.
+    fn try_to_apply(&self, role: Role, name: &str) -> anyhow::Result<()> {
+        let (_, application) = self.application(role, name)?;
+        let after = self.trials.load(Ordering::Relaxed).to_string();
+        let route = ["join", &self.token.secret, "trial", &after];
+        if !self.token.client()?.post_if_known(&route, &application)? {
+            // Release 0.3 answers this only to the bearer of a token that it knows.
+            self.ask_if_revoked(name)?;
+        }
+        self.trials.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn application(&self, role: Role, name: &str) -> anyhow::Result<(KeyRequest, Application)> {
+        admin::check_name(name)?;
+        let saved = fs::read_to_string(self.file(name, "join-key")).ok();
+        let saved = saved.and_then(|pem| KeyRequest::from_pem(&pem).ok());
+        let key = saved.map_or_else(KeyRequest::generate, Ok)?;
+        let lacks_rack = role == Role::Node && self.rack.is_none();
+        let application = Application { lacks_rack, ..application(&key, role, name) };
+        Ok((key, application))
     }
 
     /// The kernel's name for a drive may be another's after a reboot.

@@ -119,6 +119,22 @@ fn a_disk_that_is_blank_only_at_its_ends_is_taken_only_by_order() {
 }
 
 #[test]
+fn a_dry_run_is_refused_as_its_join_would_be_and_uses_nothing_up() {
+    script(
+        &start(),
+        r#"truncate -s 256M a b
+        refused 'already exists' join --disk a --name node-0 --dry-run
+        token=$(ballast token node --uses 1)
+        once() { ballast join $token --config-dir etc --host h --address 127.77.1.1 --sparse "$@"; }
+        refused 'used up' once --disk a --disk b --dry-run; grep 'h-a would join' said
+        test ! -e etc
+        once --disk a | grep 'has joined'
+        once --disk a --dry-run | grep 'had already joined'
+        refused 'used up' once --disk b --dry-run"#,
+    );
+}
+
+#[test]
 fn a_removed_nodes_disk_joins_again_only_by_force() {
     script(
         &start(),

@@ -43,7 +43,9 @@ fn every_operation() -> Vec<(String, String)> {
             "add_token" => {
                 r#"{"secret": "00000000000000000000000000000000", "role": "node", "seconds": 9, "uses": 9}"#
             }
-            "issue" | "join" => r#"{"role": "admin", "name": "mole", "public_key": ""}"#,
+            "issue" | "join" | "try_join" => {
+                r#"{"role": "admin", "name": "mole", "public_key": ""}"#
+            }
             "add_monitor" => r#"{"id": 9, "name": "mole", "address": "127.0.0.9:9"}"#,
             _ => "{}",
         };
@@ -200,6 +202,8 @@ fn the_authority_is_replaced_while_tenants_work_and_the_old_one_then_opens_nothi
     fs::write(credential(&cluster, "admin"), forged.to_pem()).unwrap();
     refused(&mut cluster.command("status"), "received fatal alert");
     refused(&mut cluster.command("status"), "your credential ends at");
+    let said = cluster.run("volume list").unwrap_err().to_string();
+    assert!(said.contains("signing key has been replaced") && !said.contains("quorum"), "{said}");
     cluster.run("credential recover-admin").unwrap();
     cluster.run("status").unwrap();
 }

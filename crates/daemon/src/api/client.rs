@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::{self, ClientConfig};
 
 use super::error::Problem;
 use super::{ASK_ANOTHER_HEADER, FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
@@ -51,6 +51,12 @@ pub enum ClientError {
     /// A change may or may not take effect later.
     #[error("no quorum: a majority of the monitors must be up, caught up and in touch{0}")]
     NoQuorum(String),
+    /// TLS failed over a certificate, with most monitors or with all that run.
+    #[error(
+        "the monitors and this credential do not trust each other: it is of another cluster, or \
+         it or they have expired, or its signing key has been replaced{0}"
+    )]
+    Distrusted(String),
     /// The monitor refused it, for this reason.
     #[error("{0}")]
     Refused(String),
@@ -73,7 +79,15 @@ enum Trouble {
     #[error("nothing listens there")]
     Absent,
     #[error("{0}")]
+    Distrusted(String),
+    #[error("{0}")]
     Failed(String),
+}
+
+impl Trouble {
+    fn may_pass(&self) -> bool {
+        matches!(self, Self::Silent | Self::Alone)
+    }
 }
 
 /// A blocking client of the admin API, which tries every monitor that it knows.
@@ -114,7 +128,9 @@ impl Client {
         let due = self.founding.as_ref().filter(|it| !it.is_done.load(Ordering::Relaxed));
         let Some(Founding { is_done, record }) = due else { return Ok(()) };
         match self.request(Method::POST, &["founding"], Vec::new()) {
-            Err(error @ ClientError::NoQuorum(_)) => return Err(error),
+            Err(error @ (ClientError::NoQuorum(_) | ClientError::Distrusted(_))) => {
+                return Err(error);
+            }
             // Only an admin may.
             Err(_) => {}
             Ok(_) => record(),
@@ -160,6 +176,15 @@ impl Client {
     /// A `post` whose answer says nothing but that it is done.
     pub fn order(&self, path: &[&str], body: &impl Serialize) -> Result<(), ClientError> {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
+    }
+
+    /// Posts a question that the last release does not have. Returns whether the monitor that answered has it.
+    pub fn post_if_known(&self, path: &[&str], body: &impl Serialize) -> Result<bool, ClientError> {
+        let answer = self.ask(&request_for(Method::POST, path, serde_json::to_vec(body)?)?)?;
+        if answer.status() == StatusCode::NOT_FOUND {
+            return Ok(false);
+        }
+        outcome_of(answer).map(|_| true)
     }
 
     /// Deletes the resource at `path`.
@@ -226,6 +251,9 @@ impl Client {
         let probe = request_for(Method::GET, &["settings"], Vec::new())?;
         match self.runtime.block_on(self.race(&request, self.patience_for_order(&probe))) {
             Err(ClientError::NoQuorum(why)) => Err(ClientError::NoQuorum(why + OUTCOME_UNKNOWN)),
+            Err(ClientError::Distrusted(why)) => {
+                Err(ClientError::Distrusted(why + OUTCOME_UNKNOWN))
+            }
             answer => outcome_of(answer?),
         }
     }
@@ -268,8 +296,7 @@ impl Client {
             attempts.spawn(attempt(index, STAGGER * index.clamped::<u32>()));
         }
         while !attempts.is_empty() {
-            let is_hopeless =
-                troubles.iter().all(|it| matches!(it, Trouble::Absent | Trouble::Failed(_)));
+            let is_hopeless = !troubles.iter().any(Trouble::may_pass);
             let (index, outcome) = tokio::select! {
                 Some(Ok(finished)) = attempts.join_next() => finished,
                 () = sleep_until(start + HOPELESS_AFTER), if is_hopeless => break,
@@ -284,18 +311,25 @@ impl Client {
                 }
                 Ok(answer) => return Ok(answer),
                 Err(error) if is_refused(&error) => Trouble::Absent,
+                Err(error) if is_distrust(&error) => Trouble::Distrusted(format!("{error:#}")),
                 Err(error) => Trouble::Failed(format!("{error:#}")),
             };
             attempts.spawn(attempt(index, RETRY_AFTER));
         }
-        let is_open = troubles.iter().any(|it| matches!(it, Trouble::Silent | Trouble::Alone));
+        let is_open = troubles.iter().any(Trouble::may_pass);
         if let Some(refusal) = refusal.filter(|_| !is_open) {
             return Ok(refusal);
         }
         let advice = advise(&troubles);
+        let distrustful = troubles.iter().filter(|it| matches!(it, Trouble::Distrusted(_))).count();
+        let is_distrusted = distrustful * 2 > troubles.len() || distrustful > 0 && !is_open;
         let lines = self.monitors.iter().zip(troubles);
         let lines: String = lines.map(|(at, trouble)| format!("\n  {at}: {trouble}")).collect();
-        Err(ClientError::NoQuorum(lines + advice))
+        Err(if is_distrusted {
+            ClientError::Distrusted(lines)
+        } else {
+            ClientError::NoQuorum(lines + advice)
+        })
     }
 }
 
@@ -328,6 +362,14 @@ fn with_parameters(
 
 fn is_refused(error: &anyhow::Error) -> bool {
     error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::ConnectionRefused)
+}
+
+/// Whether either side has rejected the other's certificate.
+fn is_distrust(error: &anyhow::Error) -> bool {
+    let causes = error.chain().filter_map(|it| it.downcast_ref::<std::io::Error>()?.get_ref());
+    causes.filter_map(|it| it.downcast_ref()).any(|cause| {
+        matches!(cause, rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_))
+    })
 }
 
 /// A majority that is up and still has no quorum is waiting for the rest.

@@ -33,6 +33,7 @@ const MAX_JOIN_BYTES: usize = 16 << 10;
 pub fn routes() -> OpenApiRouter<Arc<Api>> {
     let for_strangers = OpenApiRouter::new()
         .routes(routes!(join))
+        .routes(routes!(try_join))
         .routes(routes!(is_removed_for_join))
         .routes(routes!(is_shut_out));
     OpenApiRouter::new()
@@ -123,16 +124,48 @@ async fn join(
     Json(application): Json<Application>,
 ) -> Answer {
     in_turn(api, move |api| async move {
-        if application.lacks_rack {
-            check_no_rack_is_needed(&api, hash(&secret), &application.name).await?;
-        }
-        if Role::parse(&application.role).is_some_and(|role| member_role(role).is_none()) {
-            return Err(admin::Error::BadToken.into());
-        }
-        let (authority, sponsor) = (api.signer().await?, Sponsor::Token(hash(&secret)));
+        let authority = signer_for_join(&api, hash(&secret), &application).await?;
+        let sponsor = Sponsor::Token(hash(&secret));
         certify(&api, &authority, sponsor, application, random_serial()).await
     })
     .await
+}
+
+/// Be refused as a join would be, once `after` others have used the token. It changes nothing
+#[utoipa::path(post, path = "/v1/join/{secret}/trial/{after}", responses((status = OK)))]
+async fn try_join(
+    State(api): State<Arc<Api>>,
+    Path((secret, after)): Path<(String, u32)>,
+    Json(application): Json<Application>,
+) -> Answer {
+    in_turn(api, move |api| async move {
+        let token = hash(&secret);
+        let authority = signer_for_join(&api, token, &application).await?;
+        let query = match order_for(&api, &authority, Sponsor::Token(token), &application, 0)? {
+            (_, Order::Enrol(enrolment)) if api.has_format_9() => {
+                Query::WouldJoin { enrolment, after }
+            }
+            // In format 8 the leader can be asked only whether it knows the token.
+            _ => Query::IsShutOut { name: application.name, token },
+        };
+        (api.ask)(super::new_key(), Request::Query(query)).await?;
+        Ok(respond(Reply::Done))
+    })
+    .await
+}
+
+async fn signer_for_join(
+    api: &Api,
+    token: [u8; 32],
+    application: &Application,
+) -> Result<Authority, ApiError> {
+    if application.lacks_rack {
+        check_no_rack_is_needed(api, token, &application.name).await?;
+    }
+    if Role::parse(&application.role).is_some_and(|role| member_role(role).is_none()) {
+        return Err(admin::Error::BadToken.into());
+    }
+    api.signer().await
 }
 
 /// A token says what the failure domain was when it was made, which may since have changed.
@@ -189,22 +222,22 @@ enum Sponsor<'a> {
     Admin(&'a Identity),
 }
 
-/// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
-async fn certify(
+/// Checks an application. Returns its role, and the order that puts its certificate on record.
+fn order_for(
     api: &Api,
     authority: &Authority,
     sponsor: Sponsor<'_>,
-    application: Application,
+    application: &Application,
     serial: u64,
-) -> Answer {
+) -> Result<(Role, Order), ApiError> {
     let (token, admin) = match sponsor {
         Sponsor::Token(hash) => (Some(hash), None),
         Sponsor::Admin(admin) => (None, Some(admin)),
     };
     let Application { role, name, public_key, .. } = application;
-    let role = Role::parse(&role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
-    admin::check_name(&name)?;
-    Authority::vet(&public_key, &name)?;
+    let role = Role::parse(role).ok_or(admin::Error::NotFound(format!("role: {role}")))?;
+    admin::check_name(name)?;
+    Authority::vet(public_key, name)?;
 
     // Whoever has the old key may have made the token.
     if token.is_some() && authority.is_one_of_two() {
@@ -216,12 +249,12 @@ async fn certify(
     let order = match member_role(role) {
         Some(role) => {
             let signers = authority.certificates_pem();
-            let fingerprint = hash(&format!("{:?}", (&name, &public_key, signers)));
+            let fingerprint = hash(&format!("{:?}", (name, public_key, signers)));
             let join = token.map(|token| Join { token, fingerprint });
             Order::Enrol(Enrolment { join, role, name: name.clone(), serial })
         }
         None => {
-            let is_own = admin.is_some_and(|it| (it.role, &it.name) == (role, &name));
+            let is_own = admin.is_some_and(|it| (it.role, &it.name) == (role, name));
             // Whoever has the signing key shows the first admin's name, and need not be that admin.
             let issuer =
                 admin.filter(|it| api.has_format_9() && (is_own || it.number != KEY_HOLDER));
@@ -240,9 +273,22 @@ async fn certify(
             }
         }
     };
-    let request = match admin {
-        Some(admin) => Request::OrderBy(admin.name.clone(), order),
-        None => Request::Order(order),
+    Ok((role, order))
+}
+
+/// The certificate is on record before it is signed, so whatever is out there can be revoked by name.
+async fn certify(
+    api: &Api,
+    authority: &Authority,
+    sponsor: Sponsor<'_>,
+    application: Application,
+    serial: u64,
+) -> Answer {
+    let (role, order) = order_for(api, authority, sponsor, &application, serial)?;
+    let Application { name, public_key, .. } = application;
+    let request = match sponsor {
+        Sponsor::Admin(admin) => Request::OrderBy(admin.name.clone(), order),
+        Sponsor::Token(_) => Request::Order(order),
     };
     // Under a key that nobody else knows, or a stranger could collect the answer to another's order.
     let (number, serial) = match (api.ask)(super::new_key(), request).await? {

@@ -115,6 +115,7 @@ impl Query {
             Self::OkToStop { nodes } => check_places(nodes),
             Self::IsEitherRevoked(_) => Ok(()),
             Self::IsShutOut { name, .. } => check_length(name),
+            Self::WouldJoin { enrolment, .. } => check_length(&enrolment.name),
             Self::FindEvents(filter) => {
                 // A snapshot's name has two parts.
                 let names = filter.name.iter().chain(&filter.by).flat_map(|it| it.splitn(2, '@'));

@@ -174,6 +174,13 @@ pub enum Query {
     },
     /// As [`Query::IsRevoked`], for either of two serial numbers. Only from format 9 on.
     IsEitherRevoked([u64; 2]),
+    /// Answered by [`Reply::Done`], or by the refusal that a join would get. Only from format 9 on.
+    WouldJoin {
+        /// The join.
+        enrolment: Enrolment,
+        /// How many others would use its token first.
+        after: u32,
+    },
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.

@@ -51,6 +51,10 @@ impl Leader {
                 state.check_token(world.unix_ms, token)?;
                 Reply::IsRevoked(state.is_shut_out(name, token))
             }
+            Query::WouldJoin { enrolment, after } => {
+                state.check_join(world.unix_ms, enrolment, *after)?;
+                Reply::Done
+            }
             Query::IsEitherRevoked(both) => {
                 Reply::IsRevoked(both.iter().any(|it| state.is_revoked(*it)))
             }

@@ -353,6 +353,15 @@ impl State {
         }
     }
 
+    /// Fails as the join would, once so many others have used its token.
+    pub fn check_join(&self, unix_ms: u64, enrolment: &Enrolment, after: u32) -> Result<(), Error> {
+        if let Some(answer) = self.settled_join(unix_ms, enrolment) {
+            return answer.map(drop);
+        }
+        let token = enrolment.join.and_then(|join| self.members.tokens.get(&join.token));
+        token.filter(|token| token.uses > after).map(drop).ok_or(Error::BadToken)
+    }
+
     pub(super) fn enrol(&mut self, enrolment: Enrolment) -> Result<Enrolled, Error> {
         if let Some(answer) = self.settled_join(self.step.unix_ms, &enrolment) {
             return answer;
