@@ -23,7 +23,8 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends17-1, mends17-2](mends17-1-two-fixes-of-cinders-driver-harmed-a-neighbour.md): two fixes of Cinder's driver harmed a neighbour
 - [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md), which is open: a kept parent leaves a rebuild no room
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md): a restore freed a kept parent
-- [core3-4](core3-4-a-snapshots-lost-block-ended-a-wait.md): a snapshot's lost block ended the wait for a good copy of its overwrite
+- [core4-1](core4-1-a-snapshots-lost-block-ended-a-wait.md): a snapshot's lost block ended the wait for a good copy of its overwrite
+- [core4-2](core4-2-moved-nodes-kept-the-lead-moving.md): nodes that had moved kept the lead moving, and never served
 - [tools3-4](tools3-4-a-removed-nodes-inventory.md): a restore did not say that an inventory was of a removed node
 - [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md), which is open: a replaced VM's image is restored onto a token
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md), which is open: a moved attachment outdates a sound image

@@ -75,3 +75,19 @@ impl Seekers {
         Reach::of(state, lost)
     }
 }
+
+/// The nodes that ask the leader whether they may open their disks. They ask every monitor for as long
+/// as they are kept waiting, so the followers take them for seekers, and the leader must count them too.
+#[derive(Default)]
+pub struct Openers(BTreeMap<NodeId, Time>);
+
+impl Openers {
+    pub fn hear(&mut self, now: Time, state: &State, node: NodeId) {
+        self.0.extend(state.nodes.contains_key(&node).then_some((node, now)));
+    }
+
+    /// A node is silent while it opens its disk, so it counts here until every follower has forgotten it.
+    pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |(_, last)| now - **last < MAX_GAP * 2).map(|(node, _)| *node)
+    }
+}

@@ -67,7 +67,7 @@ use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
 use crate::health::Health;
-use crate::seekers::Reach;
+use crate::seekers::{Openers, Reach};
 use crate::state::{Command, NodeCommand, State};
 pub use gateways::LIST_PAGE;
 pub use strain::Place;
@@ -154,6 +154,7 @@ pub struct Leader {
     leaves: leaves::Leaves,
     liveness: liveness::Liveness,
     long_lags: long_lags::LongLags,
+    openers: Openers,
     operator: operator::Operator,
     overrule: overrule::Overrule,
     receipts: receipts::Receipts,
@@ -201,6 +202,7 @@ impl Leader {
             leaves: Default::default(),
             liveness: liveness::Liveness::new(term),
             long_lags: Default::default(),
+            openers: Default::default(),
             operator: Default::default(),
             overrule: Default::default(),
             receipts: Default::default(),
@@ -331,6 +333,9 @@ impl Leader {
 
     fn hear_node(&mut self, world: &mut World, node: NodeId, message: FromNode) {
         let incarnation = world.state.incarnation_of(node);
+        if matches!(message, FromNode::AskToOpen { .. } | FromNode::AskToOpenDamaged { .. }) {
+            self.openers.hear(world.now, world.state, node);
+        }
         match message {
             FromNode::AskToOpenDamaged { .. }
                 if !self.damaged.may_open(world, &self.liveness, node) => {}
@@ -588,7 +593,10 @@ impl Leader {
     }
 
     pub fn reach(&self, state: &State) -> Reach {
-        Reach::of(state, self.liveness.heard_lately(self.clock.1))
+        let now = self.clock.1;
+        let openers = self.openers.heard_lately(now);
+        let only_opening = openers.filter(|node| !self.liveness.is_heard_lately(now, *node));
+        Reach::of(state, self.liveness.heard_lately(now).chain(only_opening))
     }
 
     /// What to propose, now that all earlier proposals have been applied.

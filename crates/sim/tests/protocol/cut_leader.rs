@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use ballast_map::{CHUNK_SIZE, MonitorId, NodeId};
+use ballast_map::{CHUNK_SIZE, Epoch, MonitorId, NodeId};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{Cluster, Cut, DiskFault, Route, Spec, gateway, millis, seconds};
+use ballast_wire::Message;
+use ballast_wire::control::FromNode;
 
 fn part(cluster: &mut Cluster, monitor: MonitorId, node: NodeId, cut: Cut) {
     cluster.cut(Route::between(monitor, node), cut);
@@ -87,4 +89,32 @@ fn a_slow_monitor_that_alone_hears_the_nodes_keeps_the_lead() {
     });
     let led = led.count();
     assert!(led >= 90, "it led for {led} s of 120");
+}
+
+/// For 8 s every node asks to open its disk from a new address, as its daemon does, and then falls silent
+/// to open it. The leader lets it only after 5 s. Returns how often the lead changed hands.
+fn while_moved_nodes_ask(is_first_leader_asked: bool) -> usize {
+    let mut cluster = Cluster::serving(Spec::default());
+    let (nodes, first) = (Vec::from_iter(cluster.nodes()), cluster.leader());
+    let asked = cluster.monitors().filter(|id| is_first_leader_asked || Some(*id) != first);
+    let asked = Vec::from_iter(asked);
+    nodes.iter().for_each(|node| cluster.power_off(*node));
+    let (seen, address) = (Epoch(0), ([127, 9, 9, 9], 9).into());
+    let question = FromNode::AskToOpen { nonce: 1, seen, address, lineage: None };
+    let mut changes = 0;
+    for _ in 0..32 {
+        for (node, monitor) in nodes.iter().flat_map(|node| asked.iter().map(move |it| (node, it)))
+        {
+            cluster.inject(*node, *monitor, Message::FromNode(question.clone()));
+        }
+        changes += changes_of_leader(&mut cluster, millis(250));
+    }
+    changes + changes_of_leader(&mut cluster, seconds(10))
+}
+
+#[test]
+fn nodes_that_wait_to_open_their_disks_move_the_lead_only_if_it_cannot_hear_them() {
+    assert_eq!(while_moved_nodes_ask(true), 0);
+    // The next leader may pass the lead on before their next question has reached it.
+    assert!((1..=2).contains(&while_moved_nodes_ask(false)));
 }

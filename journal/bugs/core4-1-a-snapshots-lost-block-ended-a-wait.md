@@ -1,6 +1,6 @@
-# core3-4: a snapshot's lost block ended the wait for a good copy of its overwrite
+# core4-1: a snapshot's lost block ended the wait for a good copy of its overwrite
 
-**Found by** reading, as a lead of [an independent check of the core](../checks/core3.md).
+**Found by** reading, as a lead of [an independent check of the core](../checks/core3.md). The next check showed it on real processes, and in release 0.3.
 
 **How it showed.** A block was lost in a snapshot, and the volume had overwritten it. While one node was down, the new block rotted on the other two. Its read got EIO at once, though it should have waited for that node's good copy. No data was destroyed.
 That showed on real processes in 2 runs of 2, and the read waited in the one run with a sound snapshot, and in one after the fix.
