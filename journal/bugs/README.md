@@ -28,6 +28,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [tools3-4](tools3-4-a-removed-nodes-inventory.md): a restore did not say that an inventory was of a removed node
 - [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md), which is open: a replaced VM's image is restored onto a token
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md), which is open: a moved attachment outdates a sound image
+- [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent
+- [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md): a replaced VM's image was restored onto a token
+- [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md): an old image was restored onto a shared token, or beneath an overlay
+- [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md): a moved attachment outdated a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
 - [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md), which is open: a source that has written frees its stranded target
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host

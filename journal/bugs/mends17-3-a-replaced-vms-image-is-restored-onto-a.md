@@ -1,7 +1,16 @@
-# mends17-3: a replaced VM's image is restored onto a token
+# mends17-3: a replaced VM's image was restored onto a token
 
-**This bug is open.** [An attempt to break a fix](../checks/mends17.md) found it, and gives its cause and a fix to try. None has been tried yet.
+**Found by** [an attempt to break the fix of fronts3-7](../checks/mends17.md).
 
-A domain whose disk has a token is replaced, and only then saved. The save does not name the token, so the monitors vouch for the image, and it overwrites the successor's data when it is restored with a new token. The fix of fronts3-7 left this case.
+**How it showed.** A domain whose disk had a token was replaced, and only then saved. Its image was restored with the successor's token, and overwrote the successor's data.
 
-**Test.** `leads/a-replaced-vms-image-is-restored-onto-a-token.py` is expected to fail.
+**Cause.** The hook reported such a disk as one that the domain only read. The monitors vouch for any reader's save, and take no note of a reader's run. By reading, that left two more holes.
+A stranded migration's target could be saved and restored. And a `<shareable/>` disk's image, which no write outdates, could be restored any number of times.
+
+**Fix.** The hook names the token when such a domain begins, is saved or fails to be restored, and its images follow a writer's rules. A save counts only if that attachment may write on that gateway.
+A token that has ended never stands again, so the domain cannot have been replaced meanwhile. A start outdates the earlier images, and a restore uses its image up unless the guest never runs.
+
+**Tests.** `a_save_on_a_token_counts_only_while_that_may_write`, `an_image_on_a_token_is_restored_again_only_if_its_guest_has_never_run`, and `leads/a-replaced-vms-image-is-restored-onto-a-token.py` under libvirt.
+
+**Cost.** Format 9 has two more steps, and a token in each save. An image on a token can be restored only once, even if its guest then writes nothing, as is so for a bare name.
+In return the first write after a restore no longer needs the monitors, which was half of attach-10.

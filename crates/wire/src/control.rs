@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accept::{Accept, Accepted};
 use crate::client::{Pass, PassKey};
-pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Save, Writer};
+pub use crate::doors::{DomainStep, Door, DoorRequest, HandOver, Save, Token, Writer};
 use crate::layers::{Census, CensusAnswer, View};
 use crate::leave::{Back, Leave};
 use crate::old_disks::{Deposit, Proof};

@@ -114,6 +114,28 @@ pub enum DomainStep {
     DepartAsReader,
     /// This client of a shared volume may be its QEMU. The gateway says so itself. Format 9 only.
     Connect(Origin),
+    /// It is about to boot or be restored, with a disk that an operator has attached. Format 9 only.
+    BeginOnToken {
+        /// The one in the disk's name.
+        token: Token,
+        /// As in [`DomainStep::Restore`], if it is restored.
+        written_ms: Option<u64>,
+        /// Its guest expects others to write the volume.
+        is_shareable: bool,
+    },
+    /// As [`DomainStep::FailRestore`], for such a disk. Format 9 only.
+    FailOnToken(Token),
+}
+
+/// An attachment's token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(u64);
+
+impl Token {
+    /// Nothing if the text is no attachment's token.
+    pub fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text.strip_prefix('a')?, 16).ok().map(Self)
+    }
 }
 
 /// What the hook knows of a domain's save, and of one of its disks.
@@ -131,6 +153,8 @@ pub struct Save {
     pub is_shareable: bool,
     /// The gateway could not report it at once, so only an attachment can have kept other writers out.
     pub is_late: bool,
+    /// The domain writes the volume through this attachment of an operator's.
+    pub token: Option<Token>,
 }
 
 impl DomainStep {
@@ -141,7 +165,9 @@ impl DomainStep {
             Self::RestoreToRead { .. }
             | Self::StartToRead
             | Self::DepartAsReader
-            | Self::SaveImage(Save { is_read_only: true, .. })
+            | Self::BeginOnToken { .. }
+            | Self::FailOnToken(_)
+            | Self::SaveImage(Save { is_read_only: true, .. } | Save { token: Some(_), .. })
             | Self::SaveImage(Save { is_late: true, was_attached: false, .. })
             | Self::FailRestore { written_ms: 0 } => Self::Release,
             Self::SaveImage(Save { was_attached, began_ms, .. }) => {
@@ -156,14 +182,28 @@ impl DomainStep {
         }
     }
 
-    /// Whether the domain begins to read the volume, which concerns only its saved images.
+    /// Whether the domain begins with no right of its own to write, which concerns only saved images.
     pub fn begins_to_read(self) -> bool {
-        matches!(self, Self::RestoreToRead { .. } | Self::StartToRead)
+        matches!(self, Self::RestoreToRead { .. } | Self::StartToRead | Self::BeginOnToken { .. })
     }
 
     /// Whether the domain boots or is restored, and means to write the volume.
     pub fn begins_to_write(self) -> bool {
         matches!(self, Self::Start | Self::Restore { .. } | Self::RestoreToShare { .. })
+    }
+
+    /// Whether it may make an image fit.
+    pub fn leaves_image(self) -> bool {
+        matches!(self, Self::SaveImage(_) | Self::FailRestore { .. } | Self::FailOnToken(_))
+    }
+
+    /// The operator's attachment through which the domain writes, if the step names one.
+    pub fn token(self) -> Option<Token> {
+        match self {
+            Self::BeginOnToken { token, .. } | Self::FailOnToken(token) => Some(token),
+            Self::SaveImage(save) => save.token,
+            _ => None,
+        }
     }
 
     /// Whether the domain has ended on the gateway's machine.
@@ -176,6 +216,7 @@ impl DomainStep {
                 | Self::DepartAsReader
                 | Self::SaveImage(_)
                 | Self::FailRestore { .. }
+                | Self::FailOnToken(_)
         )
     }
 }

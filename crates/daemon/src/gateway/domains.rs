@@ -156,6 +156,8 @@ impl Use {
             let is_late = !hook.is_some_and(is_waiting);
             let step = match in_full(&self.note(directory, END_IN_FULL)?, step) {
                 DomainStep::SaveImage(save) => DomainStep::SaveImage(Save { is_late, ..save }),
+                // Another client may have had the token since.
+                DomainStep::FailOnToken(_) if is_late => DomainStep::Release,
                 step => step,
             };
             let outcome = lanes.domain_step(&self.volume, &self.uuid, step).await;

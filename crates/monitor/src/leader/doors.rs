@@ -171,7 +171,7 @@ impl Turn<'_, '_> {
             let mut behind = self.gateways.tell_of_doors(self.world, id, self.commands);
             behind.retain(|(it, _)| !is_connection || it.number == lane.number);
             // A lane that has not heard of a save can still write without asking.
-            if matches!(step, DomainStep::SaveImage(_) | DomainStep::FailRestore { .. })
+            if step.leaves_image()
                 && state.has_format_9()
                 && volume.has_image_at_stake()
                 && behind

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Epoch, VolumeId};
-use ballast_wire::control::with_token;
+use ballast_wire::control::{DomainStep, Token, with_token};
 use serde::{Deserialize, Serialize};
 
 use super::saves::Saved;
@@ -95,6 +95,16 @@ impl Attachment {
 impl Attachments {
     pub fn owner(&self) -> Option<&Attachment> {
         self.standing.values().find(|it| it.is_owner())
+    }
+
+    /// Whether the step names the token of one that may write on this gateway. One that has ended never
+    /// stands again, so its domain has not been replaced since it began.
+    pub(super) fn lets_write(&self, step: DomainStep, gateway: u32) -> bool {
+        let is_named =
+            |it: &&Attachment| step.token().is_some_and(|of| Token::parse(&it.token) == Some(of));
+        self.standing.values().find(is_named).is_some_and(|it| {
+            it.role == Role::Writer && !it.is_suspended && it.gateway.is_none_or(|at| at == gateway)
+        })
     }
 
     pub(super) fn numbers(&self, chosen: impl Fn(&Attachment) -> bool) -> Vec<u64> {
@@ -228,7 +238,8 @@ impl State {
         };
         let is_shared = self.volume_mut(id).is_shared();
         let attachments = &mut self.volume_mut(id).attachments;
-        if new.is_owner() {
+        // An operator's may be meant for a domain that is saved. Its first write is asked for.
+        if new.is_owner() && (is_domain || !matches!(attachments.saved, Saved::Recorded(..))) {
             attachments.saved.note_write(is_shared);
         }
         attachments.standing.insert(number, new);

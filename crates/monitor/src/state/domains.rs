@@ -139,7 +139,7 @@ impl State {
         match (step, own) {
             // The bar is gone, and the step may be repeated.
             (DomainStep::Depart { .. }, None) if was_barred => self.note_evicted(id, &holder),
-            (_, None) if step.is_end() && was_barred => {}
+            (_, None) if step.is_end() && was_barred && step.token().is_none() => {}
             _ if step.is_end() => self.release_domain(id, gateway, own, holder, step, is_latest),
             _ if is_shared => {}
             // It is a new instance, so nothing that the last has left may be taken for its own.
@@ -185,6 +185,10 @@ impl State {
         match step {
             DomainStep::DepartAsReader => self.note_readers_departure(id, &holder),
             DomainStep::SaveImage(save) if save.is_late && !was_owner => {}
+            _ if volume.attachments.lets_write(step, gateway) => {
+                self.vouch_for_image(id, gateway, &holder, step);
+            }
+            _ if step.token().is_some() => {}
             DomainStep::SaveImage(save) if save.is_read_only || was_a_sharer => {
                 self.vouch_for_image(id, gateway, &holder, step);
             }

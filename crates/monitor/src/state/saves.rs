@@ -73,6 +73,9 @@ impl Image {
             DomainStep::Restore { written_ms } => (written_ms, false),
             DomainStep::RestoreToRead { written_ms } => (Some(written_ms), false),
             DomainStep::RestoreToShare { written_ms } => (Some(written_ms), true),
+            DomainStep::BeginOnToken { written_ms: known @ Some(_), is_shareable, .. } => {
+                (known, is_shareable)
+            }
             _ => return None,
         };
         // The hook says zero if it has not found the file.
@@ -250,7 +253,11 @@ impl State {
         if !self.has_format_9() {
             return self.volume_mut(id).attachments.track_images_in_format_8(step, gateway);
         }
-        let saved = &mut self.volume_mut(id).attachments.saved;
+        let volume = self.volume_mut(id);
+        if step.begins_to_read() && volume.attachments.lets_write(step, gateway) {
+            return self.begin_on_token(id, gateway, domain, Image::of(step));
+        }
+        let saved = &mut volume.attachments.saved;
         let is_loaded = |it: &Record| it.is_for(domain) && it.fit == Fit::Loaded(gateway);
         if step.begins_to_write() || !step.begins_to_read() && matches!(saved, Saved::Recorded(..))
         {
@@ -260,7 +267,7 @@ impl State {
             (_, image) if step.begins_to_read() => saved.note_reader(domain, image),
             (_, Some(image)) => saved.load(gateway, domain, image),
             (DomainStep::Start | DomainStep::Arrive, _) => saved.note_run(domain),
-            (DomainStep::FailRestore { .. }, _) => {}
+            (DomainStep::FailRestore { .. } | DomainStep::FailOnToken(_), _) => {}
             _ if saved.records().iter().any(is_loaded) => saved.outdate_where(is_loaded),
             _ => {}
         }
@@ -282,6 +289,19 @@ impl State {
         }
     }
 
+    /// It does to images just what a domain does that gets an attachment of its own.
+    fn begin_on_token(&mut self, id: VolumeId, gateway: u32, domain: &str, image: Option<Image>) {
+        let volume = self.volume_mut(id);
+        match image {
+            Some(image) => volume.attachments.saved.load(gateway, domain, image),
+            None => volume.attachments.saved.note_run(domain),
+        }
+        if !volume.is_shared() {
+            volume.attachments.saved.note_write(false);
+            self.revise_doors(id);
+        }
+    }
+
     /// Follows [`State::follow_step`] if the domain that has ended had the volume by right.
     pub(super) fn vouch_for_image(
         &mut self,
@@ -293,12 +313,15 @@ impl State {
         let saved = &mut self.volume_mut(id).attachments.saved;
         let is_meant: &dyn Fn(&Record) -> bool = match step {
             DomainStep::SaveImage(Save { began_ms, ended_ms, is_read_only, .. }) => {
-                if !is_read_only {
-                    saved.note_run(domain);
-                }
+                // A reader's may back an overlay that it has written. An operator's word is left for others.
+                saved.outdate_where(|it| {
+                    it.is_for(domain) && (!is_read_only || it.domain.is_some())
+                });
                 &move |it| it.written_ms == Some(began_ms..=ended_ms)
             }
-            DomainStep::FailRestore { .. } => &|it| it.fit == Fit::Loaded(gateway),
+            DomainStep::FailRestore { .. } | DomainStep::FailOnToken(_) => {
+                &|it| it.fit == Fit::Loaded(gateway)
+            }
             _ => return,
         };
         let meant = saved.records_mut().iter_mut().filter(|it| it.is_for(domain) && is_meant(it));

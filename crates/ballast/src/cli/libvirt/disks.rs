@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::gateway::exports::SUFFIX;
 use ballast_daemon::gateway::signpost::Signpost;
-use ballast_wire::control::split_token;
+use ballast_wire::control::{Token, split_token};
 use roxmltree::{Document, Node};
 
 /// The package's gateway has these two side by side.
@@ -56,6 +56,11 @@ impl Disk<'_> {
     /// Otherwise it may be an image that many domains read.
     pub fn is_writable(&self) -> bool {
         is_writable(self.source) && !self.is_snapshot()
+    }
+
+    /// That of the operator's attachment through which the domain writes it.
+    pub fn token(&self) -> Option<Token> {
+        split_token(&self.export).1.filter(|_| self.is_writable()).and_then(Token::parse)
     }
 
     /// Whether `--copy-storage-all` copies it, unless other disks are named.

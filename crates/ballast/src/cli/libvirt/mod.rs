@@ -124,8 +124,8 @@ impl Domain<'_> {
         self.disks.iter().filter(|disk| disk.export == disk.volume())
     }
 
-    /// Those whose images are checked as a reader's are: they fit until the volume is next written. Even a
-    /// snapshot can be deleted, and another given its name.
+    /// Those that get no attachment, and have only their images checked. Even a snapshot can be deleted,
+    /// and another given its name.
     fn read_disks(&self) -> impl Iterator<Item = &Disk<'_>> {
         self.disks.iter().filter(|it| !it.is_writable() || it.export != it.volume())
     }
@@ -161,13 +161,13 @@ impl Domain<'_> {
                 handover::begin_opening(&disk.directory, disk.volume(), self.uuid)?;
             }
         }
-        self.begin_to_read(step)?;
         if let DomainStep::Restore { .. } = step {
-            // An attachment that an earlier run has left here must not pass for this restore's own.
-            let mut writable = self.bare_disks().filter(|it| it.is_writable());
+            // What an earlier run has left here must not pass for this restore's own.
+            let mut writable = self.disks.iter().filter(|it| it.is_writable());
             writable.try_for_each(|it| self.use_of(it).end(&it.directory, DomainStep::Release))?;
             notes::write(&self.note("loading"), &loading.unwrap_or_default())?;
         }
+        self.begin_to_read(step)?;
         for disk in self.bare_disks().filter(|it| it.is_writable()) {
             let step = match step {
                 DomainStep::Restore { written_ms: Some(written_ms) } if disk.is_shareable() => {
@@ -245,18 +245,19 @@ impl Domain<'_> {
         held.iter().for_each(|(directory, it)| handover::forget(directory, &it.volume));
         let mut ends = BTreeMap::from_iter(held.iter().map(|it| (it.clone(), DomainStep::Release)));
         for (directory, used) in &read {
+            let (disk, token) = self.on_token(&used.volume).unzip();
             let step = match ending {
                 Some(Ending::Saved { began_ms, ended_ms }) => DomainStep::SaveImage(Save {
                     began_ms,
                     ended_ms,
-                    is_read_only: true,
-                    is_shareable: self.read_disks().any(|it| {
-                        it.volume() == used.volume && it.is_writable() && it.is_shareable()
-                    }),
+                    is_read_only: token.is_none(),
+                    is_shareable: disk.is_some_and(Disk::is_shareable),
+                    token,
                     ..Save::default()
                 }),
                 Some(Ending::Migrated) => DomainStep::DepartAsReader,
-                None | Some(Ending::Final) => DomainStep::Release,
+                None => loaded_ms.and(token).map_or(DomainStep::Release, DomainStep::FailOnToken),
+                Some(Ending::Final) => DomainStep::Release,
             };
             ends.insert((directory, used.clone()), step);
         }

@@ -10,10 +10,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use ballast_daemon::gateway::domains::Use;
 use ballast_daemon::gateway::notes;
-use ballast_wire::control::DomainStep;
+use ballast_wire::control::{DomainStep, Token};
 use serde::{Deserialize, Serialize};
 
-use super::{Domain, image};
+use super::{Disk, Domain, image};
 
 const NOTE: &str = "reading";
 
@@ -64,6 +64,21 @@ impl Domain<'_> {
         noted.chain(named).map(resolve).collect()
     }
 
+    /// The disk through which it writes this volume with an operator's token, and that token.
+    pub(super) fn on_token(&self, volume: &str) -> Option<(&Disk<'_>, Token)> {
+        self.disks.iter().filter(|it| it.volume() == volume).find_map(|it| Some((it, it.token()?)))
+    }
+
+    fn step_for(&self, disk: &Disk, step: DomainStep) -> DomainStep {
+        let Some((disk, token)) = self.on_token(disk.volume()) else { return step };
+        let written_ms = match step {
+            DomainStep::RestoreToRead { written_ms } => Some(written_ms),
+            DomainStep::StartToRead => None,
+            _ => return step,
+        };
+        DomainStep::BeginOnToken { token, written_ms, is_shareable: disk.is_shareable() }
+    }
+
     fn reading(&self) -> Option<Reading> {
         serde_json::from_str(&notes::read(&self.note(NOTE))?).ok()
     }
@@ -74,7 +89,7 @@ impl Domain<'_> {
             // Its operator migrates an attachment.
             let is_due = reading.step.begins_to_read() || disk.export == disk.volume();
             if reading.done.insert((directory, disk.volume().into())) && is_due {
-                self.use_of(disk).begin(&disk.directory, reading.step)?;
+                self.use_of(disk).begin(&disk.directory, self.step_for(disk, reading.step))?;
             }
         }
         notes::write(&self.note(NOTE), &serde_json::to_string(&reading)?)

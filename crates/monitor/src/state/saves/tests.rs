@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use ballast_map::{Format, GatewayId, Incarnation};
+use ballast_wire::control::Token;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::admin::{Key, NewVolume, Order, VolumeOrder};
+use crate::admin::{AttachMode, Key, NewVolume, Order, VolumeOrder};
 use crate::state::{Command, DoorCommand, GatewayCommand, Proposal};
 
 const DOMAIN: &str = "vm";
@@ -110,6 +111,12 @@ impl History {
             self.apply(Command::Doors(volume, DoorCommand::Write { lane, life, door: door.id }));
         }
         self.apply(Command::Gateway(lane, life, GatewayCommand::Detach { volume, token }));
+    }
+
+    fn attach(&mut self, holder: &str, mode: AttachMode) -> Token {
+        self.change("a", VolumeOrder::Attach { holder: holder.into(), mode });
+        let mut all = self.volume().1.attachments.standing.values();
+        Token::parse(&all.find(|it| it.holder == holder).unwrap().token).unwrap()
     }
 
     fn rename_and_back(&mut self) {
@@ -266,4 +273,62 @@ fn a_reader_uses_a_confirmation_up() {
         history.step(0, step);
         assert_eq!([7, 6].map(|it| history.allows(restore(it))), admitted);
     }
+}
+
+#[test]
+fn a_save_on_a_token_counts_only_while_that_may_write() {
+    for (mode, old_fits, new_fits) in
+        [(AttachMode::Force, false, true), (AttachMode::Migrating, true, false)]
+    {
+        for (holder, fits) in [(0, old_fits), (1, new_fits)] {
+            let mut history = History::new(false);
+            let tokens = [history.attach("old", AttachMode::Plain), history.attach("new", mode)];
+            let image = history.save(0, Save { token: Some(tokens[holder]), ..Save::default() });
+            assert_eq!(history.admits(image), fits, "{mode:?} and a save of holder {holder}");
+        }
+    }
+}
+
+#[test]
+fn a_new_attachment_outdates_an_image_only_by_its_use() {
+    let mut history = History::new(false);
+    let token = Some(history.attach("old", AttachMode::Plain));
+    let image = history.save(0, Save { token, ..Save::default() });
+    let token = history.attach("new", AttachMode::Force);
+    assert!(history.admits(image) && history.volume().1.has_image_at_stake());
+    history.step(1, DomainStep::BeginOnToken { token, written_ms: None, is_shareable: false });
+    assert!(!history.admits(image) && !history.volume().1.has_image_at_stake());
+}
+
+#[test]
+fn an_image_on_a_token_is_restored_again_only_if_its_guest_has_never_run() {
+    for (is_shareable, ending) in
+        [false, true].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n)))
+    {
+        let mut history = History::new(is_shareable);
+        let token = history.attach("own", AttachMode::Plain);
+        let image = history.save(0, Save { token: Some(token), is_shareable, ..Save::default() });
+        let restore = DomainStep::BeginOnToken { token, written_ms: Some(image), is_shareable };
+        assert!(history.allows(restore));
+        history.step(0, restore);
+        assert!(!history.volume().1.has_image_at_stake(), "its first write would need a quorum");
+        if ending == 2 {
+            history.attach("other", AttachMode::Force);
+        }
+        history.step(
+            0,
+            if ending == 0 { DomainStep::Release } else { DomainStep::FailOnToken(token) },
+        );
+        assert_eq!(history.allows(restore), ending == 1, "{is_shareable} {ending}");
+    }
+}
+
+#[test]
+fn only_the_latest_of_a_readers_images_fits() {
+    let mut history = History::new(false);
+    let images = [0; 2].map(|_| history.save(0, Save { is_read_only: true, ..Save::default() }));
+    assert_eq!(
+        images.map(|it| history.allows(DomainStep::RestoreToRead { written_ms: it })),
+        [false, true]
+    );
 }
