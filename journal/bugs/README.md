@@ -33,6 +33,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md): an old image was restored onto a shared token, or beneath an overlay
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md): a moved attachment outdated a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
+- [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md): an earlier sharer could not be confirmed
 - [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md), which is open: a source that has written frees its stranded target
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
@@ -319,8 +320,10 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends15-5](mends15-5-a-stranded-sharer-takes-its-sources-departure.md): a stranded sharer took its source's departure
 - [mends15-6](mends15-6-a-restore-frees-a-stranded-sharer.md): a restore freed a stranded sharer
 - [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md), which is open: sharers that fail over replace each other
-- [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md), which is open: a lost reader still stops a migrated sharer
-- [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md), which is open: a neighbour's migration shuts an idle sharer out
+- [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md): a lost reader still stopped a migrated sharer
+- [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md): a neighbour's migration shut an idle sharer out
+- [sharers-1](sharers-1-a-lost-successor-replaced-nobody.md): a successor that was lost before it wrote replaced nobody
+- [fronts2-11b](fronts2-11b-a-held-target-kept-newcomers-out.md): a held target on TCP kept newcomers out
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served
 - [mends11-3](mends11-3-a-look-from-its-machine.md): a look from its machine let a replaced client back in

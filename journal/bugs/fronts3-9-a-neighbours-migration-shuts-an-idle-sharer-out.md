@@ -1,13 +1,15 @@
-# fronts3-9: a neighbour's migration shuts an idle sharer out
+# fronts3-9: a neighbour's migration shut an idle sharer out
 
-**This bug is open.** The independent check fronts3 found it.
+**Found by** the [independent check fronts3](../checks/fronts3.md).
 
-**How it shows.** Two domains share a volume, and their gateway restarts. One migrates and writes before the other has reconnected, and that is then refused.
+**How it showed.** Two domains shared a volume, and their gateway restarted. One migrated and wrote before the other had reconnected, and that was then refused.
 
-**Cause.** A migration's target counts as a newcomer, and so as the successor of every lost client.
+**Cause.** A migration's target counted as a newcomer, and so as the successor of every lost client.
 
-**Fix to try.** Let it replace only those whom its source would have.
+**Fix.** A target that its source's departure frees replaces only those whom that source would have.
 
-**Test.** `leads/a-neighbours-migration-shuts-an-idle-sharer-out.py` is expected to fail.
+**Wrong guess.** The draft 32a2c0af did so as the target connected. It would have spared the lost even if nothing was known of the source, or if the client was a tool that only looked like the target.
 
-An untested draft of a fix is in the history as 32a2c0af. It is not applied.
+**Tests.** `leads/a-neighbours-migration-shuts-an-idle-sharer-out.py`, which failed before, and `a_target_replaces_just_those_whom_its_source_would_have`.
+
+**Cost.** A target still counts as a newcomer if an operator has to confirm it, or if the gateways cannot tell which client it or its source is.

@@ -8,7 +8,7 @@
 
 **Fix.** A departure frees nothing if a client of the volume has been replaced on that gateway since the instance came there.
 
-**Also found.** A held target's write kept every newcomer from opening the volume, since those wait for the other gateways' writes. They no longer wait for one that is still at its door, if its client is alive on a Unix socket. A held target on TCP still keeps them out.
+**Also found.** A held target's write kept every newcomer from opening the volume, since those wait for the other gateways' writes. They no longer wait for one that is still at its door, if its client is alive on a Unix socket. On TCP that was [fronts2-11b](fronts2-11b-a-held-target-kept-newcomers-out.md).
 
 **Test.** `leads/a-replaced-sharer-still-escapes-by-migrating.py`, in both modes, which failed in that attempt.
 

@@ -1,11 +1,13 @@
-# mends15-4: a lost reader still stops a migrated sharer
+# mends15-4: a lost reader still stopped a migrated sharer
 
-**This bug is open.** The independent check mends15 found it.
+**Found by** the [independent check mends15](../checks/mends15.md).
 
-**How it shows.** As mends13-2, for a domain that last connected before `volume share` or `upgrade finish`.
+**How it showed.** As mends13-2, for a domain that had last connected before `volume share` or `upgrade finish`.
 
-**Cause.** The monitors have not heard which client that domain is.
+**Cause.** A gateway said which client a domain is only as that client connected.
 
-**Fix to try.** Tell them when the volume is shared, and when the format rises.
+**Fix.** Once a second it also names the sharers that it has yet to name. So such a domain is now held when a later instance starts, too.
 
-**Test.** `leads/a-lost-backup-still-stops-a-migrated-sharer.py` is expected to fail.
+**Test.** `leads/a-lost-backup-still-stops-a-migrated-sharer.py`, which failed before.
+
+**Cost.** Each sharing domain takes one command of the monitors after a reload. A gateway that cannot see its clients' processes cannot name them, and there the target still waits for `volume confirm`.

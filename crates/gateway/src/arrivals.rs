@@ -4,12 +4,13 @@
 //! newcomer as one of its own, and to finish the writes that it has under way. A holder that stays
 //! silent is ended. Only then is the newcomer served, under a grant that fences whoever has ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{Arrival, AttachError, FromGateway, Grant, split_token};
 
 use crate::Gateway;
+use crate::doors::Parked;
 use crate::guest::{ClientId, Event, Opener};
 use crate::session::ASK_AGAIN;
 use crate::slot::VolumeSlot;
@@ -25,6 +26,8 @@ pub struct Arrivals {
     clear_below: u64,
     /// The latest of each other lane, until it is answered.
     others: BTreeMap<Incarnation, Other>,
+    /// The targets whose waiting writes some newcomer has passed, and that may have died before it came.
+    pub passed: BTreeSet<ClientId>,
 }
 
 struct Other {
@@ -53,6 +56,17 @@ impl Volume {
         opening.opener == Opener::Newcomer && has_other_writers && !is_clear
     }
 
+    /// A target's write may wait for long, so no newcomer waits for it.
+    fn pass_targets(&mut self) {
+        let is_held = |it: &&Parked| {
+            self.shut_door(it.client, it.door).is_some_and(|it| it.is_target)
+                && self.clients.contains(&it.client)
+                && !self.presence.is_on_unix_socket(it.client)
+        };
+        let held = Vec::from_iter(self.doors.parked.iter().filter(is_held).map(|it| it.client));
+        self.arrivals.passed.extend(held);
+    }
+
     /// Those for whom the other holders have yet to make way.
     pub fn unannounced(&self) -> Vec<ClientId> {
         let held = self.opening.iter().filter(|it| self.holds_back(it)).map(|it| it.client);
@@ -70,6 +84,16 @@ impl Gateway {
         if let Some(other) = other.filter(|other| other.token == arrival.token) {
             other.behind = Some(number);
             self.commands.guard_writes(&mut self.lane, slot);
+            self.lane.volumes[slot].pass_targets();
+            self.lane.volumes.due = now;
+        }
+    }
+
+    /// Answers [`Event::Doubted`].
+    pub fn note_alive(&mut self, now: Time, client: ClientId) {
+        if let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume)
+            && self.lane.volumes[slot].arrivals.passed.remove(&client)
+        {
             self.lane.volumes.due = now;
         }
     }
@@ -136,7 +160,9 @@ impl Gateway {
     /// Tells the leader of the newcomers elsewhere that no write here is ahead of any more.
     pub(crate) fn report_made_way(&mut self, incarnation: Incarnation, slot: VolumeSlot) {
         let Volume { arrivals, drain, presence, clients, .. } = &mut self.lane.volumes[slot];
-        let is_alive = |it| clients.contains(&it) && presence.is_on_unix_socket(it);
+        let passed = &arrivals.passed;
+        let is_alive =
+            |it| clients.contains(&it) && (presence.is_on_unix_socket(it) || passed.contains(&it));
         let is_clear =
             |_: &_, it: &mut Other| it.behind.is_some_and(|it| drain.is_done_below(it, is_alive));
         let clear: Vec<_> = arrivals.others.extract_if(.., is_clear).collect();

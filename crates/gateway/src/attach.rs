@@ -82,6 +82,7 @@ impl Gateway {
             self.lane.volumes[volume].note_parting(client, entry, parting, moment);
             self.lane.volumes[volume].clients.retain(|other| *other != client);
             self.lane.volumes[volume].precedence.remove(client);
+            self.lane.volumes[volume].arrivals.passed.remove(&client);
             self.lane.volumes[volume].doors.suspects.remove(&client);
             self.lane.volumes[volume].doors.copies.retain(|it| it.0 != client && it.1 != client);
             self.commands.abandon_jobs(client);

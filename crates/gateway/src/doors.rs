@@ -193,7 +193,10 @@ impl Gateway {
     pub(crate) fn ask_to_write(&mut self, now: Time, incarnation: Incarnation, slot: VolumeSlot) {
         for parked in std::mem::take(&mut self.lane.volumes[slot].doors.parked) {
             let volume = &mut self.lane.volumes[slot];
-            let may_go = volume.lets_write(parked.client, parked.door);
+            let is_open = volume.lets_write(parked.client, parked.door);
+            let is_doubted = is_open && volume.arrivals.passed.contains(&parked.client);
+            self.lane.events.extend(is_doubted.then_some(Event::Doubted { client: parked.client }));
+            let may_go = is_open && !is_doubted;
             if may_go && volume.doors.draining.is_empty() || self.commands.has_failed(parked.job) {
                 self.commands.enqueue_unless_held(&mut self.lane, parked.job);
             } else {

@@ -246,6 +246,13 @@ pub enum Event {
         /// The volume's name.
         volume: String,
     },
+    /// A newcomer has gone ahead of a write that waited for its door. That now waits until the client has
+    /// shown that it outlived the last arrival, and [`Gateway::note_alive`](crate::Gateway::note_alive)
+    /// has been called.
+    Doubted {
+        /// Whose write it is.
+        client: ClientId,
+    },
     /// Answers [`Gateway::list`](crate::Gateway::list).
     Listed {
         /// What that call returned.
@@ -296,6 +303,7 @@ impl Event {
             | Self::Resized { client, .. }
             | Self::HostsChanged { client }
             | Self::TakingOver { client }
+            | Self::Doubted { client }
             | Self::Dropped { client } => Some(client),
             Self::Arrived { .. }
             | Self::Wanted { .. }

@@ -26,6 +26,8 @@ pub struct Presence {
     withheld: BTreeMap<ClientId, Origin>,
     /// Of those on TCP.
     services: BTreeMap<ClientId, u64>,
+    /// The sharers of which the monitors have heard which domains they are.
+    named: BTreeMap<ClientId, Origin>,
     /// What the monitors have as present, but for the report that is under way.
     known: Origins,
     /// Lost since the last report began.
@@ -228,6 +230,24 @@ impl Gateway {
             && !volume.layers.is_read_only()
             && self.lane.feed.map().settings.format >= Format::NINE;
         volume.presence.origins.get(&client).copied().filter(|_| is_sharer)
+    }
+
+    /// The monitors have heard which domains the client with this [origin](Gateway::sharers_origin) is.
+    pub fn note_named(&mut self, client: ClientId, origin: Origin) {
+        let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
+        let Presence { named, origins, .. } = &mut self.lane.volumes[slot].presence;
+        named.retain(|it, _| origins.contains_key(it));
+        named.insert(client, origin);
+    }
+
+    /// The sharers of which they have not, each with its volume's name.
+    pub fn unnamed_sharers(&self) -> Vec<(ClientId, String, Origin)> {
+        let unnamed = self.lane.volumes.clients.iter().filter_map(|(&client, it)| {
+            let (origin, volume) = (self.sharers_origin(client)?, &self.lane.volumes[it.volume]);
+            let is_named = volume.presence.named.get(&client) == Some(&origin);
+            (!is_named).then(|| (client, volume.name.clone(), origin))
+        });
+        unnamed.collect()
     }
 
     /// This client is a queue of an NVMe `host` that has the bare name, and may write only if that may.

@@ -317,9 +317,35 @@ impl Lanes {
         let (Some(directory), Some(client)) = (&self.vhost, place.client) else { return Ok(()) };
         let origin = place.lane_handle.ask(move |lane, _| lane.gateway.sharers_origin(client));
         let Ok(Some(origin)) = origin.await else { return Ok(()) };
-        for domain in clients::candidates(directory, name, origin) {
+        let domains = clients::candidates(directory, name, origin);
+        self.name_sharer(&place.lane_handle, (client, name, origin), domains).await
+    }
+
+    /// Does the same for clients that came before their volume was shared, or before format 9. It never
+    /// returns.
+    pub async fn report_earlier_domains(&self) {
+        loop {
+            sleep(super::domains::REPEAT_EVERY).await;
+            for lane_handle in self.lane_handles.iter().filter(|_| self.vhost.is_some()) {
+                let unnamed = lane_handle.ask(|lane, _| lane.gateway.unnamed_sharers()).await;
+                for (client, name, origin) in unnamed.unwrap_or_default() {
+                    let domain = clients::domain_of(origin).flatten();
+                    _ = self.name_sharer(lane_handle, (client, &name, origin), domain).await;
+                }
+            }
+        }
+    }
+
+    async fn name_sharer(
+        &self,
+        lane_handle: &LaneHandle,
+        (client, name, origin): (ClientId, &str, Origin),
+        domains: impl IntoIterator<Item = String>,
+    ) -> Result<(), AttachError> {
+        for domain in domains {
             self.domain_step(name, &domain, DomainStep::Connect(origin)).await?;
         }
+        lane_handle.tell(move |lane, _| lane.gateway.note_named(client, origin));
         Ok(())
     }
 

@@ -179,6 +179,7 @@ async fn serve(
     let prepared = tokio::select! {
         () = lobby.serve(&lanes, &users) => None,
         () = descriptors::report_shortages(&lanes) => None,
+        () = lanes.report_earlier_domains() => None,
         () = Exports::serve_if_any(exports.as_mut(), &lanes) => None,
         prepared = reload_or_stop => prepared,
     };

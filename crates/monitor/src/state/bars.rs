@@ -392,7 +392,6 @@ impl State {
 
     /// The lane's hold on the volume is over, and whichever clients it still had are lost.
     pub(super) fn lose_clients(&mut self, id: GatewayId, volume: VolumeId) {
-        self.tail.replaced.forget_lane(volume, id);
         let Some((_, origins)) = self.bars.present.remove(&(volume, id)) else { return };
         let volume = self.catalogue.get(volume).expect("it is held");
         let life = Some(volume.holders[&id].incarnation);

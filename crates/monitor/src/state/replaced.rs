@@ -33,8 +33,9 @@ pub struct Replaced {
     pub(super) clients: BTreeMap<String, BTreeSet<Loser>>,
     /// Those that had the volume beside an attachment's holder, and have not left since. They only read.
     pub(super) readers: BTreeMap<String, BTreeSet<Loser>>,
-    /// The clients of a shared volume that were lost when each of a lane's came, and still are.
-    preceding: BTreeMap<(VolumeId, GatewayId, Origin), BTreeSet<Loser>>,
+    /// The clients of a shared volume that were lost when each of a gateway's came, and still are. That one
+    /// succeeds them even if it is itself lost before it writes.
+    preceding: BTreeMap<(VolumeId, u32, Origin), BTreeSet<Loser>>,
 }
 
 impl Replaced {
@@ -54,9 +55,15 @@ impl Replaced {
         }
     }
 
-    /// The lane has no clients left.
-    pub(super) fn forget_lane(&mut self, id: VolumeId, lane: GatewayId) {
-        self.preceding.retain(|it, _| (it.0, it.1) != (id, lane));
+    /// For each of the gateway's clients, by a hash of its origin, those whom its first write would replace.
+    pub(super) fn preceding_on(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+    ) -> impl Iterator<Item = (u32, &mut BTreeSet<Loser>)> {
+        let from = self.preceding.range_mut((id, gateway, Origin::default())..);
+        let own = from.take_while(move |(it, _)| (it.0, it.1) == (id, gateway));
+        own.map(|(it, losers)| (hash_of(&it.2), losers))
     }
 }
 
@@ -152,7 +159,7 @@ impl State {
             self.replace(&name, loser);
         }
         if let Some(writer) = writer {
-            self.tail.replaced.preceding.remove(&(id, lane, writer));
+            self.tail.replaced.preceding.remove(&(id, lane.number, writer));
         }
     }
 
@@ -171,7 +178,7 @@ impl State {
     fn losers_to(&self, volume: &Volume, lane: GatewayId, writer: Option<Origin>) -> Vec<Loser> {
         let preceding = writer.filter(|_| volume.is_shared()).and_then(|writer| {
             let (id, _) = self.catalogue.find_export(&volume.name)?;
-            self.tail.replaced.preceding.get(&(id, lane, writer))
+            self.tail.replaced.preceding.get(&(id, lane.number, writer))
         });
         let replaces_all = writer.is_none() && !volume.is_shared() && self.has_format_9();
         if preceding.is_none() && !replaces_all {
@@ -211,11 +218,13 @@ impl State {
         lost.extend(self.unrecalled(&volume.name));
         let preceding = &mut self.tail.replaced.preceding;
         for &newcomer in report.present.iter().filter(|it| is_shared && is_new(it)) {
-            preceding.insert((id, lane, newcomer), lost.clone());
+            preceding.insert((id, lane.number, newcomer), lost.clone());
         }
+        known.extend(&report.present);
         preceding.retain(|&(of, at, client), losers| {
             losers.retain(|it| of != id || !has_returned(it));
-            !losers.is_empty() && ((of, at) != (id, lane) || report.present.contains(&client))
+            let has_left = (of, at) == (id, lane.number) && !known.contains(&client);
+            !losers.is_empty() && !has_left && self.catalogue.get(of).is_some()
         });
     }
 

@@ -15,6 +15,7 @@ use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::recall::hash;
+use super::replaced::Loser;
 use super::{State, Volume};
 
 const MAX_INSTANCES: usize = 4096;
@@ -31,6 +32,8 @@ struct Instance {
     /// Hashes of origins. It is one of these, unless there are none.
     clients: BTreeSet<u32>,
     awaits: Awaits,
+    /// Whom its first write would have replaced when the latest target arrived, if its clients were known.
+    predecessors: Option<BTreeSet<Loser>>,
 }
 
 /// What must come before an instance may write.
@@ -40,11 +43,19 @@ enum Awaits {
     /// Only a domain's latest target does.
     Departure,
     Confirmation,
+    /// The same, for one that a later start has replaced. That may be undone until the domain migrates.
+    Reinstatement,
 }
 
 impl Instance {
     fn new(domain: &str, gateway: u32) -> Self {
-        Self { domain: domain.into(), gateway, clients: BTreeSet::new(), awaits: Awaits::Nothing }
+        Self {
+            domain: domain.into(),
+            gateway,
+            clients: BTreeSet::new(),
+            awaits: Awaits::Nothing,
+            predecessors: None,
+        }
     }
 
     fn is_of(&self, domain: &str) -> bool {
@@ -83,20 +94,35 @@ impl Sharers {
         })
     }
 
-    /// `replaced` are the clients that this gateway refuses the volume.
-    fn follow(&mut self, domain: &str, gateway: u32, step: DomainStep, replaced: &Origins) {
+    /// `replaced` are the clients that this gateway refuses the volume. Returns the target that the step
+    /// frees, with its source's predecessors.
+    fn follow(
+        &mut self,
+        domain: &str,
+        gateway: u32,
+        step: DomainStep,
+        replaced: &Origins,
+    ) -> Option<Instance> {
         let place = self.place_of(domain, gateway);
         let last = self.0.remove(place);
         let was_rightful = last.awaits == Awaits::Nothing && !last.may_be_among(replaced);
-        let is_target = |it: &&mut Instance| it.domain == domain && it.awaits == Awaits::Departure;
-        if let Some(target) = self.0.iter_mut().find(is_target) {
-            target.awaits = match step {
-                DomainStep::Depart { .. } if was_rightful => Awaits::Nothing,
-                DomainStep::Depart { .. } => Awaits::Confirmation,
-                _ if step.is_end() => Awaits::Departure,
-                _ => Awaits::Confirmation,
-            };
+        let departs = matches!(step, DomainStep::Depart { .. });
+        let mut freed = None;
+        for it in self.0.iter_mut().filter(|it| it.domain == domain) {
+            match it.awaits {
+                Awaits::Departure if departs && was_rightful => {
+                    it.awaits = Awaits::Nothing;
+                    freed =
+                        Some(Instance { predecessors: last.predecessors.clone(), ..it.clone() });
+                }
+                Awaits::Departure if departs || !step.is_end() => it.awaits = Awaits::Confirmation,
+                Awaits::Reinstatement if step == DomainStep::Arrive => {
+                    it.awaits = Awaits::Confirmation
+                }
+                _ => {}
+            }
         }
+        freed
     }
 }
 
@@ -124,13 +150,39 @@ impl State {
         if volume.attachments.saved.sharers().is_none() && !is_held {
             return;
         }
+        let mut freed = None;
         self.change_sharers(id, |sharers| {
-            sharers.follow(domain, gateway, step, &replaced);
+            freed = sharers.follow(domain, gateway, step, &replaced);
             if !step.is_end() {
                 let place = sharers.place_of(domain, gateway);
                 sharers.0[place].awaits = if is_held { Awaits::Departure } else { Awaits::Nothing };
             }
         });
+        if is_held {
+            self.note_predecessors(id, domain);
+        }
+        freed.into_iter().for_each(|it| self.inherit_predecessors(id, &it));
+    }
+
+    /// A source's client has left by the time that it departs, so this is done when its target arrives.
+    fn note_predecessors(&mut self, id: VolumeId, domain: &str) {
+        let mut sharers = std::mem::take(self.volume_mut(id).attachments.saved.sharers_mut());
+        for it in sharers.0.iter_mut().filter(|it| it.domain == domain && !it.clients.is_empty()) {
+            let all = self.tail.replaced.preceding_on(id, it.gateway);
+            let own = all.filter(|(client, _)| it.clients.contains(client));
+            it.predecessors = Some(own.flat_map(|(_, losers)| losers.iter().cloned()).collect());
+        }
+        *self.volume_mut(id).attachments.saved.sharers_mut() = sharers;
+    }
+
+    /// A target is no newcomer, and replaces only those whom its source would have. If it may be either of
+    /// two clients, the other is one.
+    fn inherit_predecessors(&mut self, id: VolumeId, target: &Instance) {
+        let (Some(inherited), 1) = (&target.predecessors, target.clients.len()) else { return };
+        let all = self.tail.replaced.preceding_on(id, target.gateway);
+        for (_, losers) in all.filter(|(client, _)| target.clients.contains(client)) {
+            losers.retain(|it| inherited.contains(it));
+        }
     }
 
     /// Takes a [`DomainStep::Connect`]. Once a domain's latest instance runs, its others write no more. A
@@ -155,7 +207,7 @@ impl State {
                 .0
                 .iter_mut()
                 .filter(is_replaced)
-                .for_each(|it| it.awaits = Awaits::Confirmation);
+                .for_each(|it| it.awaits = Awaits::Reinstatement);
             let clients = &mut sharers.0[place].clients;
             if clients.len() > MAX_IDENTIFIED {
                 clients.pop_first();
@@ -164,17 +216,28 @@ impl State {
         });
     }
 
-    /// An operator says that the domain's latest instance is the rightful one. Returns whether that was held.
+    /// An operator says that the domain's latest instance is the rightful one. If that is not held, the word
+    /// is for one that it has replaced and that still runs, since a dead gateway cannot report the latest's
+    /// end. Returns whether there was one to free.
     pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
         let Ok((id, volume)) = self.catalogue.find(name) else { return false };
-        let sharers = volume.attachments.saved.sharers();
-        let latest = sharers.and_then(|it| it.0.iter().rfind(|it| it.is_of(domain)));
-        let Some(gateway) = latest.filter(|it| it.is_held()).map(|it| it.gateway) else {
+        let all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
+        let mut latest_first = all.filter(|it| it.is_of(domain)).rev();
+        let is_waiting = |it: &&Instance| {
+            it.awaits == Awaits::Reinstatement
+                && it.may_be_among(&self.bars.present_on(id, it.gateway).collect())
+        };
+        let meant = latest_first.next().filter(|it| it.is_held());
+        let Some(gateway) = meant.or_else(|| latest_first.find(is_waiting)).map(|it| it.gateway)
+        else {
             return false;
         };
         self.volume_mut(id).attachments.saved.runs_mut().confirm(domain, gateway);
         self.change_sharers(id, |sharers| {
-            for it in sharers.0.iter_mut().filter(|it| it.is_of(domain)) {
+            // It is the latest now, so the same word again hands nothing back.
+            let place = sharers.place_of(domain, gateway);
+            sharers.0[place..].rotate_left(1);
+            for it in sharers.0.iter_mut().filter(|it| it.domain == domain) {
                 it.awaits =
                     if it.gateway == gateway { Awaits::Nothing } else { Awaits::Confirmation };
             }

@@ -253,6 +253,9 @@ impl Cluster {
                 self.call(id, |machine, now| machine.name_writer(now, client, Writer::Unknown));
             }
             Event::Wanted { .. } => {}
+            Event::Doubted { client } => {
+                self.call(id, |machine, now| machine.note_alive(now, client))
+            }
             Event::Arrived { volume, arrival } => {
                 self.call(id, |machine, now| machine.make_way(now, &volume, arrival));
             }

@@ -121,7 +121,11 @@ impl Lane {
         for (tag, command) in seat.guest.probe()? {
             self.gateway.submit(now, client, tag, command);
         }
-        if seat.guest.is_withholding() {
+        if !seat.guest.is_in_doubt() && self.doubted.remove(&client) {
+            self.gateway.note_alive(now, client);
+            self.stirred = true;
+        }
+        if seat.guest.is_withholding() || self.doubted.contains(&client) {
             self.next_probe = now + probe::POLL;
         } else {
             self.withholding.remove(&client);

@@ -94,6 +94,8 @@ pub struct Lane {
     heralds: FxHashMap<ClientId, ClientId>,
     /// Guests with a write that waits for proof that their client is alive.
     withholding: BTreeSet<ClientId>,
+    /// Those of them whose write the gateway already has.
+    doubted: BTreeSet<ClientId>,
     next_probe: Time,
     accounts: Accounts,
     next_retry: Time,
@@ -145,6 +147,7 @@ impl Lane {
             newcomers: Vec::new(),
             heralds: FxHashMap::default(),
             withholding: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             next_probe: Time::NEVER,
             accounts: Accounts::new(pool),
             next_retry: Time::NEVER,
@@ -551,6 +554,11 @@ impl Lane {
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
             }
+            Event::Doubted { client } => {
+                self.doubted.insert(client);
+                self.withholding.insert(client);
+                self.next_probe = now;
+            }
             Event::Wanted { volume } => {
                 for client in
                     self.clients(|it| is_same(&it.volume, &volume) && it.guest.test_life().is_err())
@@ -651,6 +659,7 @@ impl Lane {
         tracing::debug!(volume = seat.volume, client = client.0, "guest disconnected");
         seat.guest.dismiss(&self.reactor);
         self.withholding.remove(&client);
+        self.doubted.remove(&client);
         self.accounts.leave(seat.holding);
         true
     }

@@ -65,7 +65,7 @@ impl Lane {
             // The lobby's. It saves NVMe controllers itself, and has waited for its handshakes.
             reservations: _, lists: _, descriptions: _, diffs: _, last_arrivals: _, reports: _,
             // Only guests that cannot be saved have any.
-            heralds: _, withholding: _, next_probe: _,
+            heralds: _, withholding: _, doubted: _, next_probe: _,
             // Rebuilt from the configuration.
             reactor: _, witnesses: _, historian: _, writer: _, route: _,
             // Rebuilt as each guest is seated, and given a turn.

@@ -28,7 +28,10 @@ impl Sharers {
         let place = self.place_of(&domain, gateway);
         match hold {
             Hold::Ended => _ = self.0.remove(place),
-            Hold::Lifted => self.0[place].awaits = Awaits::Nothing,
+            Hold::Lifted => {
+                self.0[place].awaits = Awaits::Nothing;
+                self.0[place..].rotate_left(1);
+            }
             Hold::Covers(client) => {
                 self.0[place].awaits = Awaits::Confirmation;
                 self.0[place].clients.extend(client);

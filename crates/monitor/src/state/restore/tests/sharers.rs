@@ -109,6 +109,11 @@ impl Hosts {
         (0..4).filter(is_held).collect()
     }
 
+    /// Whether that process's first write would have another refused.
+    fn would_replace(&self, gateway: u32, pid: u32) -> bool {
+        self.0.would_replace(self.volume(), lane(gateway), Some(process(pid)))
+    }
+
     /// The instances on the `running` gateways then connect again.
     fn restore(&mut self, backup: &Self, running: &[u32]) {
         self.0 = restore(backup.0.clone(), &self.0).unwrap().0;
@@ -185,4 +190,53 @@ fn a_hold_that_a_restore_knows_only_by_hashes_ends_with_a_confirmation_and_not_a
     assert_eq!(departed.held(), [1]);
     hosts.confirm();
     assert_eq!(hosts.held(), [0; 0]);
+}
+
+#[test]
+fn a_target_replaces_just_those_whom_its_source_would_have() {
+    for (is_successor, is_ambiguous) in [(false, false), (true, false), (false, true)] {
+        let mut hosts = Hosts::new();
+        hosts.serve(3, &[9]);
+        hosts.boot(3);
+        if is_successor {
+            hosts.end(0, Release);
+            hosts.begin(0, Start);
+        }
+        for target in [1, 2] {
+            assert!(hosts.begin(target, Arrive));
+            if is_ambiguous {
+                hosts.step(target, DomainStep::Connect(process(8)));
+            }
+            hosts.end(target - 1, DEPART);
+            assert_eq!(hosts.would_replace(target, target), is_successor || is_ambiguous);
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_that_is_lost_before_it_writes_still_replaces_those_who_were_lost_before_it() {
+    let mut hosts = Hosts::new();
+    hosts.boot(0);
+    hosts.serve(1, &[9]);
+    hosts.boot(1);
+    hosts.serve(1, &[]);
+    hosts.serve(1, &[9]);
+    assert!(hosts.would_replace(1, 9));
+    hosts.connect(0);
+    assert!(!hosts.would_replace(1, 9));
+}
+
+#[test]
+fn a_confirmation_undoes_a_second_start_once_and_not_after_a_migration() {
+    let mut hosts = Hosts::new();
+    hosts.begin(1, Start);
+    let mut migrated = hosts.clone();
+    for _ in 0..2 {
+        hosts.confirm();
+        assert_eq!(hosts.held(), [1]);
+    }
+    assert!(migrated.begin(2, Arrive));
+    migrated.end(1, DEPART);
+    migrated.confirm();
+    assert_eq!(migrated.held(), [0]);
 }
