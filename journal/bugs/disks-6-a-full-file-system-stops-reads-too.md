@@ -12,3 +12,6 @@ The disk is revived only once it has room for a checkpoint and 2 MiB more, since
 **Tests.** The script `full-file-system-stops-reads.py` now reads for half a minute, and checks `status` afterwards. It passed ten times of ten. In `a-node-ends-for-want-of-space-or-descriptors.py` a node of 0.3 ends as it starts, and one of this release waits. Neither ends for want of descriptors.
 
 **What is left.** A shared volume's reads wait once its group has had to peer, since that takes a write. So do all reads of a node that has restarted meanwhile.
+`nodes_that_restart_on_a_full_file_system_answer_reads` shows the latter in the simulator, and is expected to fail. No fix has been tried.
+
+An order that no node could store said only to start the nodes, which were running. It now also says to make room, as `an_order_that_is_refused_on_a_full_file_system_says_to_make_room` checks.

@@ -8,4 +8,5 @@ A signed tree over the map would let nodes pass a whole one on. That was [reject
 **k-78.** After a power cut, a node or monitor that does not return is waited for until an operator declares it lost. It may hold the only proof that the others' disks have gone back, so to go on without it would give up the guard against old disks.
 One case could be mended, and has not been tried: a monitor could keep a record of a clean stop, as a node does.
 
-**Test.** The scenario `site-power-cut` demands the wait of k-78.
+**Tests.** The simulator's `a_gateway_that_reaches_no_monitor_gets_the_map_from_a_node_however_far_behind_it_is` and `after_a_power_cut_two_sound_members_go_on_without_an_operator` are expected to fail.
+The scenario `site-power-cut` demands the wait of k-78.

@@ -16,7 +16,9 @@ Pulling obeys the same rule. The no-op that begins an interval is always taken.
 A reserve for each group would take 64 MiB of a 64 MiB disk. Cutting entries smaller would have applied a retried write twice.
 
 **What is left.** A group that loses its other members just as a copy has taken a whole tail keeps that step until it is repaired. Both steps would have to be lost so,
-on two nodes that each need the other as a learner, before anything waited for ever. No seed has done that.
+on two nodes that each need the other as a learner, before anything waited for ever. No seed has done that, but `two_survivors_whose_tails_are_full_become_each_other_s_second_copies` stages it on disks of 64 MiB, and is expected to fail.
+
+A third step for learners alone might pass that test, and has not been built. It would leave such a disk under 0.5 MiB for its own entries, and a learner that has just been promoted could strand that step too.
 
 **Tests.** In `sim/tests/protocol/tails.rs`, each seen to fail without the fix: `bursts_of_large_writes_do_not_jam_the_smallest_disks`, `full_tails_do_not_shut_out_the_no_op`,
 `a_learner_takes_the_whole_tail_of_each_stalled_group` and `a_restarted_primary_pulls_no_more_than_its_disk_has_room_for`. Every run of the simulator now checks the limit on each turn,

@@ -6,4 +6,6 @@
 
 **Cause.** A restore leaves every disk unproved, so the backup's holders are awaited.
 
-**Fix.** The wait stays, since a backup cannot know that the gateway left in good order. `status`, the runbook and the changelog now name this cause, and the command that ends the wait. Only words have changed, so there is no test.
+**Fix.** The wait stays, since a backup cannot know that the gateway left in good order. `status`, the runbook and the changelog now name this cause, and the command that ends the wait.
+
+**Test.** The simulator's `a_restore_waits_for_no_gateway_that_has_closed_the_volume_since_the_backup` is expected to fail.

@@ -14,6 +14,7 @@ The ids of refused writes, which only memory holds, are bounded in the same way.
 
 **What is left.** A lane that is new to a full group waits until another has ended. A gateway may have 256 lanes, which is most of the room on a disk of under 1 GiB.
 A split doubles a disk's ids, and then the room for tails must take what is over, until lanes end.
+`a_hundred_lanes_can_write_to_one_of_many_groups_on_the_smallest_disks` is expected to fail: with 512 groups on 64 MiB, the 79th lane waits.
 
 **Tests.** `liars::a_gateway_that_never_settles_its_writes_fills_no_disk_with_their_ids` and `waiting::writes_that_pass_one_that_waits_are_not_each_remembered` in the simulator.
 The first was seen to fail without the bound, and the second without the runs. `requests.rs` tries every order of five writes.
@@ -22,4 +23,4 @@ The first was seen to fail without the bound, and the second without the runs. `
 
 **Cost.** Each write and each acknowledgement has one more number. Disks of over 20 GiB give up to 192 MiB more to their logs. The store's tests and the liars' now fill in the new field.
 
-**Attacked.** The new rule was read, and the sabotage patch `watermark` is still caught. The cases under "What is left" were not run.
+**Attacked.** The new rule was read, and the sabotage patch `watermark` is still caught. The split was not run.

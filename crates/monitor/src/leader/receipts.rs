@@ -24,10 +24,12 @@ const ASKED_AT_ONCE: usize = 3;
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(50);
 const WANTED_DOMAINS: usize = 2;
 
-pub const TOO_FEW_NODES: &str = "fewer than two failure domains are in touch with the monitors, so a restore \
-    of them could undo this order. Start the nodes, and try again";
-const UNHEARD: &str = "the order has been carried out, but no node has heard of it yet, so a \
-    restore of the monitors may undo it. Start the nodes. There is no need to give the same order again";
+pub const TOO_FEW_NODES: &str = "fewer than two failure domains have a node that is up and can write, so a \
+    restore of the monitors could undo this order. Start any node that is down, make room on any file \
+    system that is full beneath a disk, and try again";
+const UNHEARD: &str = "the order has been carried out, but no node has heard of it and stored it, so a \
+    restore of the monitors may undo it. Start any node that is down, and make room on any file system \
+    that is full beneath a disk. There is no need to give the same order again";
 const HEARD_BY_ONE: &str = "the order has been carried out, but only one failure domain has heard \
     of it, so a restore of the monitors may undo it. There is no need to give the same order again";
 

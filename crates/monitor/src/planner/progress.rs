@@ -43,6 +43,15 @@ impl Progress {
         self.heartbeats.get(&node).filter(|it| state.incarnation_of(node) == Some(it.incarnation))
     }
 
+    /// The name of each live node that has no room to catch up, and in how many groups.
+    pub fn roomless<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (&'a str, u32)> {
+        let live = state.nodes.iter().filter(|(id, _)| state.map.is_alive(**id));
+        live.filter_map(|(id, node)| {
+            let groups = self.heartbeat(state, *id)?.roomless_groups;
+            (groups > 0).then_some((node.name.as_str(), groups))
+        })
+    }
+
     /// The latest known, whether or not it has been saved.
     pub fn of(&self, state: &State, node: NodeId) -> state::Progress {
         let saved = state.nodes.get(&node).map(|node| node.progress).unwrap_or_default();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ballast_map::{NodeId, NodeState, Time};
 
 use super::World;
-use crate::state::{Command, Node, NodeCommand, State};
+use crate::state::{Command, Misfit, Node, NodeCommand, State};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How many times `rebuild-after` a node gets when it has gone with many others.
@@ -27,6 +27,8 @@ pub struct Rebuild {
     last_check: Time,
     /// What is holding a rebuild back, in plain words.
     pub warning: Option<String>,
+    /// A rebuild is due, and would begin if there were less data.
+    pub lacks_room: bool,
 }
 
 impl Rebuild {
@@ -36,7 +38,7 @@ impl Rebuild {
         if now - self.last_check < CHECK_EVERY {
             return;
         }
-        (self.last_check, self.warning) = (now, None);
+        (self.last_check, self.warning, self.lacks_room) = (now, None, false);
         let away = state.nodes.iter().filter(|(_, node)| node.is_away());
         away.for_each(|(id, _)| _ = self.away_since.entry(*id).or_insert(now));
         if self.away_since.is_empty() {
@@ -50,6 +52,7 @@ impl Rebuild {
             if let Err(why) = state.check_room_for_rebuild(node) {
                 self.warning =
                     Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
+                self.lacks_room |= matches!(why, Misfit::Room(_));
                 self.refused.insert(node, now);
                 continue;
             }

@@ -7,6 +7,7 @@ use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
 use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::originals::Originals;
 use super::{Planner, World};
 use crate::admin::{DiskUse, GatewayStatus, NodeCondition, NodeStatus, Space, Status};
 use crate::state::{Node, Presence, State};
@@ -85,17 +86,13 @@ impl Planner {
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
                 .chain(self.rebuild.warning.clone())
+                .chain(Originals::warning(state).filter(|_| self.lacks_room(state)))
                 .collect(),
         }
     }
 
-    fn roomless(&self, state: &State) -> impl Iterator<Item = String> {
-        let live = state.nodes.iter().filter(|(id, _)| state.map.is_alive(**id));
-        let counts = live.filter_map(|(id, node)| {
-            let groups = self.progress.heartbeat(state, *id)?.roomless_groups;
-            (groups > 0).then_some((&node.name, groups))
-        });
-        counts.take(8).map(|(name, groups)| {
+    fn roomless<'a>(&'a self, state: &'a State) -> impl Iterator<Item = String> {
+        self.progress.roomless(state).take(8).map(|(name, groups)| {
             format!(
                 "{name} has no room to catch up in {groups} of its groups, which lack that copy \
                  until space is freed or a node is added"

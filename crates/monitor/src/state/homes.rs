@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
-use ballast_map::placement::{self, Site};
+use ballast_map::placement::{self, Site, TooFewDomains};
 use ballast_map::{COPIES, Change, FailureDomain, Group, GroupId, Members, NodeId, SEGMENT_SIZE};
 
 use super::{Doubts, Node, State};
@@ -11,6 +11,15 @@ use crate::admin::EventKind;
 
 /// No move is planned that would leave a disk fuller than this, in percent.
 pub const FULLEST: u64 = 90;
+
+/// Why the groups cannot have their homes on some nodes.
+#[derive(Debug, thiserror::Error)]
+pub enum Misfit {
+    #[error(transparent)]
+    Domains(#[from] TooFewDomains),
+    #[error("the data would not fit: {0}")]
+    Room(String),
+}
 
 type Namer = for<'a> fn(&State, &'a Node) -> &'a str;
 
@@ -60,12 +69,12 @@ impl State {
 
     /// Whether the data would fit on the nodes that take it, less `without`; and if not, why not.
     pub fn check_room(&self, without: Option<NodeId>) -> Result<(), String> {
-        self.check_room_on(|node| Some(node) != without)
+        self.check_room_on(|node| Some(node) != without).map_err(|why| why.to_string())
     }
 
     /// Likewise for a node that is to be rebuilt. Those of its domain that are away too are left out, or
     /// a dead host's disks would be rebuilt onto each other.
-    pub fn check_room_for_rebuild(&self, id: NodeId) -> Result<(), String> {
+    pub fn check_room_for_rebuild(&self, id: NodeId) -> Result<(), Misfit> {
         let domain = self.domain_of(&self.nodes[&id]);
         self.check_room_on(|other| {
             let node = &self.nodes[&other];
@@ -74,15 +83,15 @@ impl State {
     }
 
     /// Likewise, on those of them for which `stays` holds.
-    pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), String> {
+    pub(super) fn check_room_on(&self, stays: impl Fn(NodeId) -> bool) -> Result<(), Misfit> {
         let mut sites = self.sites();
         sites.retain(|site| stays(site.node));
         self.check_fit(&sites)
     }
 
-    fn check_fit(&self, sites: &[Site]) -> Result<(), String> {
+    fn check_fit(&self, sites: &[Site]) -> Result<(), Misfit> {
         let groups = self.map.groups.len().max(1);
-        let shares = placement::shares(groups, sites).map_err(|error| error.to_string())?;
+        let shares = placement::shares(groups, sites)?;
         let used = self.segments_once_rebuilt();
         for (site, share) in sites.iter().zip(shares) {
             let node = &self.nodes[&site.node];
@@ -92,10 +101,9 @@ impl State {
                 let mib = |segments: u64| (segments * SEGMENT_SIZE) >> 20;
                 let (needed, room) = (mib(segments), mib(node.capacity_segments.into()));
                 let name = &node.name;
-                return Err(format!(
-                    "the data would not fit: {name} would hold about {needed} MiB, \
-                     which is over {FULLEST}% of its {room} MiB"
-                ));
+                return Err(Misfit::Room(format!(
+                    "{name} would hold about {needed} MiB, which is over {FULLEST}% of its {room} MiB"
+                )));
             }
         }
         Ok(())
@@ -160,11 +168,11 @@ impl State {
     }
 
     pub(super) fn rebuild(&mut self, id: NodeId) {
-        let room = match self.has_format_9() {
-            true => self.check_room_for_rebuild(id),
-            false => self.check_room(Some(id)),
+        let has_room = match self.has_format_9() {
+            true => self.check_room_for_rebuild(id).is_ok(),
+            false => self.check_room(Some(id)).is_ok(),
         };
-        if !self.nodes[&id].out && room.is_ok() {
+        if !self.nodes[&id].out && has_room {
             self.vacate(id);
             self.node_mut(id).out = true;
             self.touch(id, EventKind::Rebuilding, "its copies are being rebuilt elsewhere");

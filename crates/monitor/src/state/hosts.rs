@@ -55,7 +55,8 @@ impl State {
             HostOrder::Drain => {
                 let refusal = |why| format!("cannot drain {}: {why}", names.join(", "));
                 let stays = |node| !nodes.contains(&node);
-                self.check_room_on(stays).map_err(|why| Error::Refused(refusal(why)))?;
+                self.check_room_on(stays)
+                    .map_err(|why| Error::Refused(refusal(why.to_string())))?;
                 nodes.iter().for_each(|&id| self.drain(id));
                 return Ok(());
             }

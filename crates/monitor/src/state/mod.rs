@@ -95,6 +95,7 @@ pub use convert::by_name;
 pub use convert::convert;
 pub use doors::DoorCommand;
 pub use history::{HistoryCommand, Takeover};
+pub use homes::Misfit;
 pub use nodes::{Node, Presence};
 pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use settle::MAX_PLANS;

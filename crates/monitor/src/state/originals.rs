@@ -42,6 +42,15 @@ impl State {
         }
     }
 
+    /// The clones whose kept parents have been deleted, and so take room for nothing else.
+    pub fn clones_with_deleted_originals(&self) -> impl Iterator<Item = VolumeId> {
+        let is_deleted = |it: &Parent| {
+            self.catalogue.get(it.snapshot).is_none()
+                && self.forest.trees[&it.volume].snapshots[&it.snapshot].clones.is_empty()
+        };
+        self.tail.originals.0.iter().filter(move |(_, it)| is_deleted(it)).map(|(clone, _)| *clone)
+    }
+
     /// The volume, layers and size of each snapshot that the clone was copied from, nearest first.
     pub fn originals_of(
         &self,

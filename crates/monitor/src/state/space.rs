@@ -51,7 +51,7 @@ impl State {
     pub fn rebuild_obstacle(&self) -> Option<String> {
         let is_gone = |node: &Node| !node.state().is_alive() && !node.in_maintenance;
         self.nodes.values().find(|node| is_gone(node) && node.takes_data())?;
-        self.check_room_on(|id| !is_gone(&self.nodes[&id])).err()
+        self.check_room_on(|id| !is_gone(&self.nodes[&id])).err().map(|why| why.to_string())
     }
 
     /// Records an event if a node's disk, with so many segments used, has just become full for tenants.

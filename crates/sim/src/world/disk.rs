@@ -1,5 +1,6 @@
 //! How long a disk takes, in health and in sickness. Its contents are the store's [`SimDisk`].
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use ballast_cast::Cast;
@@ -95,6 +96,8 @@ pub enum DiskFault {
         /// The share of writes.
         writes: f64,
     },
+    /// Every write fails for want of space, as on a sparse disk whose file system is full.
+    Full,
     /// Every read gives wrong bytes, with no error. What is stored stays as it is.
     Garbles,
 }
@@ -160,6 +163,7 @@ impl Disk {
             Some(DiskFault::Errors { reads, writes }) => {
                 fails = dice.chance(if is_read { reads } else { writes });
             }
+            Some(DiskFault::Full) => fails = !is_read,
             _ => {}
         }
         let admitted = self.operations.pass(now, 1, self.model.operations_per_second);
@@ -169,6 +173,13 @@ impl Disk {
             disk_fault.delay(start - onset, is_read, dice)
         });
         Some(Fate { at: start + service + extra, fails })
+    }
+
+    pub(super) fn fail(&mut self, id: IoId) -> IoResult {
+        let is_full = matches!(self.disk_fault, Some((DiskFault::Full, _)));
+        self.contents
+            .fail(id)
+            .map_err(|it| if is_full { ErrorKind::StorageFull.into() } else { it })
     }
 
     pub(super) fn complete(&mut self, id: IoId) -> IoResult {

@@ -298,7 +298,7 @@ impl Cluster {
     pub(super) fn finish_io(&mut self, node: NodeId, life: u64, id: IoId, fails: bool) {
         if self.process(node).life == life {
             let disk = self.disk_mut(node);
-            let result = if fails { disk.contents.fail(id) } else { disk.complete(id) };
+            let result = if fails { disk.fail(id) } else { disk.complete(id) };
             self.give(node, Input::Io(id, result));
         }
     }

@@ -656,6 +656,25 @@ fn a_bad_sector_of_checksums_on_each_member_costs_no_block_while_the_third_misse
     }
 }
 
+#[test]
+#[should_panic = "known issue k-88"]
+fn a_scrub_counts_a_page_of_checksums_that_it_mends() {
+    let mut s = Script::exclusive();
+    // Enough for their checksums to go to a page.
+    s.write(block(0, 0).start..block(0, 40).end);
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let (node, areas) = (s.cast[0], s.areas());
+    let disk = s.tamper(node);
+    let page = disk.written().into_iter().find(|at| (areas.pages..areas.twins).contains(at));
+    disk.spoil_sector(page.expect("one has been written"));
+    s.order(Order::Scrub);
+    s.run_for(seconds(5));
+    let scrub = s.seen().scrub;
+    assert_eq!(scrub.nodes_left, 0);
+    assert!(scrub.repaired > 0, "known issue k-88: it reports {scrub:?}");
+}
+
 /// The holder's bytes are right, but a trim of this block leaves the members with the same records.
 #[test]
 fn once_accepted_a_holder_that_missed_a_trim_mends_a_block_whose_checksum_no_member_has() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{CHUNK_SIZE, ChunkKey, GroupId, NodeId, Peer, VolumeId};
-use ballast_monitor::admin::{Order, Request, Setting, SnapshotOrder, VolumeOrder};
+use ballast_monitor::admin::{NewVolume, Order, Request, Setting, SnapshotOrder, VolumeOrder};
 use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::world::{
     Cluster, Connection, ConnectionState, Cut, Dice, DiskFault, Route, Spec, gateway, millis,
@@ -626,4 +626,39 @@ fn a_chunk_that_is_trimmed_in_parts_is_freed() {
     }
     assert_eq!(free_segments(&mut cluster), before);
     assert!(cluster.is_clean());
+}
+
+/// A write has found the file system beneath every disk full. Returns a guest of another volume.
+fn on_a_full_file_system() -> (Cluster, Connection) {
+    let (mut cluster, writer) = with_a_small_node(1);
+    cluster.create_volume("quiet", CHUNK_SIZE, false);
+    let reader = cluster.open(gateway(0), "quiet");
+    assert!(cluster.perform(reader, Intent::Write, block(0, 0)).done().is_some());
+    cluster.run_for(seconds(2));
+    afflict_all(&mut cluster, Some(DiskFault::Full));
+    cluster.submit(writer, Intent::Write, block(0, 0));
+    cluster.run_for(seconds(10));
+    assert!(cluster.perform(reader, Intent::Read, block(0, 0)).done().is_some());
+    (cluster, reader)
+}
+
+#[test]
+fn an_order_that_is_refused_on_a_full_file_system_says_to_make_room() {
+    let (mut cluster, _) = on_a_full_file_system();
+    let new = NewVolume { name: "new".into(), size: CHUNK_SIZE, shared: false };
+    let refusal = cluster.ask(Request::Order(Order::CreateVolumes(vec![new]))).unwrap_err();
+    assert!(refusal.to_string().contains("make room"), "{refusal}");
+}
+
+#[test]
+#[should_panic = "known issue disks-6"]
+fn nodes_that_restart_on_a_full_file_system_answer_reads() {
+    let (mut cluster, reader) = on_a_full_file_system();
+    for node in Vec::from_iter(cluster.nodes()) {
+        cluster.kill(node);
+        cluster.start(node);
+    }
+    let read = cluster.submit(reader, Intent::Read, block(0, 0));
+    cluster.run_for(seconds(30));
+    assert!(cluster.history.request(read).done().is_some(), "known issue disks-6: the read waits");
 }

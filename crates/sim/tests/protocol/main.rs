@@ -27,6 +27,7 @@ mod merges;
 mod monitors;
 mod news;
 mod old_copies;
+mod originals;
 mod outcomes;
 mod peering;
 mod reads;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer};
-use ballast_monitor::admin::{NodeOrder, Order, Request, Setting};
+use ballast_monitor::admin::{NodeOrder, Order, Query, Reply, Request, Setting};
 use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{Cluster, Route, Spec, gateway, millis, name_of, seconds};
 
@@ -393,4 +393,47 @@ fn no_record_reaches_a_journal_until_its_root_has_the_clusters_format() {
         assert!(has_format(it) || !has_records, "a power cut would leave them under the old root");
         store.mark().incarnation.0 > 0
     });
+}
+
+#[test]
+#[should_panic = "known issue k-78"]
+fn after_a_power_cut_two_sound_members_go_on_without_an_operator() {
+    let mut s = Script::exclusive();
+    let c = s.cast[2];
+    s.write(block(0, 0));
+    stop_all(&mut s, Cluster::power_off);
+    let read = read_after_start(&mut s, &[c]);
+    assert_eq!(
+        s.status().expect("there is a quorum").awaited.len(),
+        usize::from(!s.is_answered(read))
+    );
+    assert!(s.is_answered(read), "known issue k-78: the third is waited for");
+}
+
+/// A gateway has the volume open in the backup, and then closes it and is retired.
+fn is_read_after_restore(is_declared_lost: bool) -> bool {
+    let mut s = Script::exclusive();
+    let guest = s.guest;
+    s.write(block(0, 0));
+    let answer = s.ask(Request::Query(Query::Backup { even_if_outdated: false }));
+    let Ok(Reply::Backup(backup)) = answer else { panic!("{answer:?}") };
+    s.hang_up(guest);
+    s.run_for(seconds(2));
+    s.restore(&backup).expect("the backup is good");
+    s.power_off(gateway(0));
+    s.run_for(seconds(10));
+    if is_declared_lost {
+        s.order(Order::DeclareGatewayLost { name: name_of(gateway(0)) });
+    }
+    s.guest = s.open(gateway(1), VOLUME);
+    let read = s.attempt(s.guest, Intent::Read, block(0, 0));
+    s.run_for(seconds(60));
+    s.is_answered(read)
+}
+
+#[test]
+#[should_panic = "known issue tools2-6"]
+fn a_restore_waits_for_no_gateway_that_has_closed_the_volume_since_the_backup() {
+    assert!(is_read_after_restore(true));
+    assert!(is_read_after_restore(false), "known issue tools2-6: the gateway is waited for");
 }

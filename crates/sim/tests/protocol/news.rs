@@ -1,7 +1,7 @@
 //! A change of roles is hurried only to the group's own nodes, and others hear of it from those.
 
 use ballast_map::{Epoch, Peer};
-use ballast_monitor::admin::NodeOrder;
+use ballast_monitor::admin::{NodeOrder, Order};
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, Route, Spec, gateway, millis, seconds};
 
@@ -146,4 +146,32 @@ fn a_rack_dies_and_returns_with_no_long_wait_and_everyone_ends_with_the_same_map
     let lanes = (0..20).map(|id| cluster.gateway(gateway(id)).expect("it is up").map());
     assert!(nodes.chain(lanes).all(|map| map == cluster.map()));
     cluster.history.check();
+}
+
+/// The gateway is cut off while the map changes so many times, and then reaches no monitor.
+fn gets_past_a_dead_primary_after(changes: usize) -> bool {
+    let mut s = begin();
+    let a = s.cast[0];
+    let others = Vec::from_iter(s.peers().filter(|it| *it != gateway(0).into()));
+    s.partition(&[gateway(0).into()], &others);
+    s.quietly(|it| {
+        it.kill(a);
+        for serial in (1 << 60..).take(changes) {
+            it.order(Order::Revoke { serial });
+        }
+        it.run_for(seconds(1));
+    });
+    s.mend_all();
+    let monitors = Vec::from_iter(s.monitors().map(Peer::from));
+    s.partition(&[gateway(0).into()], &monitors);
+    let write = s.begin_write(block(0, 0));
+    s.run_for(seconds(30));
+    s.is_answered(write)
+}
+
+#[test]
+#[should_panic = "known issue k-77"]
+fn a_gateway_that_reaches_no_monitor_gets_the_map_from_a_node_however_far_behind_it_is() {
+    assert!(gets_past_a_dead_primary_after(10));
+    assert!(gets_past_a_dead_primary_after(600), "known issue k-77: its write waits");
 }

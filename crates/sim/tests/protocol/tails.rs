@@ -1,10 +1,11 @@
 //! Many groups with large writes at once, which fill every node's room for tails.
 
 use ballast_cast::Cast;
-use ballast_map::NodeId;
+use ballast_map::{CHUNK_SIZE, ChunkKey, NodeId, VolumeId};
 use ballast_monitor::admin::{NodeOrder, Order, Setting};
+use ballast_sim::check::{CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Cut, Dice, DiskFault, Route, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, Dice, DiskFault, Route, Spec, gateway, millis, seconds};
 
 #[test]
 fn groups_whose_tails_fill_the_disks_do_not_wait_for_each_other() {
@@ -177,4 +178,50 @@ fn failures_that_interrupt_the_taking_of_whole_tails_leave_no_jam() {
         }
         assert_served(&mut cluster, 60);
     }
+}
+
+/// Two small disks take whole tails of so many writes, and then lose the other members of those groups.
+fn survivors_serve_after(writes: usize) -> bool {
+    let spec = Spec { gateways: 8, max_copies_per_node: 32, ..Spec::as_shipped(4, 16 << 30) };
+    let mut cluster = Cluster::serving(spec);
+    let (small, large) = ([0, 1].map(NodeId), [2, 3].map(NodeId));
+    small.into_iter().for_each(|node| cluster.refit(node, 64 << 20));
+    cluster.run_for(seconds(5));
+    cluster.settle();
+    cluster.create_volume("disk", 128 * CHUNK_SIZE, true);
+    let guests = Vec::from_iter((0..8).map(|id| cluster.open(gateway(id), "disk")));
+    let is_led_by_a_large_one = |chunk: &u64| {
+        let id = cluster.map().group_of(ChunkKey::at(VolumeId(1), chunk * CHUNK_SIZE));
+        large.contains(&cluster.map().group(id).unwrap().primary())
+    };
+    let chunks = Vec::from_iter((0..128).filter(is_led_by_a_large_one).take(writes));
+    // Nobody is dropped for being slow.
+    for kind in ["ProbeDisk", "Delays", "Complaints", "Stalls", "Waits", "Leave"] {
+        cluster.cut(Route::default().only(kind), Cut::Drops);
+    }
+    let appends = small.map(|node| Route::towards(node).only("Append"));
+    appends.into_iter().for_each(|route| cluster.cut(route, Cut::Drops));
+    for (chunk, guest) in chunks.iter().zip(guests.iter().cycle()) {
+        let start = chunk * CHUNK_SECTORS;
+        cluster.submit(*guest, Intent::Write, start..start + 512);
+    }
+    cluster.run_for(millis(50));
+    // In a new interval those tails are needed whole.
+    large.into_iter().for_each(|node| cluster.kill(node));
+    large.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(millis(300));
+    // The small ones are the last to take them, and are slow to acknowledge them.
+    small.into_iter().for_each(|node| cluster.afflict(node, Some(DiskFault::Hang)));
+    appends.into_iter().for_each(|route| cluster.mend(route));
+    cluster.run_for(millis(600));
+    large.into_iter().for_each(|node| cluster.kill(node));
+    small.into_iter().for_each(|node| cluster.afflict(node, None));
+    cluster.run_until(seconds(60), |it| it.waiting().next().is_none())
+}
+
+#[test]
+#[should_panic = "known issue store-2"]
+fn two_survivors_whose_tails_are_full_become_each_other_s_second_copies() {
+    assert!(survivors_serve_after(16));
+    assert!(survivors_serve_after(64), "known issue store-2: each waits for room on the other");
 }

@@ -88,3 +88,18 @@ fn writes_that_pass_one_that_waits_are_not_each_remembered() {
     s.await_answer(partial);
     s.history.check();
 }
+
+#[test]
+#[should_panic = "known issue trust-2"]
+fn a_hundred_lanes_can_write_to_one_of_many_groups_on_the_smallest_disks() {
+    let spec = Spec { gateways: 100, max_copies_per_node: 512, ..Spec::as_shipped(3, 64 << 20) };
+    let mut cluster = Cluster::serving(spec);
+    cluster.create_volume("disk", 1 << 20, true);
+    for lane in 0..100 {
+        let guest = cluster.open(gateway(lane), "disk");
+        cluster.submit(guest, Intent::Write, block(0, 0));
+        let is_served = cluster.run_until(seconds(5), |it| it.waiting().next().is_none());
+        assert!(is_served || lane >= 50, "lane {lane} waits, though there is room for its ids");
+        assert!(is_served, "known issue trust-2: lane {lane} waits for another to end");
+    }
+}
