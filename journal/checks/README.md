@@ -35,3 +35,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends16](mends16.md) | the fixes of kept parents, receipts, loopback ports and TLS |
 | [mends17](mends17.md) | the fixes of the monitors' file, Cinder's driver and the detector |
 | [reproducers](reproducers.md) | the scripts of the bugs of 0.3, as we ran them on ea1e0084 |
+| [tools4](tools4.md), with its [verdicts](tools4-verdicts.md) | the operator's tools and the package, at 37bc1576 |
