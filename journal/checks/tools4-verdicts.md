@@ -29,6 +29,6 @@ Each rests on one run, unless it gives a count. The finds are in [the report](to
 | held | N48 | At the fullest state that `df` said would fit, a dead host was rebuilt. The metrics agreed with `df`. Cinder was not tried. |
 | held | N52 | The filters were right, and verdicts outlived 70,400 orders. The number of orders kept was not counted. |
 | held | N78 | A shrinking and a larger base were refused. A volume that grew again after a rollback read zeroes. |
-| held | P74 | `up` came back 13 times, across releases, keys, a moved directory and changes of members. |
+| held | P74 | `up` came back 14 times, across releases, keys, a moved directory and changes of members. |
 | not checked | P8, P64, P95, P110 | They need a quiet machine or a large fleet. |
 | not checked | N3, P87, P90, P108, N66, N69, N81 | No run was aimed at these. All but the first lie outside the operator's tools. |
