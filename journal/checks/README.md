@@ -37,3 +37,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [reproducers](reproducers.md) | the scripts of the bugs of 0.3, as we ran them on ea1e0084 |
 | [tools4](tools4.md), with its [verdicts](tools4-verdicts.md) | the operator's tools and the package, at 37bc1576 |
 | [core4](core4.md), with its [verdicts](core4-verdicts.md) | a record of requests, cold starts, restores and full disks, at 37bc1576 |
+| [fronts4](fronts4.md), with its [verdicts](fronts4-verdicts.md) | the fronts, libvirt and Cinder, at 37bc1576 |
