@@ -323,6 +323,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md): a lost reader still stopped a migrated sharer
 - [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md): a neighbour's migration shut an idle sharer out
 - [sharers-1](sharers-1-a-lost-successor-replaced-nobody.md): a successor that was lost before it wrote replaced nobody
+- [sharers-2](sharers-2-a-restore-forgot-a-succession.md): a restore forgot whom a successor would replace
 - [fronts2-11b](fronts2-11b-a-held-target-kept-newcomers-out.md): a held target on TCP kept newcomers out
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order
 - [mends11-1](mends11-1-a-vm-that-dropped-root.md): a replaced VM that had dropped root was served

@@ -126,7 +126,7 @@ impl Volume {
     /// A token's clients have none.
     pub fn own_door(&self, client: ClientId, entered: u64) -> Option<&Door> {
         self.door(entered).filter(|it| it.is_bare)?;
-        self.presence.own_door(client, self.grant()?)
+        self.presence.own_door(client, &self.grant()?.doors)
     }
 
     /// Whether such a write need not wait.
@@ -150,6 +150,14 @@ impl Gateway {
     pub fn door_of(&self, client: ClientId) -> Option<&Door> {
         let Client { volume, entry, .. } = self.lane.volumes.clients.get(&client)?;
         self.lane.volumes[*volume].door(entry.door)
+    }
+
+    /// Whether an open client's first write would wait at a door that is shut for it alone.
+    pub fn has_own_door(&self, client: ClientId) -> bool {
+        let Some(Client { volume, entry, .. }) = self.lane.volumes.clients.get(&client) else {
+            return false;
+        };
+        self.lane.volumes[*volume].own_door(client, entry.door).is_some()
     }
 
     /// Answers [`Event::TakingOver`].
@@ -177,6 +185,11 @@ impl Gateway {
                 self.lane.events.push_back(Event::Dropped { client });
                 continue;
             };
+            if self.lane.volumes[slot].presence.own_door(client, old).is_some()
+                && !self.has_own_door(client)
+            {
+                self.lane.events.push_back(Event::OwnDoorOpened { client });
+            }
             let may_write = self.lane.volumes[slot].lets_write(client, door);
             self.lane.volumes.clients.entry(client).and_modify(|it| it.entry.may_write = may_write);
         }

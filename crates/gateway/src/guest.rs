@@ -246,6 +246,11 @@ pub enum Event {
         /// The volume's name.
         volume: String,
     },
+    /// A client no longer [has a door of its own](crate::Gateway::has_own_door).
+    OwnDoorOpened {
+        /// Which client.
+        client: ClientId,
+    },
     /// A newcomer has gone ahead of a write that waited for its door. That now waits until the client has
     /// shown that it outlived the last arrival, and [`Gateway::note_alive`](crate::Gateway::note_alive)
     /// has been called.
@@ -304,6 +309,7 @@ impl Event {
             | Self::HostsChanged { client }
             | Self::TakingOver { client }
             | Self::Doubted { client }
+            | Self::OwnDoorOpened { client }
             | Self::Dropped { client } => Some(client),
             Self::Arrived { .. }
             | Self::Wanted { .. }

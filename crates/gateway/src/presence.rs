@@ -58,14 +58,14 @@ impl Presence {
         })
     }
 
-    /// The client's [own door](Door::of_client), if this grant has that shut. One with no origin may be a
+    /// The client's [own door](Door::of_client), if a grant with these doors has that shut. One with no origin may be a
     /// queue of any NVMe host here.
-    pub fn own_door<'a>(&self, client: ClientId, grant: &'a Grant) -> Option<&'a Door> {
+    pub fn own_door<'a>(&self, client: ClientId, doors: &'a [Door]) -> Option<&'a Door> {
         let may_be = |origin: &&Origin| match self.origins.get(&client) {
             Some(own) => own == *origin,
             None => matches!(origin.identity, Some(Identity::NvmeHost(_))),
         };
-        let mut shut = grant.doors.iter().filter(|it| Door::is_of_client(it.id));
+        let mut shut = doors.iter().filter(|it| Door::is_of_client(it.id));
         shut.find(|door| {
             self.origins.values().filter(may_be).any(|it| Door::of_client(*it).id == door.id)
         })
@@ -157,7 +157,7 @@ impl Volume {
         let is_open = |it: &Grant| it.doors.iter().any(|door| door.is_bare && door.may_write);
         let is_shutting = self.grant().is_some_and(is_open)
             && self.offered.as_ref().is_some_and(|it| !is_open(it));
-        let is_shut = |it: &Grant| self.presence.own_door(client, it).is_some();
+        let is_shut = |it: &Grant| self.presence.own_door(client, &it.doors).is_some();
         self.presence.covers(client)
             && (self.grant().is_some_and(is_shut) || !self.offered.as_ref().is_some_and(is_shut))
             && !(is_shutting && self.presence.origins.contains_key(&client))

@@ -94,6 +94,8 @@ pub struct Registered {
     pub volume: ballast_map::VolumeId,
     /// When it last opened that.
     pub epoch: ballast_map::Epoch,
+    /// Its own door has been shut since then, so it may be the successor of a lost sharer.
+    pub may_succeed: bool,
 }
 
 impl ClientReport {

@@ -41,7 +41,7 @@ impl Register {
     }
 
     /// To be called before the client hears that it has the `volume`.
-    pub fn admit(&mut self, client: ClientId, volume: VolumeId, epoch: Epoch) {
+    pub fn admit(&mut self, client: ClientId, volume: VolumeId, epoch: Epoch, may_succeed: bool) {
         let Some((name, origin)) = self.opening.remove(&client) else { return };
         let mut entries = self.read(&name);
         let counts = self.counts.entry(name.clone()).or_default();
@@ -51,9 +51,19 @@ impl Register {
         *counts.entry(origin).or_default() += 1;
         let own = entries.extract_if(.., |it| it.client.origin == origin).last();
         let is_lasting = own.is_some_and(|it| it.is_lasting && it.client.volume == volume);
-        entries.push(Entry { client: Registered { origin, volume, epoch }, is_lasting });
+        entries
+            .push(Entry { client: Registered { origin, volume, epoch, may_succeed }, is_lasting });
         self.write(&name, &entries[entries.len().saturating_sub(MAX_IDENTIFIED)..]);
         self.served.insert(client, (name, origin));
+    }
+
+    /// The client's own door has opened, so it has nobody left to replace.
+    pub fn clear(&mut self, client: ClientId) {
+        let Some((name, origin)) = self.served.get(&client) else { return };
+        let mut entries = self.read(name);
+        let own = entries.iter_mut().filter(|it| it.client.origin == *origin);
+        own.for_each(|it| it.client.may_succeed = false);
+        self.write(name, &entries);
     }
 
     /// The client has gone, and stays in the register unless it `has_left` for good.

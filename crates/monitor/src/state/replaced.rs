@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{GatewayId, Rewrite, VolumeId};
 use ballast_wire::holders::{hash_of, hash_of_name};
-use ballast_wire::origin::{ClientReport, Origin, Origins};
+use ballast_wire::origin::{ClientReport, Origin, Origins, Registered};
 use serde::{Deserialize, Serialize};
 
 use super::attachments::Attachment;
@@ -226,6 +226,33 @@ impl State {
             let has_left = (of, at) == (id, lane.number) && !known.contains(&client);
             !losers.is_empty() && !has_left && self.catalogue.get(of).is_some()
         });
+    }
+
+    /// These clients of the gateway have just been recalled after a restore, and count as lost. Whoever
+    /// would have replaced them while they were unknown still does. One that may be a successor itself
+    /// replaces all who have not returned when it writes, since nobody remembers which came before it.
+    pub(super) fn recall_successions(
+        &mut self,
+        id: VolumeId,
+        gateway: u32,
+        recalled: &[Registered],
+    ) {
+        let volume = self.catalogue.get(id).expect("it is held");
+        let Some(unknown) = self.unrecalled(&volume.name).filter(|_| volume.is_shared()) else {
+            return;
+        };
+        let (place, absentees) = (self.name_of_gateway(gateway), self.absentees(volume));
+        let preceding = &mut self.tail.replaced.preceding;
+        for successor in recalled.iter().filter(|it| it.may_succeed).map(|it| it.origin) {
+            let others = absentees.iter().filter(|it| it.1 != successor).cloned();
+            preceding.insert((id, gateway, successor), others.chain([unknown.clone()]).collect());
+        }
+        let successors =
+            preceding.iter_mut().filter(|(it, all)| it.0 == id && all.contains(&unknown));
+        for (&(.., successor), losers) in successors {
+            let others = recalled.iter().filter(|it| it.origin != successor);
+            losers.extend(others.map(|it| (place.clone(), it.origin)));
+        }
     }
 
     /// A domain begins or ends on the gateway. Its next instance must be served, and so no client can be

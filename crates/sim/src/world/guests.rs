@@ -252,7 +252,7 @@ impl Cluster {
             Event::TakingOver { client } => {
                 self.call(id, |machine, now| machine.name_writer(now, client, Writer::Unknown));
             }
-            Event::Wanted { .. } => {}
+            Event::Wanted { .. } | Event::OwnDoorOpened { .. } => {}
             Event::Doubted { client } => {
                 self.call(id, |machine, now| machine.note_alive(now, client))
             }

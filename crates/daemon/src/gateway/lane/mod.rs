@@ -540,7 +540,9 @@ impl Lane {
                 let reply = self.reservations.get_mut(&client).and_then(|it| it.reply.take());
                 match &result {
                     Ok(it) => {
-                        self.register.admit(client, it.tenure.volume, self.gateway.map().epoch)
+                        let (epoch, is_shut) =
+                            (self.gateway.map().epoch, self.gateway.has_own_door(client));
+                        self.register.admit(client, it.tenure.volume, epoch, is_shut);
                     }
                     Err(_) => self.lose(client),
                 }
@@ -554,6 +556,7 @@ impl Lane {
             Event::Arrived { volume, arrival } => {
                 self.admit(now, Newcomer::Elsewhere(volume, arrival), now + probe::MAX_WAIT);
             }
+            Event::OwnDoorOpened { client } => self.register.clear(client),
             Event::Doubted { client } => {
                 self.doubted.insert(client);
                 self.withholding.insert(client);

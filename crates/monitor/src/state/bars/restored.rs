@@ -144,7 +144,8 @@ impl State {
         all: &[Registered],
     ) {
         let name = self.catalogue.get(id).expect("it is held").name.clone();
-        let (gateway, lost) = (self.name_of_gateway(gateway), &mut self.tail.lost_names);
+        let number = gateway;
+        let (gateway, lost) = (self.name_of_gateway(number), &mut self.tail.lost_names);
         let volume = name.split_once('@').map_or(&*name, |(volume, _)| volume);
         if [&name, volume].iter().any(|it| lost.recalled.contains(&(it.to_string(), None)))
             || !lost.recalled.insert((name.clone(), Some(gateway.clone())))
@@ -154,16 +155,19 @@ impl State {
         let (restored_in, is_snapshot) = (lost.restored_in, name != volume);
         let mut restores = self.map.rewrites.restores().into_keys().chain([restored_in]);
         let succeeded = restores.rfind(|it| self.has_replaced_unrecalled(&name, *it));
-        for &Registered { origin, volume, epoch } in all.iter().filter(|it| it.epoch < restored_in)
-        {
+        let mut recalled = Vec::new();
+        for client in all.iter().filter(|it| it.epoch < restored_in) {
+            let &Registered { origin, volume, epoch, .. } = client;
             if (volume != id || Some(epoch) < succeeded)
                 && (origin.identity.is_some() || is_snapshot)
             {
                 self.replace(&name, (gateway.clone(), origin));
             } else {
                 self.bars.edit(&name, &gateway, |lost| lost.add(origin, None));
+                recalled.push(*client);
             }
         }
+        self.recall_successions(id, number, &recalled);
     }
 
     /// Replaces again those of the `present` clients that the nodes have listed.
