@@ -44,5 +44,7 @@ An owed write is still simply done again in these cases. It then shows only if a
 
 - The cluster is still in format 8, or release 0.3 took the write.
 - The guest migrates while its gateway is dead, since the notes stay on the source.
-- The next gateway does not have the last one's `/dev/shm`, or that was full.
-- So many other lanes that wrote to the group have ended since that it has forgotten this one. Refusing then was rejected: a group cannot tell a life that it has forgotten from one that never wrote to it.
+- The next gateway has neither the last one's `/dev/shm` nor its directory of sockets, or both were full. The first alone is enough if the volume was shared only after the guest's last write.
+- More lanes that wrote to the group are away at once than half of its room for ended lives holds, and then so many others end that it forgets this one. Or those end between the gateway's return and its question. Refusing then was rejected: a group cannot tell a life that it has forgotten from one that never wrote to it.
+
+[record-3b](bugs/record-3b-an-owed-write-without-its-trail.md) says how the last two were narrowed, and why the rest remains.

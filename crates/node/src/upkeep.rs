@@ -51,9 +51,10 @@ impl Upkeep {
             self.next_forgetting = now + FORGET_GATEWAYS_EVERY;
             // Incarnations are issued in order, and our map may not have heard of the latest.
             let latest = map.gateways.values().copied().max().unwrap_or_default();
-            store.forget_gateways(|gateway, incarnation| {
+            let has_ended = |gateway, incarnation| {
                 incarnation <= latest && map.gateways.get(&gateway) != Some(&incarnation)
-            });
+            };
+            store.forget_gateways(has_ended, |gateway| !map.gateways.contains_key(&gateway));
             store.trim_ended_gateways(Requests::room_set_aside(store.max_request_ids(groups)));
         }
         if now - self.last_append >= CHECKPOINT_AFTER && !is_repairing {

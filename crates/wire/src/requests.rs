@@ -6,6 +6,7 @@
 //!
 //! What is known of a life that has ended is *set aside*, since its successor may ask about it. That is
 //! filed under a number that no gateway has, so format 8 can store it, and release 0.3 forgets it.
+//! A life whose lane is still *away* has yet to be asked about, so no number of others' restarts displaces it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +16,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::client::Earlier;
 
-/// Lives that have been set aside are numbered from this on, in the order in which they were.
+/// Added to a gateway's number, this is where the last life of a lane that is away is filed.
+const AWAY: u32 = 1 << 30;
+/// Other lives that have been set aside are numbered from this on, in the order in which they were.
 const SET_ASIDE: u32 = 1 << 31;
 
 /// Makes a retried write take effect once.
@@ -153,8 +156,21 @@ impl Requests {
     }
 
     /// Forgets the lives that were set aside first, until those that are left take at most `items`.
+    /// Lanes that are away keep up to half of that. Beyond it, the earliest take their turn with the rest.
     pub fn trim_set_aside(&mut self, items: usize) {
-        let (first, mut taken) = (self.first_set_aside(), 0);
+        let mut away =
+            Vec::from_iter(self.0[self.away()].iter().map(|(_, it)| (it.incarnation, it.items())));
+        away.sort_unstable_by(|one, other| other.cmp(one));
+        let mut taken = 0;
+        let latest_without_room = away.into_iter().find(|(_, more)| {
+            let fits = taken + more <= items / 2;
+            taken += if fits { *more } else { 0 };
+            !fits
+        });
+        if let Some((latest, _)) = latest_without_room {
+            self.end_absence(|_, window| window.incarnation <= latest);
+        }
+        let first = self.away().end;
         let kept = self.0[first..].iter().rev().take_while(|(_, window)| {
             taken += window.items();
             taken <= items
@@ -165,19 +181,46 @@ impl Requests {
 
     /// How many of the [items](Self::items) are of lives that have been set aside.
     pub fn items_set_aside(&self) -> usize {
-        self.0[self.first_set_aside()..].iter().map(|(_, window)| window.items()).sum()
+        self.0[self.away().start..].iter().map(|(_, window)| window.items()).sum()
     }
 
-    fn first_set_aside(&self) -> usize {
-        self.0.partition_point(|(lane, _)| lane.number < SET_ASIDE)
+    /// Where the lanes that are away lie: after those that live, and before the rest.
+    fn away(&self) -> Range<usize> {
+        let first = |number| self.0.partition_point(|(lane, _)| lane.number < number);
+        first(AWAY)..first(SET_ASIDE)
+    }
+
+    fn end_absence(&mut self, has_ended: impl Fn(GatewayId, &Window) -> bool) {
+        let own = |lane: GatewayId| GatewayId { number: lane.number - AWAY, ..lane };
+        let ended = self.0.extract_if(self.away(), |(lane, window)| has_ended(own(*lane), window));
+        let ended: Vec<_> = ended.map(|(_, window)| window).collect();
+        self.set_aside(ended);
     }
 
     /// Sets aside the lives that `has_ended`. Their requests are refused before anyone looks here.
-    pub fn forget(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
-        let lanes = ..self.first_set_aside();
+    /// A lane `is_away` if no life has followed.
+    pub fn forget(
+        &mut self,
+        has_ended: impl Fn(GatewayId, Incarnation) -> bool,
+        is_away: impl Fn(GatewayId) -> bool,
+    ) {
+        self.end_absence(|lane, _| !is_away(lane));
+        let lanes = ..self.away().start;
         let ended = self.0.extract_if(lanes, |(lane, window)| has_ended(*lane, window.incarnation));
-        let ended: Vec<_> = ended.map(|(_, window)| window).collect();
-        self.set_aside(ended);
+        for (lane, window) in Vec::from_iter(ended) {
+            let filed = GatewayId { number: lane.number + AWAY, ..lane };
+            match self.place_of(filed) {
+                _ if !is_away(lane) => self.set_aside([window]),
+                Ok(at) => {
+                    let earlier = std::mem::replace(&mut self.0[at].1, window);
+                    self.set_aside([earlier]);
+                }
+                Err(at) => {
+                    self.0.reserve_exact(1);
+                    self.0.insert(at, (filed, window));
+                }
+            }
+        }
     }
 
     /// Whether `id` has been applied, or is a stray copy of one that the gateway is done with.
@@ -254,11 +297,46 @@ mod tests {
         for life in [2, 3] {
             requests.record(RequestId { incarnation: Incarnation(life), ..other });
         }
-        requests.forget(|lane, _| lane.number == 1);
+        requests.forget(|lane, _| lane.number == 1, |_| false);
         let mut requests = postcard::from_bytes(&postcard::to_stdvec(&requests).unwrap()).unwrap();
         assert_eq!([remembered(&requests, 5), remembered(&requests, 6)], [[true; 3], [false; 3]]);
         requests.trim_set_aside(1);
         assert_eq!(remembered(&requests, 5), [true, false, true]);
+    }
+
+    /// The gateway with this number writes once in this life, which then ends.
+    fn live(requests: &mut Requests, number: u32, life: u64, away: Range<u32>) {
+        let gateway = GatewayId { number, lane: 0 };
+        requests.record(RequestId { gateway, incarnation: Incarnation(life), ..id(5, 5, 0) });
+        requests.forget(|_, _| true, |lane| away.contains(&lane.number));
+        requests.trim_set_aside(8);
+        assert!(requests.items() <= 8 && requests.items() == requests.items_set_aside());
+    }
+
+    fn remembers(requests: &Requests, life: u64) -> bool {
+        requests.remembers(Earlier { incarnation: Incarnation(life), number: 5 })
+    }
+
+    #[test]
+    fn a_gateway_that_stays_away_is_remembered_however_many_others_restart() {
+        let mut requests = Requests::default();
+        live(&mut requests, 1, 1, 1..2);
+        (2..1000).for_each(|life| live(&mut requests, life, life.into(), 1..2));
+        assert!(remembers(&requests, 1) && remembers(&requests, 993) && !remembers(&requests, 992));
+        // Once it is back, it has as long to ask as any that has just ended.
+        (1000..1007).for_each(|life| live(&mut requests, 2, life, 0..0));
+        assert!(remembers(&requests, 1));
+        live(&mut requests, 2, 1007, 0..0);
+        assert!(!remembers(&requests, 1));
+    }
+
+    #[test]
+    fn gateways_that_never_return_leave_half_of_the_room_to_those_that_do() {
+        let mut requests = Requests::default();
+        (1..100).for_each(|life| live(&mut requests, life, life.into(), 0..100));
+        assert!((92..100).all(|life| remembers(&requests, life)));
+        (100..200).for_each(|life| live(&mut requests, 100, life, 0..100));
+        assert!((96..100).chain(196..200).all(|life| remembers(&requests, life)));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
@@ -177,6 +177,29 @@ fn nor_if_the_cluster_has_ended_its_gateway_long_before_that_is_back() {
     cluster.restart("gateway-0").unwrap();
     await_answers(&guest);
     other.assert_holds(0, b"new");
+}
+
+/// As when its container is made anew.
+#[test]
+fn nor_if_the_next_gateway_has_lost_the_last_ones_shared_memory() {
+    let (cluster, guest, socket, mut other) = share();
+    crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
+    let user = rustix::process::geteuid().as_raw();
+    let own = cluster.dir().to_str().unwrap();
+    let is_own = |path: &PathBuf| {
+        path.to_string_lossy().contains("-owed-")
+            && fs::read(path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(own))
+    };
+    let files = fs::read_dir(format!("/dev/shm/ballast-{user}")).unwrap().flatten();
+    assert_eq!(files.map(|it| it.path()).filter(is_own).flat_map(fs::remove_file).count(), 1);
+    cluster.restart("gateway-0").unwrap();
+    await_answers(&guest);
+    other.assert_holds(0, b"new");
+
+    drop(socket);
+    let sockets = || fs::read_dir(path_of(&cluster, "gateway-0", "vhost")).unwrap().flatten();
+    let is_ledger = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("owed");
+    eventually("the ledger to go", || (!sockets().any(is_ledger)).then_some(()));
 }
 
 #[test]

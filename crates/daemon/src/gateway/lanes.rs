@@ -127,7 +127,7 @@ impl Lanes {
         Ok(Self {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
-            ledgers: Ledgers::new(&keyring.identity(), path),
+            ledgers: Ledgers::new(&keyring.identity(), path, config.vhost.as_deref()),
             keyring: keyring.clone(),
             vhost: config.vhost.clone(),
             route,

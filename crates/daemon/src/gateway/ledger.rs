@@ -3,6 +3,9 @@
 //! There is a *ledger* for each guest's use of each volume. It is a file to which the notes of each turn
 //! are appended, and which is written afresh once most of it is out of date. A process that dies as it
 //! appends leaves part of one note, whose request it has not sent.
+//!
+//! A container's next gateway may have another `/dev/shm`, but must have the directory in which guests
+//! find it. So a second copy is kept there while it matters, which is once the volume is shared.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -35,6 +38,8 @@ pub struct Ledgers(Arc<Mutex<Shelf>>);
 struct Shelf {
     /// The others are named after this one. There is none if the host allows none.
     stem: Option<Keepsake>,
+    /// The same, among the vhost sockets.
+    second_stem: Option<Keepsake>,
     /// Each with the number of connections that use it.
     all: BTreeMap<Name, (Arc<Mutex<Book>>, usize)>,
     /// Those that none uses, oldest first.
@@ -52,12 +57,19 @@ pub struct Ledger {
 struct Book {
     /// By queue and head. A head has one request at a time.
     writes: BTreeMap<(usize, u16), Owed>,
-    keepsake: Option<Keepsake>,
-    /// Nothing until it has been written afresh, and after an error.
-    file: Option<File>,
-    /// How many more bytes may be noted before that is done again.
+    copies: Vec<Kept>,
+    /// The place for the second, until that is among them.
+    unused_place: Option<Keepsake>,
+    /// How many more bytes may be noted before they are written afresh.
     room: usize,
     unflushed: Vec<u8>,
+}
+
+/// One copy of a book.
+struct Kept {
+    keepsake: Keepsake,
+    /// Nothing until it has been written afresh, and after an error.
+    file: Option<File>,
     has_failed: bool,
 }
 
@@ -84,18 +96,20 @@ struct Note {
 struct WriteTrail(Arc<Mutex<Book>>, Key);
 
 impl Ledgers {
-    /// `config` is the path of the gateway's file.
-    pub fn new(gateway: &Identity, config: &Path) -> Self {
+    /// `config` is the path of the gateway's file, and `sockets` its `vhost` directory.
+    pub fn new(gateway: &Identity, config: &Path, sockets: Option<&Path>) -> Self {
         let stem = Keepsake::open(gateway, config, FILE).inspect_err(complain).ok();
-        Self(Arc::new(Mutex::new(Shelf { stem, all: BTreeMap::new(), unused: VecDeque::new() })))
+        let second_stem = sockets.and_then(|it| Keepsake::at(it.join(FILE), config).ok());
+        let (all, unused) = Default::default();
+        Self(Arc::new(Mutex::new(Shelf { stem, second_stem, all, unused })))
     }
 
     pub fn open(&self, name @ (volume, (device, inode)): Name) -> Ledger {
-        let Shelf { stem, all, unused } = &mut *lock(&self.0);
+        let Shelf { stem, second_stem, all, unused } = &mut *lock(&self.0);
         let (book, users) = all.entry(name).or_insert_with(|| {
-            let keepsake =
-                stem.as_ref().map(|it| it.sibling(&format!("{volume}-{device}-{inode}")));
-            (Arc::new(Mutex::new(Book::read(keepsake))), 0)
+            let own = |stem: &Keepsake| stem.sibling(&format!("{volume}-{device}-{inode}"));
+            let book = Book::read(stem.as_ref().map(own), second_stem.as_ref().map(own));
+            (Arc::new(Mutex::new(book)), 0)
         });
         *users += 1;
         unused.retain(|other| *other != name);
@@ -112,6 +126,11 @@ impl Ledger {
             writes.insert(key.place, Owed::new(&key));
         }
         Arc::new(WriteTrail(self.book.clone(), key))
+    }
+
+    /// Another client may write the volume, so whatever is noted from now on is kept twice.
+    pub fn note_shared(&self) {
+        lock(&self.book).keep_twice();
     }
 
     /// The write is owed no longer.
@@ -136,7 +155,7 @@ impl Drop for Ledger {
             Some(self.name)
         };
         if let Some((book, _)) = obsolete.and_then(|name| all.remove(&name)) {
-            lock(&book).keepsake.take().iter().for_each(Keepsake::remove);
+            lock(&book).discard();
         }
     }
 }
@@ -155,8 +174,11 @@ impl Owed {
 }
 
 impl Book {
-    fn read(keepsake: Option<Keepsake>) -> Self {
-        let bytes = keepsake.as_ref().and_then(Keepsake::read).unwrap_or_default();
+    /// The `second` copy is the last process's if it exists. The `first` may be an earlier one's.
+    fn read(first: Option<Keepsake>, second: Option<Keepsake>) -> Self {
+        let latest = second.as_ref().and_then(Keepsake::read);
+        let is_kept_twice = latest.is_some();
+        let bytes = latest.or_else(|| first.as_ref()?.read()).unwrap_or_default();
         let (mut writes, mut rest) = (BTreeMap::new(), &bytes[..]);
         while let Ok((Note { key, piece, fate }, later)) = postcard::take_from_bytes(rest) {
             let owed = writes.entry(key.place).or_insert_with(|| Owed::new(&key));
@@ -166,37 +188,47 @@ impl Book {
             owed.note(&piece, fate);
             rest = later;
         }
-        Self { writes, keepsake, ..Self::default() }
+        let copies = Vec::from_iter(first.map(Kept::new));
+        let mut book = Self { writes, copies, unused_place: second, ..Self::default() };
+        if is_kept_twice {
+            book.keep_twice();
+        }
+        book
     }
 
-    /// Closes its file, and says whether it has anything to remember.
+    fn keep_twice(&mut self) {
+        if let Some(place) = self.unused_place.take() {
+            self.copies.push(Kept::new(place));
+            self.room = 0;
+        }
+    }
+
+    /// Closes its files, and says whether it has anything to remember.
     fn put_away(&mut self) -> bool {
-        (self.file, self.room) = (None, 0);
+        self.copies.iter_mut().for_each(|copy| copy.file = None);
+        self.room = 0;
         !self.writes.is_empty()
+    }
+
+    /// Removes its files, and makes no more.
+    fn discard(&mut self) {
+        self.copies.drain(..).for_each(|copy| copy.keepsake.remove());
     }
 
     fn flush(&mut self) {
         if self.unflushed.is_empty() {
             return;
         }
-        let result = if self.unflushed.len() < self.room {
+        if self.unflushed.len() < self.room {
             self.room -= self.unflushed.len();
-            self.file.as_mut().map_or(Ok(()), |file| file.write_all(&self.unflushed))
+            self.copies.iter_mut().for_each(|copy| copy.append(&self.unflushed));
         } else {
-            self.rewrite()
-        };
-        self.unflushed.clear();
-        if let Err(error) = result {
-            // It may lack a refusal, and would then have a piece skipped that was never written.
-            self.file = None;
-            self.keepsake.iter().for_each(Keepsake::remove);
-            if !std::mem::replace(&mut self.has_failed, true) {
-                complain(&error);
-            }
+            self.rewrite();
         }
+        self.unflushed.clear();
     }
 
-    fn rewrite(&mut self) -> io::Result<()> {
+    fn rewrite(&mut self) {
         let mut bytes = Vec::new();
         for Owed { key, pieces } in self.writes.values() {
             for (&start, &(end, fate)) in pieces {
@@ -204,8 +236,35 @@ impl Book {
             }
         }
         self.room = SLACK + bytes.len();
-        self.file = self.keepsake.as_ref().map(|it| it.begin(&bytes)).transpose()?;
-        Ok(())
+        self.copies.iter_mut().for_each(|copy| copy.replace(&bytes));
+    }
+}
+
+impl Kept {
+    fn new(keepsake: Keepsake) -> Self {
+        Self { keepsake, file: None, has_failed: false }
+    }
+
+    fn append(&mut self, bytes: &[u8]) {
+        if let Some(Err(error)) = self.file.as_mut().map(|file| file.write_all(bytes)) {
+            self.give_up(&error);
+        }
+    }
+
+    fn replace(&mut self, bytes: &[u8]) {
+        match self.keepsake.begin(bytes) {
+            Ok(file) => self.file = Some(file),
+            Err(error) => self.give_up(&error),
+        }
+    }
+
+    /// It may lack a refusal, and would then have a piece skipped that was never written.
+    fn give_up(&mut self, error: &io::Error) {
+        self.file = None;
+        self.keepsake.remove();
+        if !std::mem::replace(&mut self.has_failed, true) {
+            complain(error);
+        }
     }
 }
 
@@ -255,7 +314,7 @@ mod tests {
         let cluster = ClusterId(rand::random());
         let gateway =
             Identity { cluster, role: Role::Gateway, number: 0, name: "gateway".into(), serial: 0 };
-        let start = || Ledgers::new(&gateway, Path::new("/")).open(NAME);
+        let start = || Ledgers::new(&gateway, Path::new("/"), None).open(NAME);
         let id = |head, stamp, is_repeated| WriteId { queue: 0, head, stamp, is_repeated };
         let first = start();
         let owed = first.trail(id(0, 1, false), 0..8192);

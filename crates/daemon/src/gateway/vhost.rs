@@ -91,11 +91,15 @@ impl Connection {
     /// The trail of the request that has just been taken, if it is a write.
     fn trail(&mut self, intake: &Intake, tag: u64, command: &Command) -> Option<Arc<dyn Trail>> {
         let id = self.device.write_id(tag)?;
+        let grant = intake.gateway.grant_of(intake.client);
         if self.ledger.is_none() {
-            let volume = intake.gateway.grant_of(intake.client)?.volume;
-            self.ledger = Some(self.ledgers.open((volume, self.device.memory_identity()?)));
+            self.ledger = Some(self.ledgers.open((grant?.volume, self.device.memory_identity()?)));
         }
-        Some(self.ledger.as_ref()?.trail(id, command.range()))
+        let ledger = self.ledger.as_ref()?;
+        if grant.is_some_and(|it| !it.exclusive) {
+            ledger.note_shared();
+        }
+        Some(ledger.trail(id, command.range()))
     }
 
     fn is_succeeding(&self) -> bool {

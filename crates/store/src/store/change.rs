@@ -294,9 +294,13 @@ impl Store {
     }
 
     /// See [`Requests::forget`]. It is not journalled, since to remember them again does no harm.
-    pub fn forget_gateways(&mut self, has_ended: impl Fn(GatewayId, Incarnation) -> bool) {
+    pub fn forget_gateways(
+        &mut self,
+        has_ended: impl Fn(GatewayId, Incarnation) -> bool,
+        is_away: impl Fn(GatewayId) -> bool,
+    ) {
         for (_, log) in self.core.state.logs.iter_mut() {
-            log.requests.forget(&has_ended);
+            log.requests.forget(&has_ended, &is_away);
         }
     }
 

@@ -490,7 +490,7 @@ fn the_requests_of_gateways_that_have_ended_are_forgotten() {
         rig.store.append(GROUP, entry).unwrap();
     }
     rig.store.commit(GROUP, u64::MAX);
-    rig.store.forget_gateways(|gateway, _| gateway.number == 0);
+    rig.store.forget_gateways(|gateway, _| gateway.number == 0, |_| true);
     rig.checkpoint();
     let store = rig.after_power_cut(0).store;
     let requests = &store.log(GROUP).unwrap().requests;
