@@ -41,7 +41,7 @@ pub(crate) fn load(given: &Path) -> Result<Credential, TrustError> {
 }
 
 /// Their dates cannot say which is the newer, since different clocks may have written them.
-fn choose(given: Credential, renewed: &Path) -> Credential {
+pub(crate) fn choose(given: Credential, renewed: &Path) -> Credential {
     let is_preferred = |other: &Credential| {
         let holder = Identity { serial: given.identity().serial, ..other.identity().clone() };
         let is_its_renewal = other.to_pem().starts_with(&heading(&given));

@@ -12,6 +12,7 @@ use ballast_runtime::Sender;
 use bytes::Bytes;
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
+use rustix::fs::{Advice, fadvise};
 
 use super::spare_room::WithSpareRoom;
 
@@ -54,7 +55,10 @@ impl StateFile {
         // It holds the cluster's secrets.
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let backend = WithSpareRoom::new(options.open(path_in(dir))?, dir)?;
+        let file = options.open(path_in(dir))?;
+        // After a failed write, the kernel's cache keeps bytes that the disk lacks, and calls them clean.
+        fadvise(&file, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+        let backend = WithSpareRoom::new(file, dir)?;
         let database = open_verified(backend)?;
         fs::File::open(dir)?.sync_all()?;
         let stored = Self::read(&database)?;

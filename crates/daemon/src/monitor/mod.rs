@@ -3,6 +3,7 @@
 mod credential;
 mod disk;
 mod founded;
+mod revival;
 mod spare_room;
 
 use std::collections::HashMap;
@@ -48,7 +49,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     rustix::process::setpriority_process(None, PRIORITY).ok();
     if let Some(authority) = &config.authority {
         let renewed = crate::renewal::renewed_path(&config.credential);
-        credential::make_up_for_loss(&config.credential, &renewed, authority)?;
+        credential::sign_if_useless(&config.credential, &renewed, authority)?;
     }
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
     let mut reactor = Reactor::new(ReactorConfig {
@@ -61,7 +62,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
     // Opening does not move a monitor's state on, so the marker stays in case this start is cut short.
     let machine = Config { marker: marker_file.read(), ..machine_config(config, &keyring)? };
-    let (monitor, file) = recover(config, machine)
+    let (monitor, file) = revival::persist(|| recover(config, machine.clone()))
         .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
     keyring.follow_removals(monitor.removed_nodes());
@@ -206,7 +207,10 @@ impl MonitorDaemon {
     fn serve(mut self) -> anyhow::Result<()> {
         let stop = StopSignal::install(self.reactor.waker())?;
         while !stop.is_raised() {
-            self.turn()?;
+            if let Err(error) = self.turn() {
+                drop(self);
+                return revival::start_again(error, &stop);
+            }
         }
         let give_up_at = now() + HAND_OVER_LIMIT;
         while self.monitor.state() == MonitorState::Leader && now() < give_up_at {

@@ -43,11 +43,21 @@ impl Anchor {
 
     /// Whether this authority has signed the certificate, and that has not expired.
     pub fn has_signed(&self, certificate: &CertificateDer) -> bool {
+        self.vouches_at(certificate, UnixTime::now())
+    }
+
+    /// The same, whether or not the certificate has ended since.
+    pub(super) fn has_ever_signed(&self, certificate: &CertificateDer) -> bool {
+        let end = expiry_of(certificate).duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.vouches_at(certificate, UnixTime::since_unix_epoch(end))
+    }
+
+    fn vouches_at(&self, certificate: &CertificateDer, time: UnixTime) -> bool {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates([self.0.clone()]);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build();
-        verifier.is_ok_and(|it| it.verify_client_cert(certificate, &[], UnixTime::now()).is_ok())
+        verifier.is_ok_and(|it| it.verify_client_cert(certificate, &[], time).is_ok())
     }
 
     /// Whether `other` was made later. See [`Authority::successor`](super::Authority::successor).

@@ -124,9 +124,9 @@ impl Authority {
         second.map_or(&self.certificate_pem, |(at, _)| &self.certificate_pem[..at])
     }
 
-    /// [`Self::has_signed`], for the certificate of a credential.
+    /// Whether it has signed the certificate of this credential, which may have ended since.
     pub fn has_issued(&self, credential: &Credential) -> bool {
-        self.has_signed(&credential.certificate)
+        self.anchor().has_ever_signed(&credential.certificate)
     }
 
     /// The cluster that it signs for.
