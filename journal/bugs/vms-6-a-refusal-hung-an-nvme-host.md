@@ -12,4 +12,11 @@
 
 **Reloads.** A reload waits for handshakes, and tells a host that it is holding back to try again. `a_reload_answers_a_host_that_it_was_holding` was seen to fail without the latter.
 
-**What is left.** A gateway that dies in the middle of a handshake still costs Linux a timeout of 60 s. Only a holder that followed each handshake could answer in its place, and that has not been tried. `a-death-in-an-nvme-handshake-leaves-no-answer.py` is expected to fail.
+**A death in the handshake** cost Linux a timeout of 60 s too, since it ignores the end of a socket until its controller is live. The holder now gets each socket when it is accepted.
+Through the tether's pipe it hears the queue's state, and which command has no answer. If the pipe closes, it refuses that command and all later ones as busy, for at most 30 s.
+An admin queue counts as connecting until its host chooses events or sends a keep-alive. A gateway that stops leaves its handshakes to the holder in the same way.
+
+Its tests are `a-death-in-an-nvme-handshake-leaves-no-answer.py` and `a_host_that_is_still_connecting_has_each_command_refused_when_its_gateway_is_killed`.
+A handshake now takes three descriptors in the gateway, and two in the holder. The holder parses commands of strangers, at most 1,024 connections at once, but has no volume and no secret.
+
+**What is left.** A command cannot be read or answered in one step with its report, so a death between the two still costs the minute. So does a holder that dies too. Both are in the row of [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md).

@@ -71,19 +71,25 @@ impl Host {
 
     /// Queue zero makes a controller.
     pub fn connect(&self, number: u8) -> Result<Queue, u16> {
+        let (mut queue, connect, names) = self.greet(number);
+        queue.ask(connect, &names).map(|_| queue)
+    }
+
+    /// A connection that has been greeted, and the Connect command for it with its data.
+    pub fn greet(&self, number: u8) -> (Queue, Entry, [u8; 1024]) {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         socket.set_nodelay(true).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         let mut greeting = [0; 128];
         (greeting[2], greeting[4], greeting[11]) = (128, 128, if self.has_digests { 3 } else { 0 });
         socket.write_all(&greeting).and_then(|()| socket.read_exact(&mut greeting)).unwrap();
-        let mut queue = Queue { socket, output: Vec::new(), has_digests: self.has_digests };
+        let queue = Queue { socket, output: Vec::new(), has_digests: self.has_digests };
 
         let mut names = [0; 1024];
         write!(&mut names[256..], "nqn.2027-01.local.ballast:{}", self.volume).unwrap();
         write!(&mut names[512..], "{}", self.nqn).unwrap();
         let connect = Entry::fabrics(1, 1024).with(42, &[number, 0, 255]);
-        queue.ask(connect.with(48, &self.keep_alive.to_le_bytes()), &names).map(|_| queue)
+        (queue, connect.with(48, &self.keep_alive.to_le_bytes()), names)
     }
 
     /// An enabled controller's admin queue, and its first I/O queue.

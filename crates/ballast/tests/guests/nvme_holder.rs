@@ -136,6 +136,27 @@ fn a_holder_keeps_no_queue_that_has_ended_and_ends_after_its_gateway_and_hosts()
     eventually("the holder to end", || holders().is_empty().then_some(()));
 }
 
+#[test]
+fn a_host_that_is_still_connecting_has_each_command_refused_when_its_gateway_is_killed() {
+    const BUSY: u16 = 0x181;
+    let cluster = start();
+    let host = Host { has_digests: true, ..export(&cluster, MIB) };
+    let enable = Entry::fabrics(0, 0).with(44, &[0x14]).with(48, &[1]);
+    let mut admin = host.connect(0).unwrap();
+    let (mut other, connect, names) = Host { volume: "other".into(), ..host }.greet(0);
+    await_holder(None, 2);
+    // The gateway takes this command, and waits for the monitors. Its lobby then answers later ones.
+    cluster.names("monitor").iter().for_each(|name| cluster.pause(name).unwrap());
+    other.submit(connect, &names);
+    other.flush().unwrap();
+    (0..3).for_each(|_| _ = admin.ask(enable, &[]).unwrap());
+    cluster.kill("gateway-0").unwrap();
+    assert_eq!(other.completion().unwrap().1, Err(BUSY));
+    (0..3).for_each(|_| assert_eq!(admin.ask(enable, &[]), Err(BUSY)));
+    drop((admin, other));
+    eventually("the holder to end", || holders().is_empty().then_some(()));
+}
+
 /// Without the holder, about one kill in two ends a reader with SIGPIPE or an error.
 #[test]
 fn no_program_of_a_busy_linux_host_fails_when_its_gateway_is_killed() {

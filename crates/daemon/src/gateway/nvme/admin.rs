@@ -70,6 +70,12 @@ pub async fn serve(
                     link.answer(capsule.ticket(), result);
                 }
                 registration.set_ready(controller.is_ready());
+                // Linux sends neither until all its queues are connected.
+                if (controller.takes_events() || controller.has_kept_alive())
+                    && link.reporter.take().is_some()
+                {
+                    tether.end_handshake();
+                }
             }
             () = sleep_until(deadline.unwrap_or(heard)), if deadline.is_some() => {
                 let deadline = keep_alive_deadline(&controller, &registration, heard);

@@ -7,13 +7,18 @@
 //! cannot do that, so the holder does it in every case.
 //!
 //! Each socket comes with a pipe, whose other end is the queue's [tether](super::tether). While that is open
-//! the holder leaves the socket alone. It parses nothing and can write nothing, so it takes no part in fencing.
+//! the holder leaves the socket alone. It has no volume, so it takes no part in fencing.
+//!
+//! A host that is still connecting ignores the end of a socket, and waits a minute for each answer. So the
+//! gateway reports each [`Stage`] of a handshake through the pipe, and the holder refuses the rest of it.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
+use ballast_nvme::{Queue, Status, Ticket};
+use bytes::BytesMut;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags,
@@ -25,11 +30,20 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::super::detached;
+use super::link::Link;
 
 /// A host that has vanished is found by TCP's keep-alives in about this time too.
 const HANG_UP_LIMIT: Duration = Duration::from_secs(60);
 /// More than a gateway has queues. Any beyond these are closed at once.
 static SEEING_OUT: Semaphore = Semaphore::const_new(1 << 15);
+/// Strangers can begin handshakes, and must not use up the descriptors that queues need.
+static REFUSING: Semaphore = Semaphore::const_new(1 << 10);
+
+/// In place of a report's length, this says to close the socket. Every release must agree on it.
+pub(super) const LET_GO: u8 = 0;
+
+/// How far a handshake has come, and the command that awaits an answer. Nothing once it is over.
+pub(super) type Stage<Q> = Option<(Q, Option<Ticket>)>;
 
 /// Room for a socket and a pipe.
 const SPACE: usize = rustix::cmsg_space!(ScmRights(2));
@@ -59,12 +73,34 @@ pub fn run() -> anyhow::Result<()> {
 }
 
 async fn hold(socket: OwnedFd, tether: OwnedFd) -> anyhow::Result<()> {
-    // A byte says that a newer holder has the socket.
-    if pipe::Receiver::from_owned_fd(tether)?.read(&mut [0]).await? == 0 {
+    let (mut tether, mut stage) = (pipe::Receiver::from_owned_fd(tether)?, Stage::<Queue>::None);
+    let mut len = [0];
+    while tether.read(&mut len).await? > 0 {
+        if len == [LET_GO] {
+            return Ok(());
+        }
+        let mut report = vec![0; len[0].into()];
+        tether.read_exact(&mut report).await?;
+        stage = postcard::from_bytes(&report)?;
+    }
+    let Some((queue, unanswered)) = stage else {
         let _place = SEEING_OUT.try_acquire()?;
         see_out(&mut TcpStream::from_std(socket.into())?, HANG_UP_LIMIT).await;
-    }
+        return Ok(());
+    };
+    let _place = REFUSING.try_acquire()?;
+    let mut link = Link::restore(socket, queue, BytesMut::new())?;
+    unanswered.into_iter().for_each(|ticket| link.answer(ticket, Err(Status::Busy)));
+    link.refuse_all(Status::Busy).await;
+    see_out(&mut link.socket, HANG_UP_LIMIT).await;
     Ok(())
+}
+
+/// What the gateway writes to a tether's pipe, in one piece.
+pub(super) fn report(stage: Stage<&Queue>) -> Vec<u8> {
+    let mut report = postcard::to_extend(&stage, vec![0]).expect("a stage serializes");
+    report[0] = (report.len() - 1).try_into().expect("a stage is short");
+    report
 }
 
 /// Says that no more will be sent. Returns when the host has hung up, or has had its time.

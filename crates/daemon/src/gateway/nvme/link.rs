@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ballast_nvme::{Capsule, Connect, Controller, Queue, Reply, Status, Taken, Ticket};
 use ballast_wire::send_queue::SendQueue;
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use socket2::Socket;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -18,7 +18,7 @@ use super::super::reload::SavedGuest;
 use super::super::stream::Stream;
 use super::io::{Connection, Ties};
 use super::saved::Saved;
-use super::tether::Tether;
+use super::tether::{Reporter, Tether};
 
 const READ_BYTES: usize = 2048;
 
@@ -28,6 +28,8 @@ pub struct Link {
     pub queue: Queue,
     /// Whether the host has proved who it is.
     pub is_authenticated: bool,
+    /// Tells the holder how far the handshake has come, until that is over.
+    pub reporter: Option<Reporter>,
     input: BytesMut,
     output: SendQueue,
 }
@@ -35,7 +37,7 @@ pub struct Link {
 impl Link {
     pub fn new(socket: TcpStream) -> Self {
         let (queue, input, output) = Default::default();
-        Self { socket, queue, is_authenticated: false, input, output }
+        Self { socket, queue, is_authenticated: false, reporter: None, input, output }
     }
 
     /// Goes on where the last program stopped.
@@ -51,6 +53,7 @@ impl Link {
         tether: &Tether,
     ) -> io::Result<Option<SavedGuest>> {
         self.flush().await?;
+        tether.end_handshake();
         let socket = self.share()?;
         Saved {
             connect,
@@ -76,7 +79,10 @@ impl Link {
                 Err(error) => Err(error),
             };
             match taken {
-                Ok(Taken::Command(capsule)) => return Ok(capsule),
+                Ok(Taken::Command(capsule)) => {
+                    self.report(Some(capsule.ticket()));
+                    return Ok(capsule);
+                }
                 Ok(Taken::Part | Taken::Refused) => {}
                 Err(error) => {
                     error.report(&mut self.output);
@@ -104,22 +110,34 @@ impl Link {
             self.answer(ticket, Err(status));
             self.flush().await?;
             if self.is_authenticated {
-                _ = timeout(STEP_LIMIT, self.refuse_all(status)).await;
+                self.refuse_all(status).await;
             }
         }
         result
     }
 
-    /// Goes on until the host hangs up. Linux takes a refusal for a failure of authentication, and says
-    /// so in another command. If that gets no answer it waits for minutes, even on a closed socket.
-    async fn refuse_all(&mut self, status: Status) {
-        while let Ok(capsule) = self.wait().await {
-            self.answer(capsule.ticket(), Err(status));
-        }
+    /// Goes on until the host hangs up, or has had its time. Linux takes a refusal for a failure of
+    /// authentication, and says so in another command. If that gets no answer it waits for minutes, even
+    /// on a closed socket.
+    pub async fn refuse_all(&mut self, status: Status) {
+        let refuse = async {
+            while let Ok(capsule) = self.wait().await {
+                self.answer(capsule.ticket(), Err(status));
+            }
+        };
+        _ = timeout(STEP_LIMIT, refuse).await;
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        timeout(STEP_LIMIT, self.socket.write_all_buf(&mut self.output)).await?
+        if self.output.has_remaining() {
+            timeout(STEP_LIMIT, self.socket.write_all_buf(&mut self.output)).await??;
+            self.report(None);
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, unanswered: Option<Ticket>) {
+        self.reporter.take_if(|reporter| !reporter.report(&self.queue, unanswered));
     }
 
     /// Another descriptor for the socket, which this thread's reactor does not watch.
@@ -135,6 +153,7 @@ impl Link {
         tether: Tether,
         ties: Ties,
     ) -> Connection {
+        tether.end_handshake();
         Connection::new(
             Channel::new(Stream::Plain(socket), self.input),
             tether,

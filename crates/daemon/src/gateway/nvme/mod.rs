@@ -48,7 +48,7 @@ use saved::Saved;
 pub use saved::{ADMIN, IO};
 use secrets::SecretsFile;
 use stalls::Stalls;
-use tether::{Tether, Tethers};
+use tether::{Applicant, Tether, Tethers};
 use waits::Waiter;
 
 /// How long a volume that is open here may take to hear of a host that the monitors know it names.
@@ -98,13 +98,28 @@ impl Target {
         lanes: Arc<Lanes>,
     ) -> anyhow::Result<()> {
         let mut link = Link::new(socket);
+        let socket = link.share()?;
+        let (mut applicant, reporter) = self.tethers.tie_applicant(socket.clone());
+        link.reporter = Some(reporter);
+        let outcome = self.shake_hands(link, (socket, &mut applicant), pass, &lanes).await;
+        applicant.turn_away();
+        outcome
+    }
+
+    async fn shake_hands(
+        &self,
+        mut link: Link,
+        held: (Arc<Socket>, &mut Applicant),
+        pass: Pass,
+        lanes: &Lanes,
+    ) -> anyhow::Result<()> {
         let first = link.next().await?;
         let connect = link.check(first.ticket(), Connect::parse(&first).context("a bad Connect"));
         let connect = connect.await?;
         link.queue.configure(&connect);
         let context = format!("{:?} for {:?}", connect.host, connect.subsystem);
         let is_held = self.stalls.has(&connect);
-        let admission = self.connect(link, first.ticket(), connect, &lanes);
+        let admission = self.connect(link, held, first.ticket(), connect, lanes);
         match is_held {
             true => lanes.gate.covering_at_shutting(pass, admission).await,
             false => pass.covering(admission).await,
@@ -115,6 +130,7 @@ impl Target {
     async fn connect(
         &self,
         mut link: Link,
+        (socket, applicant): (Arc<Socket>, &mut Applicant),
         ticket: Ticket,
         connect: Connect,
         lanes: &Lanes,
@@ -124,10 +140,9 @@ impl Target {
             link.answer(ticket, Ok(reply));
             return admin::discover(link, &connect, lanes).await;
         }
-        let socket = link.share()?;
         let place = link.check(ticket, self.enter(&connect, &socket, None, lanes).await).await?;
         link.answer(ticket, Ok(reply));
-        let tether = self.tethers.tie(socket.clone(), None);
+        let tether = applicant.admit();
         Claim::seat_all(Vec::from_iter(place.start(link, connect, socket, tether, None)));
         Ok(())
     }

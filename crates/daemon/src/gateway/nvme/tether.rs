@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use anyhow::bail;
+use ballast_nvme::{Queue, Ticket};
 use socket2::Socket;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -21,6 +22,8 @@ use super::holder;
 
 /// So that a holder which cannot run does not keep the gateway busy.
 const MIN_BETWEEN_STARTS: Duration = Duration::from_secs(1);
+/// Far more than Linux's handshake needs, and all fit in the smallest pipe, so that none blocks.
+const MAX_REPORTS: usize = 128;
 
 /// Makes a gateway's tethers, and keeps a holder running for them.
 pub struct Tethers(mpsc::UnboundedSender<Order>);
@@ -37,6 +40,16 @@ enum Order {
 /// gateway's death, the host is seen out. So the queue must not read from the socket after that.
 pub struct Tether(Arc<Shared>);
 
+/// The tether of a queue that has yet to be admitted. If it is dropped, as when the gateway stops, the
+/// holder refuses the host.
+pub struct Applicant(Option<Arc<Shared>>);
+
+/// Reports the [stages](holder::Stage) of a handshake.
+pub struct Reporter {
+    shared: Weak<Shared>,
+    left: usize,
+}
+
 /// Nothing once the queue has ended, or has been saved.
 type Shared = Mutex<Option<Ends>>;
 
@@ -44,6 +57,21 @@ struct Ends {
     socket: Arc<Socket>,
     /// To the holder that has the socket, once one does.
     pipe: Option<PipeWriter>,
+    /// The last report of a handshake that is not over, for any holder that comes later.
+    report: Option<Vec<u8>>,
+}
+
+impl Ends {
+    /// This fails if the holder has died.
+    fn tell(&mut self, bytes: &[u8]) {
+        _ = self.pipe.as_mut().map(|pipe| pipe.write(bytes));
+    }
+
+    fn end_handshake(&mut self) {
+        if self.report.take().is_some() {
+            self.tell(&holder::report(None));
+        }
+    }
 }
 
 impl Tethers {
@@ -56,9 +84,21 @@ impl Tethers {
 
     /// A queue that has come through a reload has a `pipe` to the last program's holder.
     pub fn tie(&self, socket: Arc<Socket>, pipe: Option<OwnedFd>) -> Tether {
-        let shared = Arc::new(Mutex::new(Some(Ends { socket, pipe: pipe.map(PipeWriter::from) })));
+        Tether(self.hold(socket, pipe))
+    }
+
+    /// For a connection that has just been accepted.
+    pub fn tie_applicant(&self, socket: Arc<Socket>) -> (Applicant, Reporter) {
+        let shared = self.hold(socket, None);
+        let reporter = Reporter { shared: Arc::downgrade(&shared), left: MAX_REPORTS };
+        (Applicant(Some(shared)), reporter)
+    }
+
+    fn hold(&self, socket: Arc<Socket>, pipe: Option<OwnedFd>) -> Arc<Shared> {
+        let ends = Ends { socket, pipe: pipe.map(PipeWriter::from), report: None };
+        let shared = Arc::new(Mutex::new(Some(ends)));
         _ = self.0.send(Order::Hold(Arc::downgrade(&shared)));
-        Tether(shared)
+        shared
     }
 
     /// Returns once every queue has ended, and its host has been seen out.
@@ -69,7 +109,43 @@ impl Tethers {
     }
 }
 
+impl Applicant {
+    pub fn admit(&mut self) -> Tether {
+        Tether(self.0.take().expect("a queue is admitted once"))
+    }
+
+    /// Closes the socket, unless its queue has been admitted.
+    pub fn turn_away(self) {
+        if let Some(mut ends) = self.0.and_then(|shared| lock(&shared).take()) {
+            ends.tell(&[holder::LET_GO]);
+            _ = ends.socket.shutdown(Shutdown::Both);
+        }
+    }
+}
+
+impl Reporter {
+    /// Returns whether there may be another report.
+    pub fn report(&mut self, queue: &Queue, unanswered: Option<Ticket>) -> bool {
+        let Some(shared) = self.shared.upgrade() else { return false };
+        let Some(ends) = &mut *lock(&shared) else { return false };
+        self.left -= 1;
+        if self.left == 0 {
+            ends.end_handshake();
+            return false;
+        }
+        let report = holder::report(Some((queue, unanswered)));
+        ends.tell(&report);
+        ends.report = Some(report);
+        true
+    }
+}
+
 impl Tether {
+    /// From now on the host heeds the end of its socket. Nothing may be reported after this.
+    pub fn end_handshake(&self) {
+        lock(&self.0).iter_mut().for_each(Ends::end_handshake);
+    }
+
     /// The queue goes on for as long as somebody keeps the result open.
     pub fn save(&self) -> Option<OwnedFd> {
         Some(lock(&self.0).take()?.pipe?.into())
@@ -78,6 +154,7 @@ impl Tether {
 
 impl Drop for Tether {
     fn drop(&mut self) {
+        self.end_handshake();
         // The host hears of the end at once, even if the holder is paused.
         _ = lock(&self.0).take().map(|ends| ends.socket.shutdown(Shutdown::Write));
     }
@@ -138,10 +215,11 @@ async fn hand_over(holder: &UnixStream, tether: &Weak<Shared>) -> io::Result<()>
     let attempt = || {
         let Some(shared) = tether.upgrade() else { return Ok(()) };
         let Some(ends) = &mut *lock(&shared) else { return Ok(()) };
-        let (reader, writer) = io::pipe()?;
+        let (reader, mut writer) = io::pipe()?;
+        writer.write_all(ends.report.as_deref().unwrap_or_default())?;
         holder::send(holder, [ends.socket.as_fd(), reader.as_fd()])?;
-        // This fails if that holder has died.
-        _ = ends.pipe.replace(writer).map(|mut former| former.write(&[0]));
+        ends.tell(&[holder::LET_GO]);
+        ends.pipe = Some(writer);
         Ok(())
     };
     holder.async_io(Interest::WRITABLE, attempt).await
