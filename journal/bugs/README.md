@@ -58,7 +58,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends11-2](mends11-2-a-client-from-before-the-upgrade.md): a TCP client from before `upgrade finish` stays anonymous
 - [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md), which is open: after a takeover, an open volume needs the monitors for its first write
 - [mends5-5](mends5-5-a-flattening-ends-while-a-salvage-is.md): a flattening ends while a salvage is due, and the clone reads zeroes
-- [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md), which is open: sound images from Ceph are refused
+- [tools1-7](tools1-7-sound-images-from-ceph-are-refused.md): sound images from Ceph are refused
 - [mons-5](mons-5-a-monitor-whose-disk-is-known-to.md): a monitor whose disk is known to hang counts as a voter
 - [rescue-16](rescue-16-maintenance-begin-calls-two-monitors-hosts-safe.md): `maintenance begin` calls two monitors' hosts safe to stop together
 - [rescue-19](rescue-19-drain-wait-says-drained-and-safe-to.md): `drain --wait` says "Drained, and safe to remove" after an `undrain`

@@ -83,7 +83,7 @@ fn changed(
     let all: Vec<SnapshotSummary> = client.get(&["snapshots", &from.volume])?;
     ensure!(
         all.iter().all(|it| it.name != from.name || it.size <= size),
-        "{snapshot} is smaller than {from}, and no import can shrink a volume. Export it whole, or \
+        "{snapshot} is smaller than {from}, and earlier releases cannot import that. Export it whole, or \
          --from the snapshot that it was rolled back to, and roll the copy back to that one too"
     );
     Ok(extents)

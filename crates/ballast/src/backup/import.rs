@@ -8,6 +8,7 @@
 //! alone. They go on doing so if it is killed, so nobody takes half of an image for the whole.
 
 use std::io::{Cursor, Read};
+use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,8 @@ struct Import<'a> {
     volume: &'a str,
     /// What the monitors know it by.
     token: u64,
+    /// The volume's, as the last section has left it.
+    size: u64,
     /// Nothing until the volume has been opened.
     connection: Option<Connection<()>>,
     /// The snapshots that it has taken.
@@ -64,8 +67,14 @@ pub fn import(
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
-    let mut import =
-        Import { route, volume, token: rand::random(), connection: None, taken: Vec::new() };
+    let mut import = Import {
+        route,
+        volume,
+        token: rand::random(),
+        size: 0,
+        connection: None,
+        taken: Vec::new(),
+    };
     let beginning = match first.from.as_deref().map(|name| import.snapshot(name)) {
         None => {
             let size = first.size.saturating_add(first.size.wrapping_neg() % SECTOR);
@@ -77,6 +86,7 @@ pub fn import(
             if matching == Match::Contents {
                 import.check_digest(&from, first.base.as_deref())?;
             }
+            import.size = detail.size;
             ImportStep::Begin { base, uses: detail.uses }
         }
     };
@@ -219,12 +229,6 @@ impl Import<'_> {
                 next.as_ref().is_none_or(|next| next.from == section.to),
                 "the stream's diffs are out of order"
             );
-            ensure!(
-                next.as_ref()
-                    .is_none_or(|next| next.size.div_ceil(SECTOR) >= section.size.div_ceil(SECTOR)),
-                "the image has shrunk since one of its snapshots, and a volume can only grow. Delete the \
-                 larger snapshots and export it again, or import a plain `rbd export` with --raw"
-            );
             let name = name.filter(|_| next.is_none()).or(section.to.as_deref());
             match (&next, name) {
                 (None, _) => self.close(&ImportStep::Finish(name.map(String::from)))?,
@@ -236,8 +240,24 @@ impl Import<'_> {
         Ok(())
     }
 
+    /// Clears what the volume is about to lose, which must read as zeroes if it ever grows again.
+    fn zero_beyond(&mut self, size: u64) -> anyhow::Result<()> {
+        let (client, present) = (self.route.client, self.size);
+        if size >= present {
+            return Ok(());
+        }
+        ensure!(
+            present - size < SECTOR || client.status()?.format >= ballast_map::Format::NINE.0,
+            "the image has shrunk since one of its snapshots, and no volume can do that until `ballast \
+             upgrade finish`"
+        );
+        let connection = self.resize(present)?;
+        zero(connection, size..present)?;
+        finish(connection)
+    }
+
     /// Gives the volume its size. A connection keeps the size that it began with, so another takes over.
-    fn grow_to(&mut self, size: u64) -> anyhow::Result<&mut Connection<()>> {
+    fn resize(&mut self, size: u64) -> anyhow::Result<&mut Connection<()>> {
         let deadline = Instant::now() + PATIENCE;
         let has_size =
             |import: &Self| import.connection.as_ref().map(Connection::size) == Some(size);
@@ -252,13 +272,15 @@ impl Import<'_> {
             }
             self.connection = Some(next);
         }
+        self.size = size;
         Ok(self.connection.as_mut().expect("it has a size"))
     }
 
     fn apply(&mut self, source: &mut dyn Source, section: &Section) -> anyhow::Result<()> {
         let size =
             section.size.checked_next_multiple_of(SECTOR).context("the size is too large")?;
-        let connection = self.grow_to(size)?;
+        self.zero_beyond(section.size)?;
+        let connection = self.resize(size)?;
         // Requests that are under way together have no order, so one that goes back waits for them.
         let mut reached = 0;
         while let Some(change) = source.next_change()? {
@@ -278,17 +300,28 @@ impl Import<'_> {
                         .submit(Command::Write, offset, length.try_into()?, ())
                         .copy_from_slice(&data);
                 }
-                Change::Zero { .. } => {
-                    for start in (offset..end).step_by(MAX_ZEROES as usize) {
-                        let length = (end - start).min(MAX_ZEROES.into()).try_into()?;
-                        connection.submit(Command::WriteZeroes, start, length, ());
-                    }
-                }
+                Change::Zero { .. } => zero(connection, offset..end)?,
             }
         }
-        while connection.in_flight() > 0 {
+        finish(connection)
+    }
+}
+
+fn zero(connection: &mut Connection<()>, range: Range<u64>) -> anyhow::Result<()> {
+    for start in range.clone().step_by(MAX_ZEROES as usize) {
+        while connection.in_flight() >= WINDOW {
             pump(connection, |(), _| {})?;
         }
-        Ok(())
+        let length = (range.end - start).min(MAX_ZEROES.into()).try_into()?;
+        connection.submit(Command::WriteZeroes, start, length, ());
     }
+    Ok(())
+}
+
+/// Waits for every request that is under way.
+fn finish(connection: &mut Connection<()>) -> anyhow::Result<()> {
+    while connection.in_flight() > 0 {
+        pump(connection, |(), _| {})?;
+    }
+    Ok(())
 }

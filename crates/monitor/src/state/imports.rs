@@ -14,6 +14,7 @@ use ballast_wire::control::AttachError;
 use serde::{Deserialize, Serialize};
 
 use super::bars::Changer;
+use super::catalogue::check_size;
 use super::tree::Snapshot;
 use super::{State, Volume};
 use crate::admin::{Error, ImportStep, NewVolume, Order, SnapshotOrder, VolumeOrder};
@@ -102,6 +103,10 @@ impl State {
             order,
         };
         Ok(Cow::Owned(match (step, import.base) {
+            // No other order shrinks a volume but a rollback. Nobody else has this one open.
+            (ImportStep::Resize(size), _) if *size < found.size && self.has_format_9() => {
+                return check_size(*size).map(|()| Cow::Borrowed(order));
+            }
             (ImportStep::Resize(size), _) => change(VolumeOrder::Resize(*size)),
             (ImportStep::Snapshot(name), _) => snapshot(name, SnapshotOrder::Create),
             (ImportStep::Undo, None) => change(VolumeOrder::Delete),
@@ -146,7 +151,15 @@ impl State {
                 self.set_import(id, Some(Import { token, base: Some(VolumeId(base)) }));
             }
             ImportStep::Finish(_) => self.set_import(self.catalogue.find(&name)?.0, None),
-            ImportStep::Resize(_) | ImportStep::Snapshot(_) | ImportStep::Undo => {
+            // The import has zeroed the end, so the volume may grow again.
+            ImportStep::Resize(size) => {
+                let (id, _) = self.catalogue.find(&name)?;
+                self.catalogue.get_mut(id).expect("just found").size = size;
+                self.revise_terms(id);
+                self.note_size(id);
+                self.pass_on_grant(id);
+            }
+            ImportStep::Snapshot(_) | ImportStep::Undo => {
                 unreachable!("it has been resolved")
             }
         }
