@@ -13,3 +13,5 @@
 **Cost.** A gateway may hold 32 MiB more. A large request that has waited 50 ms for the pool asks for its blocks' checksums, and a write first sends its groups an empty entry.
 
 **What is left.** Such requests go one at a time. If a second stall catches that one, the rest wait as before.
+Each write that stalls must be held somewhere, so a bounded gateway can take only so many. To stream them is the only cure, and [that was rejected](../guest-memory.md#the-spare).
+`the_largest_request_finds_room_however_many_others_have_stalled` is expected to fail.

@@ -17,3 +17,4 @@ An independent check found it, and this is that check's entry. Its paths are und
 **Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.
 
 **Cost.** The orders need format 9, so until `upgrade finish` the commands still work out the whole value.
+Format 8 has no order that carries a change or a condition, and its rules are frozen. `racing-orders-of-0.3-undo-each-other-before-finish.py` is expected to fail.

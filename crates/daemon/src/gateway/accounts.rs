@@ -188,3 +188,25 @@ impl Accounts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::budget::Verdict;
+    use super::*;
+
+    /// Every trial is answered, and the request that follows it is never.
+    #[test]
+    #[should_panic = "known issue k-24"]
+    fn the_largest_request_finds_room_however_many_others_have_stalled() {
+        const LARGEST: usize = 32 << 20;
+        let mut accounts = Accounts::new(Pool::default());
+        for number in 0..16 {
+            let mut holding = accounts.join(&number.to_string(), ClientId(number));
+            let pressure = accounts.pressure(&holding);
+            let has_room = pressure.judge(LARGEST) == Verdict::Admit
+                || pressure.may_have_spare(LARGEST) && accounts.take_spare(&holding);
+            assert!(has_room, "known issue k-24: it waits behind {number} stalled volumes");
+            accounts.count(&mut holding, LARGEST);
+        }
+    }
+}

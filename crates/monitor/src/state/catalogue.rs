@@ -273,6 +273,21 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic = "known issue k-87"]
+    fn volumes_of_format_7_whose_names_begin_alike_have_different_serial_numbers() {
+        let mut catalogue = Catalogue::default();
+        let [data, log] = ["billing-postgres-prod-data", "billing-postgres-prod-wal"].map(|name| {
+            catalogue
+                .create(vec![NewVolume { name: name.into(), size: 512, shared: false }])
+                .unwrap();
+            let volume = catalogue.get_mut(catalogue.last_id()).unwrap();
+            volume.has_cut_serial = true;
+            volume.serial()
+        });
+        assert!(data != log, "known issue k-87: both have {data}");
+    }
+
     /// The best of many tries, and a ratio, so that a busy machine makes no difference.
     #[test]
     fn snapshots_hardly_add_to_the_cost_of_a_listing() {
