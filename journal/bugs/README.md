@@ -454,9 +454,11 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core3-3](core3-3-forgotten-snapshots-kept-their-space.md): snapshots that a restore had forgotten kept their space
 - [tools3-1](tools3-1-a-dead-node-kept-a-cluster-full.md): a dead node kept an emptied cluster "full"
 - [tools3-2](tools3-2-a-dry-run-passed-a-bad-token.md): a dry run passed a join whose token was refused
-- [tools3-4](tools3-4-a-disk-was-judged-by-its-ends.md): a disk with data only between its ends was formatted without `--force`
+- [tools4-3](tools4-3-a-disk-was-judged-by-its-ends.md): a disk with data only between its ends was formatted without `--force`
 - [tools3-5](tools3-5-a-replaced-key-was-told-no-quorum.md): a credential of a replaced signing key was told "no quorum"
 - [tools4-1](tools4-1-monitors-with-ended-credentials-never-returned.md): monitors whose credentials had all ended never returned
+- [tools4-2](tools4-2-finish-forgot-a-stopped-gateway.md): `upgrade finish` left a stopped gateway behind without a word
+- [tools4-4](tools4-4-reinstate-revived-a-superseded-certificate.md): after a restore, `credential reinstate` revived a superseded certificate
 - [core4-3](core4-3-one-failed-write-ended-a-monitor.md): one failed write of its disk ended a monitor
 - [tools3-3](tools3-3-a-restore-gave-no-word-of-doubted-names.md): a restore did not say that it doubted every new name
 - [mends8-3](mends8-3-a-reach-outlived-its-history.md): a marker kept a history that had been given up

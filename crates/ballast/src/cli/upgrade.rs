@@ -42,12 +42,17 @@ struct Running {
 }
 
 impl Versions {
-    /// A gateway that has stopped in good order may never run again, and is left out.
+    /// A gateway that has stopped in good order may never run again, so it is shown only while it keeps
+    /// `finish` from passing.
     fn of(status: &Status) -> Self {
         let monitors =
             status.monitors.iter().filter_map(|it| Some((it.version.as_ref()?, &it.name)));
         let nodes = status.nodes.iter().map(|it| (&it.version, &it.name));
-        let gateways = status.gateways.iter().filter(|it| it.up || it.is_missed());
+        let newest = monitors.clone().map(|(it, _)| it.newest_format).max().unwrap_or_default();
+        let is_behind = |program: &Program| program.newest_format.max(status.format) < newest;
+        let gateways = status.gateways.iter();
+        let gateways =
+            gateways.filter(|it| it.up || it.is_missed() || !it.revoked && is_behind(&it.version));
         let mut programs = BTreeMap::<_, Vec<_>>::new();
         for (program, name) in
             monitors.chain(nodes).chain(gateways.map(|it| (&it.version, &it.name)))

@@ -55,7 +55,7 @@ pub struct JoinArgs {
     force: bool,
     /// Take a disk for blank if its first and last MiB are, without reading the rest
     // Off by default, since data in between is then lost. It saves the time of one read of the whole
-    // disk, so use it for drives that are new. See journal/bugs/tools3-4-a-disk-was-judged-by-its-ends.md.
+    // disk, so use it for drives that are new. See journal/bugs/tools4-3-a-disk-was-judged-by-its-ends.md.
     #[arg(long, requires = "node")]
     trust_ends: bool,
     /// Leave the holes in a disk file unallocated, so that a full file system can fail writes later

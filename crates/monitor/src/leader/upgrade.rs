@@ -14,7 +14,7 @@ const MAX_NAMES_BYTES: usize = 300;
 
 impl Leader {
     /// Members in `without` may be left behind, if they are not running. So may a gateway that has
-    /// stopped in good order. Either is turned away until it has been upgraded.
+    /// stopped and been revoked. Either is turned away until it has been upgraded.
     pub(super) fn check_raise(
         &self,
         world: &World,
@@ -51,8 +51,8 @@ impl Leader {
         )))
     }
 
-    /// Of each gateway that is up or has volumes open, with whether it is up. The lane that booted last
-    /// speaks for it, since an earlier run may have had more.
+    /// Of each gateway that may serve again, with whether it is up. The lane that booted last speaks
+    /// for it, since an earlier run may have had more. For one that has stopped, the first lane does.
     fn gateway_versions(&self, world: &World) -> BTreeSet<(String, Version, bool)> {
         let (state, mut gateways) = (world.state, BTreeMap::new());
         let lanes = BTreeSet::from_iter(state.map.gateways.iter().map(|(&id, &life)| (life, id)));
@@ -63,6 +63,10 @@ impl Leader {
                 let is_up = is_up || matches!(gateways.get(&id.number), Some((_, _, true)));
                 gateways.insert(id.number, (lane.name.clone(), lane.version, is_up));
             }
+        }
+        let revoked = state.revoked_names();
+        for (id, lane) in state.gateways.iter().filter(|(_, lane)| !revoked.contains(&lane.name)) {
+            gateways.entry(id.number).or_insert_with(|| (lane.name.clone(), lane.version, false));
         }
         gateways.into_values().collect()
     }

@@ -1,6 +1,6 @@
-# tools3-4: a disk was judged by its two ends
+# tools4-3: a disk was judged by its two ends
 
-**Found by** the independent check [tools3](../checks/tools3.md), as a lead.
+**Found by** the independent check [tools3](../checks/tools3.md), as a lead. The check tools4 showed it with an ext4 file system at 1 MiB, where a first partition usually begins.
 
 **How it showed.** `join` took a file for blank that had data only at 100 MiB, and would format it without `--force`. So would `up` and `node add`. P81 promises that no disk which holds anything is used so.
 A drive whose partition tables have been wiped by mistake looks just like that, and its file systems can still be recovered.

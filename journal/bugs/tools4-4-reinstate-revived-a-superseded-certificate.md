@@ -1,0 +1,13 @@
+# tools4-4: after a restore, `credential reinstate` revived a superseded certificate
+
+**Found by** the independent check tools4.
+
+**How it showed.** A gateway renewed its credential after a backup, and was then revoked. After a restore, `reinstate` said that it was a member again. It stayed shut out, and its certificate from before the renewal had become good.
+
+**Cause.** A member with only one certificate on record was taken to have that one. A restore forgets the later ones.
+
+**Fix.** That holds only in a cluster that has never been restored. Otherwise `reinstate` takes back only a revocation by name that followed the restore, and for any other it names `credential issue`.
+
+**Cost.** After a restore, a member whose only certificate was revoked earlier, or by its serial number, needs a new credential.
+
+**Test.** `reinstate-after-a-restore-revives-nobody.py`.
