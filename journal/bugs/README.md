@@ -31,6 +31,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent
 - [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md): a replaced VM's image was restored onto a token
 - [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md): an old image was restored onto a shared token, or beneath an overlay
+- [fronts4-3](fronts4-3-the-hook-read-from-libvirts-pipes.md): the hook read from libvirt's pipes, and could spoil another domain's saved image
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md): a moved attachment outdated a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md): an earlier sharer could not be confirmed

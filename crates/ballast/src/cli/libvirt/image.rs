@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -13,6 +14,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use ballast_daemon::gateway::notes;
 use roxmltree::Document;
+use rustix::fs::{Mode, OFlags};
 
 use super::ticket::{ticket_of, with_ticket};
 
@@ -56,8 +58,10 @@ fn find(uuid: &str) -> Option<u64> {
     let threads = list(format!("/proc/{daemon}/task"));
     let children = threads.iter().flat_map(|it| fs::read_to_string(it.join("children")));
     let children = String::from_iter(children);
-    let all = children.split_whitespace().chain([&*daemon]).flat_map(|it| opened_by(it, uuid));
-    all.filter_map(|it| written_ms(&it)).reduce(|one, other| if one == other { one } else { 0 })
+    let processes = children.split_whitespace().chain([&*daemon]);
+    let files = processes.flat_map(|it| list(format!("/proc/{it}/fd")));
+    let times = files.filter_map(|it| written_ms(pin(&it)?, uuid));
+    times.reduce(|one, other| if one == other { one } else { 0 })
 }
 
 /// In milliseconds since 1970.
@@ -65,23 +69,48 @@ pub fn unix_ms(time: SystemTime) -> Option<u64> {
     time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
 }
 
-fn written_ms(path: &Path) -> Option<u64> {
-    unix_ms(path.metadata().and_then(|it| it.modified()).ok()?)
-}
-
 fn list(directory: String) -> Vec<PathBuf> {
     fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()).collect()
 }
 
-/// The domain's images among a process's files.
-fn opened_by(process: &str, uuid: &str) -> Vec<PathBuf> {
-    let mut files = list(format!("/proc/{process}/fd"));
-    files.retain(|it| it.metadata().is_ok_and(|it| it.is_file() && it.len() > HEAD));
-    files.retain(|path| {
-        let mut head = Vec::new();
-        _ = File::open(path).and_then(|it| it.take(HEAD).read_to_end(&mut head));
-        let head = String::from_utf8_lossy(&head);
-        head.starts_with(MAGIC) && head.contains(&format!("<uuid>{uuid}</uuid>"))
-    });
-    files
+/// Holds on to what a path means now, without opening that. libvirt may give a descriptor's number to
+/// a pipe at any moment, and what is read from one is lost to its rightful reader.
+fn pin(path: &Path) -> Option<OwnedFd> {
+    rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
+}
+
+/// When this was written, if it is an image of that domain.
+fn written_ms(pinned: OwnedFd, uuid: &str) -> Option<u64> {
+    let path = format!("/proc/self/fd/{}", pinned.as_raw_fd());
+    let facts = fs::metadata(&path).ok().filter(|it| it.is_file() && it.len() > HEAD)?;
+    let mut head = Vec::new();
+    File::open(&path).ok()?.take(HEAD).read_to_end(&mut head).ok()?;
+    let head = String::from_utf8_lossy(&head);
+    let is_image = head.starts_with(MAGIC) && head.contains(&format!("<uuid>{uuid}</uuid>"));
+    unix_ms(facts.modified().ok().filter(|_| is_image)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_descriptor_that_turns_into_a_pipe_is_not_read() {
+        let mut image = tempfile::tempfile().unwrap();
+        write!(image, "{MAGIC}<uuid>u</uuid>{:4096}", "").unwrap();
+        let written = unix_ms(image.metadata().unwrap().modified().unwrap());
+        let mut number = OwnedFd::from(image);
+        let path = PathBuf::from(format!("/proc/self/fd/{}", number.as_raw_fd()));
+        let pinned = pin(&path).unwrap();
+
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(&[7; 4096]).unwrap();
+        drop(writer);
+        rustix::io::dup2(&reader, &mut number).unwrap();
+        assert_eq!(written_ms(pinned, "u"), written);
+        assert_eq!(written_ms(pin(&path).unwrap(), "u"), None);
+        assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), 4096);
+    }
 }
