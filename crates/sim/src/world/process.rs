@@ -25,6 +25,8 @@ const MAX_IDLE_TURNS: u32 = 20_000;
 pub(super) struct Process {
     pub role: Role,
     pub life: u64,
+    /// The first since the monitors were last restored.
+    pub restored_life: u64,
     pub seat: Seat,
     pub clock: Clock,
     pub cpu: Cpu,
@@ -106,6 +108,7 @@ impl Process {
         Self {
             role,
             life: 0,
+            restored_life: 0,
             seat: Seat::of(peer),
             clock: Clock::new(Time(0), Time(0)),
             cpu: spec.cpu,

@@ -25,7 +25,11 @@ impl Cluster {
             self.replace_disk(monitor, disk.take());
         }
         self.ledger.note_restore();
-        everyone.into_iter().for_each(|peer| self.start(peer));
+        for peer in everyone {
+            self.start(peer);
+            let process = self.process(peer);
+            process.restored_life = process.life;
+        }
         Ok(())
     }
 

@@ -169,6 +169,11 @@ impl Cluster {
         if self.process(from).life != life && self.dice.chance(0.5) {
             return self.lose(&parcel);
         }
+        // No real link outlives a restore, which stops both its ends. Other messages may come late all
+        // the same, but a map is true proof that the inventories are out of date, and rightly stops it.
+        if life < self.process(from).restored_life && matches!(parcel.message, Message::Map(_)) {
+            return self.lose(&parcel);
+        }
         self.traffic.count_received(to, kind, bytes);
         self.trace.message(self.now, from, to, &parcel.message, true);
         self.network.accept(from, to);
