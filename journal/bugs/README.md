@@ -21,7 +21,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md): leads of 0.3 that needed no fix of their own
 - [k-87](k-87-volumes-from-02-can-share-a-serial-number.md), which is open: volumes from 0.2 can share a serial number
 - [mends17-1, mends17-2](mends17-1-two-fixes-of-cinders-driver-harmed-a-neighbour.md): two fixes of Cinder's driver harmed a neighbour
-- [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md): a kept parent left a rebuild no room
+- [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md), which is open: a kept parent leaves a rebuild no room. A fix lost a block (mends19-1), and was undone
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md): a restore freed a kept parent
 - [core4-1](core4-1-a-snapshots-lost-block-ended-a-wait.md): a snapshot's lost block ended the wait for a good copy of its overwrite
 - [core4-2](core4-2-moved-nodes-kept-the-lead-moving.md): nodes that had moved kept the lead moving, and never served

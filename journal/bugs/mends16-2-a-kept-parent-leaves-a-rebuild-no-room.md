@@ -1,18 +1,17 @@
-# mends16-2: a kept parent left a rebuild no room
+# mends16-2: a kept parent leaves a rebuild no room
 
-**Found by** [an attempt to break the fix](../checks/mends16.md) of [rescue-12](rescue-12-a-merge-hid-the-last-good-copy.md).
+**This bug is open.** [An attempt to break the fix](../checks/mends16.md) of [rescue-12](rescue-12-a-merge-hid-the-last-good-copy.md) found it.
 
-**How it showed.** A clone was flattened while nodes were down, and its parent was deleted. Their rebuild was refused for want of room, and groups stayed on two copies.
+**How it shows.** A clone is flattened while nodes are down, and its parent is deleted. Their rebuild is refused for want of room, and groups stay on two copies until the nodes are declared lost.
+The monitors can also begin a rebuild that does not fit, since they reckon with a dead node's last recorded size.
 
-**Cause.** The parent was kept until the clone had all its copies, and those could not be made until the parent had gone.
+**Cause.** The parent is kept until the clone has all its copies, and those cannot be made until the parent has gone.
 
-**Fix.** While a rebuild is refused for room, or a node has no room to catch up, the monitors begin a scrub. They free each such parent once that has left nothing to repair (`planner/originals.rs`). `status` names the clone meanwhile.
+**A fix was tried, and undone (mends19-1).** With 98b089ea the monitors began a scrub while a rebuild lacked room, and freed each such parent once that had left nothing to repair. That ended the wait, on real processes too.
+But an independent check showed that it also freed a parent whose room could not make the rebuild fit. The clone then stayed on two copies for the whole outage, and a block that rotted on both was lost, in 2 runs of 2. The earlier program mends that block.
 
-To free the parent at once would have been simpler, but a block that had rotted unnoticed on both copies would then be lost, as in rescue-12.
-Our first draft looked only at refusals. Its test showed that the monitors can also begin a rebuild that does not fit, since they reckon with a dead node's last recorded size.
+The monitors know only a snapshot's size, and not the room that it takes, so a thin parent would still be freed for nothing. A census could tell them, and has not been built.
+Even that would leave the clone without its parent until the rebuild reached it. The old bug loses nothing and one command ends it, so we went back to that. `status` now names the clone.
 
-**Tests.** The simulator's `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` plays both cases, and the next test shows that rot keeps the parent.
-The script `rescue/a-kept-parent-leaves-a-rebuild-no-room.py` passed in its one run, and has been deleted, since it judged by a time limit.
-
-**Cost.** The rebuild waits for a scrub of the whole cluster, unless the dead nodes are declared lost. If that scrub finds a block that it cannot repair, in any volume, the parent stays until a later scrub is clean.
-A block that rots on both copies between the scrub and the rebuild is not mended from the parent. The monitors' log has one more command.
+**Tests.** The simulator's `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` is expected to fail, and takes the place of a script that judged by a time limit.
+`it_is_named_meanwhile_and_mends_what_rots_on_the_clone_s_two_copies` stages mends19-1.

@@ -30,4 +30,4 @@ Meanwhile they have the ancestors' primaries send the original of each lost bloc
 The cost is space: a parent whose clone was flattened while a node was away is freed only once that node is back, rebuilt or declared lost. Each flattening also takes one more entry of the monitors' log.
 If both members have lost the block's checksum too, nothing shows that the clone had not written it since, so it is not taken from the parent.
 
-An independent check found two flaws in that, [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) and [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), and both have been mended.
+An independent check found two flaws in that, [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) and [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md). The first is open.

@@ -105,13 +105,7 @@ impl Groups {
         let is_gone = |node| state.map.state_of(node) == ballast_map::NodeState::Lost;
         (group.acting.is_full()
             || group.informed().all(|it| group.acting.contains(&it) || is_gone(it)))
-            && self.has_sound_members(state, id)
-    }
-
-    /// Whether the group is active, and none of its members is known to lack a block.
-    pub fn has_sound_members(&self, state: &State, id: GroupId) -> bool {
-        let group = &state.map.groups[id.0 as usize];
-        self.reports.is_active(id, group)
+            && self.reports.is_active(id, group)
             && self.reports.heard_of(id, group).is_some_and(|heard| !heard.needs_mending)
     }
 

@@ -162,14 +162,6 @@ impl Planner {
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
         self.originals.decide(world.state, &self.groups, &self.lost, commands);
-        if self.lacks_room(world.state) {
-            commands.extend(self.originals.make_room(
-                world.state,
-                &self.progress,
-                &self.groups,
-                &self.lost,
-            ));
-        }
     }
 
     /// Whether a copy cannot be made for want of room, be it refused or begun.

@@ -98,8 +98,6 @@ pub enum LayerCommand {
     Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
     /// This flattened clone is as safe as its parent, which need not be kept for it. From format 9 on.
     ReleaseOriginal(VolumeId),
-    /// Begin this round of scrubbing, to learn whether clones can do without their parents. From format 9 on.
-    Scrub(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,9 +45,6 @@ impl State {
             }
             LayerCommand::Reclaim { finished } => self.begin_round(finished),
             LayerCommand::ReleaseOriginal(clone) => self.release_original(clone),
-            LayerCommand::Scrub(round) => {
-                self.change_settings(|it| it.scrub_round = it.scrub_round.max(round));
-            }
         }
     }
 
