@@ -38,3 +38,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [tools4](tools4.md), with its [verdicts](tools4-verdicts.md) | the operator's tools and the package, at 37bc1576 |
 | [core4](core4.md), with its [verdicts](core4-verdicts.md) | a record of requests, cold starts, restores and full disks, at 37bc1576 |
 | [fronts4](fronts4.md), with its [verdicts](fronts4-verdicts.md) | the fronts, libvirt and Cinder, at 37bc1576 |
+| [mends18](mends18.md) | the fixes of sharers and of saved images |
