@@ -6,8 +6,8 @@
 
 **Cause.** A member with only one certificate on record was taken to have that one. A restore forgets the later ones.
 
-**Fix.** That holds only in a cluster that has never been restored. Otherwise `reinstate` takes back only a revocation by name that followed the restore, and for any other it names `credential issue`.
+**Fix.** That holds only in a cluster that has never been restored. Otherwise `reinstate` takes back only a revocation by name that the backup holds or that followed the restore, and for any other it names `credential issue`.
 
-**Cost.** After a restore, a member whose only certificate was revoked earlier, or by its serial number, needs a new credential.
+**Cost.** After a restore, a member whose only certificate was revoked between the backup and the restore, or by its serial number, needs a new credential. P133 now says so.
 
 **Test.** `reinstate-after-a-restore-revives-nobody.py`.

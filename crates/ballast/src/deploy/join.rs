@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Mutex;
 use std::{fs, io, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -69,9 +69,9 @@ pub struct JoinArgs {
     /// A node's rack; required if racks are the cluster's failure domains
     #[arg(long)]
     rack: Option<String>,
-    /// How many of the token's uses a dry run has counted on so far.
+    /// The names that a dry run has counted on so far, each with a use of the token.
     #[arg(skip)]
-    trials: AtomicU32,
+    trials: Mutex<Vec<String>>,
 }
 
 /// Returns what to tell the operator. One disk that cannot join does not keep out the others.
@@ -236,13 +236,15 @@ impl JoinArgs {
     /// Fails as [`Self::apply`] would, and changes nothing.
     fn try_to_apply(&self, role: Role, name: &str) -> anyhow::Result<()> {
         let (_, application) = self.application(role, name)?;
-        let after = self.trials.load(Ordering::Relaxed).to_string();
+        let mut trials = self.trials.lock().expect("nothing panics while it is locked");
+        ensure!(!trials.iter().any(|it| it == name), "two disks would be named {name}");
+        let after = trials.len().to_string();
         let route = ["join", &self.token.secret, "trial", &after];
         if !self.token.client()?.post_if_known(&route, &application)? {
             // Release 0.3 answers this only to the bearer of a token that it knows.
             self.ask_if_revoked(name)?;
         }
-        self.trials.fetch_add(1, Ordering::Relaxed);
+        trials.push(name.into());
         Ok(())
     }
 

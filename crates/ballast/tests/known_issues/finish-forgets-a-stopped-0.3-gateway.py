@@ -29,7 +29,8 @@ cluster.stop("gateway-0", signal.SIGKILL if "control" in sys.argv else signal.SI
 until(lambda: not any(it["up"] for it in cluster.status()["gateways"]), 20)
 report, finish = cluster.run("upgrade", "status"), cluster.attempt("upgrade", "finish", "--yes")
 if finish.returncode:
-    verdict(False, f"finish was refused: {finish.stderr.strip()}")
+    assert "gateway-0" in finish.stderr, finish.stderr
+    verdict("gateway-0" not in report, f"upgrade status said {report!r}, and finish was refused: {finish.stderr.strip()}")
 cluster.start("gateway-0")
 read = ["timeout", "15", "qemu-io", "-f", "raw", "-c", "read 0 4k", cluster.uri(export)]
 is_served = until(lambda: subprocess.run(read, capture_output=True).returncode == 0, 10)

@@ -124,6 +124,8 @@ fn a_dry_run_is_refused_as_its_join_would_be_and_uses_nothing_up() {
         &start(),
         r#"truncate -s 256M a b
         refused 'already exists' join --disk a --name node-0 --dry-run
+        mkdir other; truncate -s 256M other/a
+        refused 'two disks would be named h-a' join --disk a --disk other/a --dry-run
         token=$(ballast token node --uses 1)
         once() { ballast join $token --config-dir etc --host h --address 127.77.1.1 --sparse "$@"; }
         refused 'used up' once --disk a --disk b --dry-run; grep 'h-a would join' said

@@ -7,7 +7,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import BALLAST, CONTROL, Cluster, patiently, until, verdict
+from rig import BALLAST, CONTROL, Cluster, patiently, sleep, until, verdict
 
 cluster = Cluster(1, program=os.environ["OLD_BALLAST"])
 cluster.run("volume", "create", "vm1", "--size", "4M")
@@ -20,7 +20,10 @@ if CONTROL:
 confirmed = size = 4
 with ThreadPoolExecutor(8) as pool:
     for _ in range(40):
+        # All then read the size together, however slowly they have started.
+        [cluster.send(it, signal.SIGSTOP) for it in cluster.monitors]
         answers = pool.map(lambda _: cluster.attempt("volume", "resize", "vm1", "--size", "+4M"), range(8))
+        sleep(1), [cluster.send(it, signal.SIGCONT) for it in cluster.monitors]
         confirmed += 4 * sum(it.returncode == 0 for it in answers)
         size = cluster.json("volume", "info", "vm1")["size"] >> 20
         if size < confirmed:

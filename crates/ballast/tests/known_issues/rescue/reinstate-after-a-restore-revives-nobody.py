@@ -20,6 +20,7 @@ c.start(*c.all)
 assert c.until(lambda it: it["groups"]["clean"] == it["groups"]["total"])
 done = c.run("credential", "reinstate", "gateway-1")
 if done.returncode:
+    assert "credential issue" in done.stderr, done.stderr
     finish(False, f"reinstate was refused: {done.stderr.strip()}")
 is_served = wait_for(lambda: within(5, lambda: c.read("vm", 1)) == data, 30, 1)
 if not is_served:
