@@ -39,3 +39,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [core4](core4.md), with its [verdicts](core4-verdicts.md) | a record of requests, cold starts, restores and full disks, at 37bc1576 |
 | [fronts4](fronts4.md), with its [verdicts](fronts4-verdicts.md) | the fronts, libvirt and Cinder, at 37bc1576 |
 | [mends18](mends18.md) | the fixes of sharers and of saved images |
+| [mends19](mends19.md) | the fixes of restores, kept parents, joins and repeated writes |
