@@ -14,6 +14,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md): cutting off both ends of a migration let its target write
 - [fronts3-3](fronts3-3-a-restore-hid-hosts-from-cinders-driver.md): a restore hid hosts from Cinder's driver
 - [fronts3-5](fronts3-5-a-migrations-target-wrote-a-multiattach-volume-at.md): a migration's target wrote a multiattach volume at once
+- [fronts3-5b](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md), of which fronts3-5c is open: a sharer's target wrote at once under Cinder
 - [fronts3-6](fronts3-6-an-updated-record-left-its-old-host-writing.md): an updated record left its old host writing
 - [fronts3-10](fronts3-10-a-stopping-gateway-leaves-before-its-domain-has.md), which is open: a stopping gateway leaves before its domain has departed
 - [mends15-2, mends15-3](mends15-2-the-driver-went-by-an-evacuations-status.md): the driver went by an evacuation's status

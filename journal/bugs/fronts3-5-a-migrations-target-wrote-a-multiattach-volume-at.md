@@ -8,6 +8,6 @@
 
 **Fix.** One function now says whether a second host is a migration's target, with or without multiattach. It is if all the records are of one instance.
 
-**What is left** is fronts3-5b. If the volume has other instances it is shared already, and a target writes at once. Holding it back needs an attachment that waits on a shared volume, and a host whose other instances do not use it.
+A volume that has other instances too was left as [fronts3-5b](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md).
 
-**Test.** `field/a-failed-migrations-target-writes-a-multiattach-volume.py`. With `several` it is expected to fail.
+**Test.** `field/a-failed-migrations-target-writes-a-multiattach-volume.py`.

@@ -52,6 +52,11 @@ CLOSE_LIMIT = 15
 RECORD_LIMIT = 5
 POLL = 0.2
 RETRY_AFTER = 2
+# The first format in which an attachment can wait on a shared volume.
+WAITING_SINCE = 9
+
+# Brings a host's attachment into line with Cinder's records, and returns whether that is done.
+Settle = Callable[[objects.Volume, str], bool]
 
 
 def _translated(method):
@@ -264,11 +269,38 @@ class BallastDriver(driver.VolumeDriver):
         is_migration = bool(others) and _is_migration(volume, host)
         if host in named:
             return volume.name
-        # That also frees the target of a migration that began while the volume had one instance.
-        if others and not is_migration and not (host in holders and Records(volume).are_of_one_instance()):
+        records = Records(volume)
+        can_wait = volume.multiattach and self._client.get("status")["format"] >= WAITING_SINCE
+        if others and not is_migration and not (host in holders and records.are_of_one_instance()):
+            # Sharing would free the target of a migration that began while the volume had one instance.
+            for target in self._targets(volume) if can_wait else ():
+                _once_closed(self._order, volume, {"attach": {"holder": target, "mode": "waiting"}})
             self._order(volume, {"share": True})
         mode = "migrating" if is_migration and host not in holders else "plain"
-        return _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]
+        if can_wait and records.arriving(host) and host not in holders and self._client.get("volumes", volume.name)["shared"]:
+            mode = "waiting"
+        export = _once_closed(self._order, volume, {"attach": {"holder": host, "mode": mode}})["export"]
+        # Cinder does not say which pending record this call is for, and places that only after the answer.
+        if volume.multiattach and len(records.pending) > len(records.arriving(host)) and host in self._targets(volume):
+            threading.Thread(target=self._repeat, args=(self._free_if_settled, volume, host), daemon=True).start()
+        return export
+
+    def _targets(self, volume: objects.Volume) -> set[str]:
+        """The hosts whose writes wait for a migration's source."""
+        return {host for host, state in self._holders(volume, ()).items() if state == "migrating"}
+
+    def _free_targets(self, volume: objects.Volume, settled: set[str]) -> None:
+        """No detach frees a shared volume's target. A host's instances have one connection, so any of them frees it for all."""
+        with contextlib.suppress(client.NotFound):
+            if self._client.get("volumes", volume.name)["shared"]:
+                for host in self._targets(volume) & settled:
+                    _once_closed(self._order, volume, {"confirm": host})
+
+    @coordination.synchronized("ballast-{volume.id}")
+    def _free_if_settled(self, volume: objects.Volume, host: str) -> bool:
+        settled = Records(volume).settled_hosts()
+        self._free_targets(volume, settled)
+        return host in settled
 
     def _cut_off_forgotten(self, volume: objects.Volume) -> None:
         """A reset of the volume's state deletes its records with no word to the driver."""
@@ -298,6 +330,8 @@ class BallastDriver(driver.VolumeDriver):
             threading.Thread(target=self._watch_departures, args=(volume, host), daemon=True).start()
         else:
             self._cut_off(volume, {host})
+        if connector and volume.multiattach:
+            self._free_targets(volume, Records(volume).settled_hosts(host, connector))
 
     def _host_called(self, volume: objects.Volume, connector: Connector) -> str | None:
         found = Records(volume).hosts_called(connector)
@@ -330,17 +364,20 @@ class BallastDriver(driver.VolumeDriver):
             f"attachments are left over, delete them. To cut the whole host off, run `ballast volume detach {volume.name} --holder {host}`"
         )
 
-    def _watch_departures(self, volume, host):
+    def _watch_departures(self, volume: objects.Volume, host: str) -> None:
         """Cinder forgets an attachment only after the driver's answer, so two that go together each see the other."""
+        self._repeat(self._cut_off_if_gone, volume, host)
+
+    def _repeat(self, settle: Settle, volume: objects.Volume, host: str) -> None:
         deadline = time.monotonic() + CLOSE_LIMIT
         while True:
             try:
-                if self._cut_off_if_gone(volume, host) or time.monotonic() > deadline:
+                if settle(volume, host) or time.monotonic() > deadline:
                     return
                 time.sleep(POLL)
             except client.Error as error:
-                # Nobody else would cut the host off. The attachments are looked at anew each time.
-                LOG.warning("%s may still be attached to %s, and will be tried again: %s", volume.name, host, error)
+                # Nobody else would do it. The attachments are looked at anew each time.
+                LOG.warning("the attachment of %s to %s may be out of date, and will be tried again: %s", volume.name, host, error)
                 time.sleep(RETRY_AFTER)
 
     @coordination.synchronized("ballast-{volume.id}")

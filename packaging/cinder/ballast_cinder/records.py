@@ -38,6 +38,19 @@ class Records:
     def are_of_one_instance(self) -> bool:
         return len({_instance(it) for it in self.all}) == 1
 
+    def arriving(self, host: str) -> list[Record]:
+        """Those that are pending while their instances are still on another host than this."""
+        elsewhere = {_instance(it) for it in self.placed if it.connector.get("nqn") != host}
+        return [it for it in self.pending if _instance(it) in elsewhere]
+
+    def settled_hosts(self, host: str | None = None, leaving: Connector | None = None) -> set[str]:
+        """Those with an instance that is on no other, after a detach from `host` with the connector `leaving`."""
+        gone = {it.id for it in self._ended_by(leaving, host)} if host and leaving else set()
+        places: dict[str, set[str]] = {}
+        for record in (it for it in self.placed if it.id not in gone):
+            places.setdefault(_instance(record), set()).add(record.connector.get("nqn"))
+        return {one for it in places.values() if len(it) == 1 for one in it}
+
     def hosts_called(self, connector: Connector) -> set[str]:
         """An operator who forces a detach may name the host without its NQN."""
         keys = [key for key in ("host", "initiator") if connector.get(key)]

@@ -40,7 +40,7 @@ impl Attach {
         let order = VolumeOrder::Attach { holder: self.holder, mode };
         let last_event = match mode {
             AttachMode::Force => events_after(client, 0)?.last().map(|it| it.number),
-            AttachMode::Plain | AttachMode::Migrating => None,
+            AttachMode::Plain | AttachMode::Migrating | AttachMode::Waiting => None,
         };
         let attached: Attached = client.post(&["volumes", &self.name], &order)?;
         // The attachment stands whether or not these can be had.

@@ -373,6 +373,7 @@ impl Order {
                 | Self::Volume {
                     order: VolumeOrder::Grow(_)
                         | VolumeOrder::ChangeLimits(_)
+                        | VolumeOrder::Attach { mode: AttachMode::Waiting, .. }
                         | VolumeOrder::Vacate,
                     ..
                 }
@@ -591,6 +592,9 @@ pub enum AttachMode {
     Force,
     /// It stands beside the source's, and can write only once that has ended.
     Migrating,
+    /// It can write only once it is confirmed, even if the volume is shared. A holder that is still a
+    /// migration's target goes on in this mode. Only from format 9 on.
+    Waiting,
 }
 
 /// Whole blocks of a volume, within one aligned stretch of 256 KiB.

@@ -264,6 +264,7 @@ impl Turn<'_, '_> {
             {
                 self.gateways.displace_rivals(self.world, id, lane, self.commands);
             }
+            Some(it) if it.is_target() && state.has_sharers(volume) => {}
             Some(it) if it.is_target() => {
                 let verdict = write.judge(self.world, (lane, life), id, door);
                 self.commands.extend(verdict.map(|it| Command::Doors(id, it)));

@@ -223,7 +223,7 @@ fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> 
     let command = |verb, it: &Attachment| {
         format!("`ballast volume {verb} {name} --holder {}`", quoted(&it.holder))
     };
-    let frees = match all.owner().filter(|_| !target.is_domain) {
+    let frees = match all.owner().filter(|_| !target.is_domain && !state.has_sharers(volume)) {
         Some(source) => command("detach", source),
         None => command("confirm", target),
     };

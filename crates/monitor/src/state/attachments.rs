@@ -73,6 +73,8 @@ pub enum Role {
     Refused,
     /// A target whose source has let go, but which is not known to be the one that has the guest.
     Candidate,
+    /// A target that only a confirmation frees. Among a volume's sharers nothing else shows its source.
+    Waiting,
 }
 
 impl Attachment {
@@ -86,9 +88,14 @@ impl Attachment {
         self.role == Role::Target && !self.is_domain && !self.may_be_stale && !self.is_suspended
     }
 
+    /// Whether it is a target that does not keep the volume from being shared.
+    pub fn allows_sharing(&self) -> bool {
+        self.may_share() || self.role == Role::Waiting
+    }
+
     /// Whether its writes wait for a hand-over.
     pub fn is_target(&self) -> bool {
-        matches!(self.role, Role::Target | Role::Heir | Role::Candidate)
+        matches!(self.role, Role::Target | Role::Heir | Role::Candidate | Role::Waiting)
     }
 }
 
@@ -124,6 +131,7 @@ impl State {
         let is_own = |it: &Attachment| !it.is_domain && it.is_held_by(&holder) && !it.is_suspended;
         let own = volume.attachments.numbers(is_own).pop();
         let role = match mode {
+            AttachMode::Waiting => Role::Waiting,
             _ if volume.is_shared() => Role::Writer,
             AttachMode::Migrating => Role::Target,
             AttachMode::Plain | AttachMode::Force => Role::Writer,
@@ -168,6 +176,9 @@ impl State {
             }
         }
         let number = own.unwrap_or_else(|| self.add_attachment(id, holder.clone(), role, None));
+        if role == Role::Waiting && self.volume_mut(id).attachments.standing[&number].is_target() {
+            self.set_role(id, number, role);
+        }
         let attachment = self.volume_mut(id).attachments.standing.get_mut(&number);
         let attachment = attachment.expect("it stands");
         // A restore may have lost the text.
@@ -348,7 +359,7 @@ impl State {
         let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
         let mut all = volume.attachments.standing.values();
         let is_fit =
-            |it: &Attachment| it.role == Role::Writer || it.may_share() && self.has_format_9();
+            |it: &Attachment| it.role == Role::Writer || it.allows_sharing() && self.has_format_9();
         let Some(target) = all.find(|it| !is_fit(it) && !volume.is_shared()) else {
             return Ok(());
         };
@@ -372,7 +383,9 @@ impl State {
             state: match it.role {
                 _ if it.is_suspended => AttachmentState::Suspended,
                 Role::Writer => AttachmentState::Writer,
-                Role::Target | Role::Heir | Role::Candidate => AttachmentState::Migrating,
+                Role::Target | Role::Heir | Role::Candidate | Role::Waiting => {
+                    AttachmentState::Migrating
+                }
                 Role::Refused => AttachmentState::Refused,
             },
         };

@@ -92,7 +92,7 @@ impl Volume {
     /// client may be its source, since its guest may have been handed over and not have written yet.
     fn in_the_way_of_plain(&self, lane: GatewayId) -> Vec<u64> {
         let is_from_elsewhere = |it: &Attachment| {
-            it.role == Role::Candidate
+            matches!(it.role, Role::Candidate | Role::Waiting)
                 || it.role == Role::Target && it.source.is_some_and(|it| it != lane.number)
         };
         self.attachments.numbers(|it| !self.is_shared() && (it.is_owner() || is_from_elsewhere(it)))
@@ -348,7 +348,7 @@ impl State {
             let mut all = volume.attachments.standing.values();
             self.has_format_9()
                 && self.is_current(lane, life)
-                && all.any(|it| it.may_share() && it.gateway == Some(lane.number))
+                && all.any(|it| it.allows_sharing() && it.gateway == Some(lane.number))
         };
         let all = volume.holders.iter();
         let beside =

@@ -9,6 +9,8 @@
 //! | the source is detached, or has closed the volume when the target writes | an operator's target |
 //! | `volume confirm`, once no other gateway has the volume open | any target |
 //! | the target's own `attach --force` | an operator's target |
+//!
+//! One that is [waiting](Role::Waiting) is freed only by the last two.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -54,7 +56,9 @@ impl Attachments {
     /// The target that gets the volume when the source lets go, unless that takes an operator's word.
     pub fn heir(&self) -> Option<(u64, &Attachment)> {
         let [only] = self.heirs()[..] else { return None };
-        Some((only, &self.standing[&only])).filter(|(_, it)| !it.is_suspended && !it.may_be_stale)
+        let is_sure =
+            |it: &Attachment| !it.is_suspended && !it.may_be_stale && it.role != Role::Waiting;
+        Some((only, &self.standing[&only])).filter(|(_, it)| is_sure(it))
     }
 }
 
@@ -84,10 +88,12 @@ impl State {
     /// The source has let go. Among several targets only an operator can choose.
     pub(super) fn pass_to_heir(&mut self, id: VolumeId) {
         let all = &self.volume_mut(id).attachments;
-        match all.heir() {
-            Some((number, _)) => self.set_role(id, number, Role::Writer),
-            None => all.heirs().into_iter().for_each(|it| self.set_role(id, it, Role::Candidate)),
+        if let Some((number, _)) = all.heir() {
+            return self.set_role(id, number, Role::Writer);
         }
+        let mut heirs = all.heirs();
+        heirs.retain(|it| all.standing[it].role != Role::Waiting);
+        heirs.into_iter().for_each(|it| self.set_role(id, it, Role::Candidate));
     }
 
     /// Ends one holder's attachments, on an operator's word that its VM has ended or has migrated.
@@ -159,7 +165,8 @@ impl State {
         let Some(number) = all.numbers(|it| it.is_target() && is_meant(it)).pop() else {
             return Ok(None);
         };
-        match all.owner().filter(|_| !all.standing[&number].is_domain) {
+        match all.owner().filter(|_| !all.standing[&number].is_domain && !self.has_sharers(volume))
+        {
             Some(owner) => Err(Error::Refused(format!(
                 "{name} is attached to {}. If the migration came from there, detach it",
                 self.describe_holder(owner)
@@ -175,10 +182,15 @@ impl State {
         holder: Option<&str>,
     ) -> Vec<(GatewayId, Incarnation)> {
         let Ok(Some(number)) = self.freed_by_confirm(volume, holder) else { return Vec::new() };
-        let mut sources = volume.sources();
+        let mut sources = if self.has_sharers(volume) { Vec::new() } else { volume.sources() };
         sources
             .retain(|(lane, _)| Some(lane.number) != volume.attachments.standing[&number].gateway);
         sources
+    }
+
+    /// Whether the volume's other holders need not be a target's source, and so say nothing about it.
+    pub fn has_sharers(&self, volume: &Volume) -> bool {
+        volume.is_shared() && self.has_format_9()
     }
 
     pub(super) fn confirm_target(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
@@ -186,7 +198,6 @@ impl State {
         if self.has_format_9()
             && let Some(number) = self.freed_by_confirm(volume, holder)?
         {
-            // Format 8 may have left a target on a shared volume.
             match volume.is_shared() {
                 true => self.set_role(id, number, Role::Writer),
                 false => self.hand_over(id, number),

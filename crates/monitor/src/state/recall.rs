@@ -89,7 +89,7 @@ impl State {
         let source = known.as_ref().and_then(|it| it.source);
         let role = match known.as_ref().map(|it| it.role) {
             _ if is_owner => Role::Writer,
-            Some(Role::Refused) => Role::Refused,
+            Some(role @ (Role::Refused | Role::Waiting)) => role,
             _ => Role::Target,
         };
         let holder = known.map_or(unknown_holder(holder), |it| it.holder);

@@ -264,3 +264,28 @@ fn a_domains_volume_is_not_shared_during_a_migration_nor_is_any_in_format_8() {
     });
     assert_eq!(by_hand.into_inner(), [true, false]);
 }
+
+#[test]
+fn a_waiting_target_of_a_shared_volume_is_freed_only_by_its_confirmation() {
+    let quorum = &mut cluster();
+    let (source, target, grant) = migration_by_hand(quorum);
+    for order in [
+        VolumeOrder::Attach { holder: "target".into(), mode: AttachMode::Waiting },
+        VolumeOrder::Share(true),
+        VolumeOrder::Attach { holder: "neighbour".into(), mode: AttachMode::Plain },
+    ] {
+        let key = begin(quorum, about_v(order));
+        _ = (source.heed(quorum), target.heed(quorum));
+        assert!(matches!(quorum.answer(key), Some(Ok(_))));
+    }
+    target.write(quorum, 2, &grant, Writer::Guest);
+    source.detach(quorum, 2, grant.volume);
+    begin(quorum, about_v(VolumeOrder::Detach(Some("source".into()))));
+    target.heed(quorum);
+    (0..12).for_each(|_| target.write(quorum, 2, &grant, Writer::Guest));
+    assert_eq!(target.outcome(quorum, 2), None);
+    assert!(warnings(quorum).contains("`ballast volume confirm v --holder target`"));
+    order(quorum, VolumeOrder::Confirm(Some("target".into()))).unwrap();
+    target.renew_for(quorum, seconds(1));
+    assert!(target.outcome(quorum, 2).unwrap().unwrap().doors[0].may_write);
+}

@@ -8,7 +8,7 @@ import time
 import uuid
 from contextlib import suppress
 
-from openstack import ADMIN, admin_action, attach, cluster, connect, connector, create, detach, holders, make_type
+from openstack import ADMIN, admin_action, attach, cluster, confirm, connect, connector, create, detach, holders, make_type
 from rig import CONTROL, Refused, finish
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -19,6 +19,7 @@ visitor = attach(volume, 2)
 for host in (1, 0):
     arriving = attach(volume, host, instance)
     next_disk = connect(arriving, host)
+    confirm(volume, host)
     next_disk.write(f"after moving to host {host}")
     disk.disconnect()
     if CONTROL or host == 0:

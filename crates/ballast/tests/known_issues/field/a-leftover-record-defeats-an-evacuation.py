@@ -6,7 +6,7 @@ import signal
 import time
 import uuid
 
-from openstack import ADMIN, API, attach, cluster, connect, create, detach, holders, make_type
+from openstack import ADMIN, API, attach, cluster, confirm, connect, create, detach, holders, make_type
 from rig import CONTROL, Refused, finish
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -18,6 +18,7 @@ visitor = attach(volume, 2)
 for host in (1, 0):
     arriving = attach(volume, host, instance)
     next_disk = connect(arriving, host)
+    confirm(volume, host)
     next_disk.write(f"after moving to host {host}")
     disk.disconnect()
     if CONTROL or host == 0:

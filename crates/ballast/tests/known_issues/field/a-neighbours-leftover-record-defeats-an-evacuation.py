@@ -9,7 +9,7 @@ import time
 import uuid
 from contextlib import suppress
 
-from openstack import ADMIN, API, attach, cluster, connect, create, detach, holders, make_type, start_nova
+from openstack import ADMIN, API, attach, cluster, confirm, connect, create, detach, holders, make_type, start_nova
 from rig import CONTROL, Refused, finish
 
 instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -18,6 +18,7 @@ disk = connect(attachment, 0)
 disk.write("at first")
 if "stays" not in sys.argv:
     moved = connect(attach(volume, 1, neighbour), 1)
+    confirm(volume, 1)
     moved.write("the neighbour's", 1)
 if CONTROL:
     detach(volume, left)

@@ -117,6 +117,11 @@ def detach(volume, attachment):
     volume.refresh()
 
 
+def confirm(volume, host):
+    """An operator frees a migration's target, for a source whose deletion may be lost."""
+    cluster.do(f"volume confirm {volume.name} --holder {connector(host)['nqn']}")
+
+
 def admin_action(volume, name, body):
     """Runs Cinder's own handler of POST /volumes/ID/action, with its checks of the body."""
     from cinder.api.contrib import admin_actions
