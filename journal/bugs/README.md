@@ -247,6 +247,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [attach-15](attach-15-a-replaced-vms-image.md): a replaced VM's image was restored in place of its successor's
 - [leads-4, k-5](leads-4-a-copy-of-an-older-image.md): an older image was restored after a plain `cp`, or with a slow clock
 - [k-63](k-63-snapshots-and-block-devices.md): the hook checked neither snapshots nor the host's block devices
+- [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md), of which a part is open: two domains could write one device of the host
 - [fronts2-2](fronts2-2-a-migrated-reader-held-nothing.md): a migrated domain no longer held a volume that it read
 - [fronts2-3](fronts2-3-a-stranger-outlived-its-domain.md): a refused write landed once the volume's domain had ended
 - [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md): two domains wrote one private volume that was plugged into both

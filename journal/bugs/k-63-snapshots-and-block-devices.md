@@ -14,4 +14,4 @@
 
 **The second fix.** sysfs does not say which server is behind `/dev/nbdN`. The hook now refuses every writable disk on such a device, unless its alias begins with `ua-unchecked`. That costs one edit to a domain whose device has nothing to do with Ballast. The same made-up sysfs tests it.
 
-**What is left.** An image that comes through a pipe is not checked if only headers name the domain's volumes. A host's device is one client to Ballast, so two domains that are both given one with an attachment both write it, as they would any disk of the host. libvirt's own locks are for that.
+**What is left.** An image that comes through a pipe is not checked if only headers name the domain's volumes. Two domains on one device of the host are [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md).

@@ -24,6 +24,20 @@ pub fn definitions(domain: &str) -> Vec<PathBuf> {
     roots.map(|root| root.join(format!("libvirt/qemu/{domain}.xml"))).collect()
 }
 
+/// Where a user's libvirt would keep its records of running domains, and where the system's does.
+fn record_directories() -> impl Iterator<Item = PathBuf> {
+    let users = variable("XDG_RUNTIME_DIR").or_else(|| variable("XDG_CACHE_HOME"));
+    let users = users.or_else(|| Some(variable("HOME")?.join(".cache")));
+    users.map(|root| root.join("libvirt/qemu/run")).into_iter().chain(["/run/libvirt/qemu".into()])
+}
+
+/// The text of each of those records. It has the domain's XML, with any disks that have been plugged in.
+pub fn running_domains() -> Vec<String> {
+    let files = record_directories().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+    let records = files.filter(|it| it.extension().is_some_and(|it| it == "xml"));
+    records.flat_map(fs::read_to_string).collect()
+}
+
 /// A hook inherits little of the daemon's environment.
 fn variable(name: &str) -> Option<PathBuf> {
     let all = fs::read_to_string(format!("/proc/{}/environ", parent_id())).ok()?;
@@ -51,10 +65,7 @@ pub enum Ending {
 
 impl Record {
     pub fn of(domain: &str) -> Option<Self> {
-        let users = variable("XDG_RUNTIME_DIR").or_else(|| variable("XDG_CACHE_HOME"));
-        let users = users.or_else(|| Some(variable("HOME")?.join(".cache")));
-        let users = users.map(|root| root.join("libvirt/qemu/run"));
-        users.into_iter().chain(["/run/libvirt/qemu".into()]).find_map(|directory| {
+        record_directories().find_map(|directory| {
             let path = directory.join(format!("{domain}.xml"));
             Some(Self { pid: read(&path, |it| it.attribute("pid").map(str::to_owned))?, path })
         })

@@ -70,7 +70,7 @@ impl Disk<'_> {
 
     /// Whether its guest expects others to write it.
     pub fn is_shareable(&self) -> bool {
-        self.setting("shareable").is_some()
+        is_shareable(self.source)
     }
 
     pub fn is_snapshot(&self) -> bool {
@@ -114,6 +114,11 @@ fn setting<'a>(source: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
 pub fn is_writable(source: Node) -> bool {
     let is_backing = source.ancestors().any(|it| it.has_tag_name("backingStore"));
     !is_backing && setting(source, "readonly").is_none()
+}
+
+/// Whether its guest expects others to write what this `<source>` names.
+pub fn is_shareable(source: Node) -> bool {
+    setting(source, "shareable").is_some()
 }
 
 /// Whether it is part of what libvirt only stores for others.

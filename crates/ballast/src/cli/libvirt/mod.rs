@@ -74,6 +74,9 @@ impl Hook {
         let domain = Domain { name, uuid, xml, disks, directory };
         if self.operation == "prepare" {
             foreign::check(xml, disks)?;
+        }
+        // Of two domains that start at once, neither is on libvirt's record at the other's `prepare`.
+        if matches!(&*self.operation, "prepare" | "started") {
             devices::check(xml)?;
         }
         match &*self.operation {
