@@ -16,7 +16,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [fronts3-5](fronts3-5-a-migrations-target-wrote-a-multiattach-volume-at.md): a migration's target wrote a multiattach volume at once
 - [fronts3-5b](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md), of which fronts3-5c is open: a sharer's target wrote at once under Cinder
 - [fronts3-6](fronts3-6-an-updated-record-left-its-old-host-writing.md): an updated record left its old host writing
-- [fronts3-10](fronts3-10-a-stopping-gateway-leaves-before-its-domain-has.md), which is open: a stopping gateway leaves before its domain has departed
+- [fronts3-10](fronts3-10-a-stopping-gateway-leaves-before-its-domain-has.md): a stopping gateway left before its domain had departed
 - [mends15-2, mends15-3](mends15-2-the-driver-went-by-an-evacuations-status.md): the driver went by an evacuation's status
 - [k-91, k-92, k-93, k-94, k-95, k-96, k-100](k-91-tests-and-promises-of-03-that-had-been.md): tests and promises of 0.3 that had been loosened
 - [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md): leads of 0.3 that needed no fix of their own

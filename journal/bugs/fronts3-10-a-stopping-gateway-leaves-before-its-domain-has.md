@@ -1,11 +1,13 @@
-# fronts3-10: a stopping gateway leaves before its domain has departed
+# fronts3-10: a stopping gateway left before its domain had departed
 
-**This bug is open.** [The third check of the clients](../checks/fronts3.md) found it, under real libvirt.
+**Found by** [the third check of the clients](../checks/fronts3.md), under real libvirt.
 
 **How it showed.** A gateway got SIGTERM during a vhost migration, and waited for that to end. The guest could then not write on its target.
 
-**Cause,** by inference. The gateway ends as soon as QEMU has stopped its rings, and the hook's word of the departure has to pass through it. Release 0.3 let the target's own write take the volume.
+**Cause.** The gateway ended as soon as QEMU had stopped its rings, and the hook's word of the departure has to pass through it. Release 0.3 let the target's own write take the volume.
 
-**A fix to try.** Wait too until the hook has spoken for each attachment that was migrating.
+**Fix.** It also waits until the monitors have heard of that domain's end, or the migration has been given up. The limit is still 60 s in all. A VM that has no hook is not waited for any longer than it was.
 
-**Test.** `leads/a-gateway-stops-before-its-domain-has-departed.py` shows it. It is a race, so that test only reports.
+**Tests.** `a_domain_that_migrates_is_awaited_until_it_stays_or_its_end_has_been_heard`, and `leads/a-gateway-stops-before-its-domain-has-departed.py`.
+
+**Cost.** Such a stop takes the whole 60 s if the monitors are away, or if the migration fails at its end and the guest is left paused.

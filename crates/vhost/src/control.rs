@@ -202,6 +202,11 @@ impl Device {
         self.memory.is_logging() && self.queues.iter().any(|queue| queue.ring.is_some())
     }
 
+    /// Whether that has begun and has not been given up, though the rings may have stopped for its end.
+    pub fn may_depart(&self) -> bool {
+        self.memory.is_logging()
+    }
+
     /// Whether the front end is waiting for a queue to drain.
     pub fn is_stopping(&self) -> bool {
         self.stopping.is_some()

@@ -12,6 +12,7 @@
 //! and a note beside each has the step in full.
 
 pub(super) mod clients;
+pub(super) mod departures;
 pub(super) mod plugged;
 
 use std::os::fd::BorrowedFd;

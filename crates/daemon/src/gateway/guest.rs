@@ -121,6 +121,11 @@ pub trait Guest: Send {
         false
     }
 
+    /// Whether its client is in a live migration, or has halted at the end of one.
+    fn may_depart(&self) -> bool {
+        false
+    }
+
     /// Whether all its requests come from a guest's own memory, so that none can be QEMU's copy of a disk.
     fn has_only_guests_requests(&self) -> bool {
         false

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::accounts::Pool;
 use super::domains::clients::{self, Relation};
+use super::domains::departures::Departures;
 use super::domains::plugged;
 use super::gate::Gate;
 use super::guest::Guest;
@@ -364,11 +365,16 @@ impl Lanes {
     }
 
     /// Lets live migrations end before a stop. One that ended between the stop and its guest's return
-    /// would leave that guest with stale pages.
+    /// would leave that guest with stale pages. And a domain cannot write on its target until its departure
+    /// has passed through here.
     pub async fn await_migrations(&self) {
         let deadline = Instant::now() + MIGRATION_LIMIT;
-        let is_migrating =
-            async || self.ask_all(|lane, _| lane.has_migrating_guest()).await.contains(&true);
+        let mut departures = Departures::default();
+        let mut is_migrating = async || {
+            let guests = self.ask_all(|lane, _| lane.departures()).await.concat();
+            self.vhost.as_ref().is_some_and(|it| departures.are_awaited(it, &guests))
+                || self.ask_all(|lane, _| lane.has_migrating_guest()).await.contains(&true)
+        };
         if is_migrating().await {
             tracing::info!("waiting for a live migration to end");
         }

@@ -263,6 +263,10 @@ impl Guest for Connection {
         self.device.is_migrating()
     }
 
+    fn may_depart(&self) -> bool {
+        self.device.may_depart()
+    }
+
     fn has_only_guests_requests(&self) -> bool {
         true
     }

@@ -242,6 +242,11 @@ impl Lane {
         self.seats.values().any(|seat| seat.guest.is_migrating())
     }
 
+    /// Each guest's volume, and whether that guest [may depart](Guest::may_depart).
+    pub fn departures(&self) -> Vec<(String, bool)> {
+        self.seats.values().map(|seat| (seat.volume.clone(), seat.guest.may_depart())).collect()
+    }
+
     /// How many of the guests have, or are opening, this volume or one of its snapshots.
     pub fn guests_of(&self, volume: &str) -> usize {
         let seated = self.seats.values().map(|seat| &seat.volume);
