@@ -38,6 +38,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md): an earlier sharer could not be confirmed
 - [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md), which is open: a source that has written frees its stranded target
+- [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md): the simulated operator left a volume shared, so a stranded target wrote
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target
 - [clients1-8](clients1-8-a-new-instance-was-taken-for-a-migration.md): a new instance was taken for a migration

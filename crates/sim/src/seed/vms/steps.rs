@@ -1,5 +1,7 @@
 //! Carries out the steps of a deed, one at a time, and tells the checker what each has meant.
 
+use std::collections::VecDeque;
+
 use ballast_map::Time;
 use ballast_monitor::admin::{AttachMode, Error, Key, Order, Reply, Request, VolumeOrder};
 use ballast_wire::control::DomainStep;
@@ -155,9 +157,7 @@ impl Vms {
                 return None;
             }
             // Every other deed expects a private volume.
-            Some(Err(_))
-                if matches!(order, Order::Volume { order: VolumeOrder::Share(false), .. }) =>
-            {
+            Some(Err(_)) if leads_to_unsharing(order, &self.steps) => {
                 self.progress.order = None;
                 return None;
             }
@@ -198,4 +198,13 @@ impl Vms {
         self.progress.hook = Some((call, None));
         None
     }
+}
+
+/// Whether it makes the volume private again, or is a detach whose failure would drop the step that does.
+fn leads_to_unsharing(order: &Order, steps: &VecDeque<Step>) -> bool {
+    let unshares =
+        |it: &Order| matches!(it, Order::Volume { order: VolumeOrder::Share(false), .. });
+    unshares(order)
+        || matches!(order, Order::Volume { order: VolumeOrder::Detach(_), .. })
+            && steps.iter().any(|it| matches!(it, Step::Order(later, _) if unshares(later)))
 }
