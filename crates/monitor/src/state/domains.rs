@@ -129,7 +129,9 @@ impl State {
             DomainStep::ArriveToRead => return self.add_reader(id, gateway, holder),
             _ => self.end_readers(id, |at, domain| at == gateway && domain == holder),
         }
-        let is_latest = self.volume_mut(id).attachments.saved.is_latest_run(&holder, gateway);
+        let saved = &self.volume_mut(id).attachments.saved;
+        let is_latest = saved.is_latest_run(&holder, gateway)
+            && !saved.sharers().is_some_and(|it| it.is_holding(&holder, gateway));
         self.follow_step(id, gateway, &holder, step);
         // A domain is also released when it has failed to start, which says nothing of any other.
         let has_been_here = own.is_some() || self.has_shut_out(&name, gateway, &holder);
@@ -154,7 +156,7 @@ impl State {
         }
     }
 
-    /// It `is_latest` unless another instance of the domain has begun since.
+    /// It `is_latest` unless another instance of the domain has begun since, or its writes were held.
     fn release_domain(
         &mut self,
         id: VolumeId,

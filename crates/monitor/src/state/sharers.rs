@@ -79,6 +79,11 @@ impl Sharers {
         self.0.retain(|it| it.gateway != gateway);
     }
 
+    /// Whether this instance's writes wait.
+    pub(super) fn is_holding(&self, domain: &str, gateway: u32) -> bool {
+        self.held().any(|it| it.gateway == gateway && it.is_of(domain))
+    }
+
     fn held(&self) -> impl Iterator<Item = &Instance> {
         self.0.iter().filter(|it| it.is_held())
     }

@@ -332,3 +332,11 @@ fn only_the_latest_of_a_readers_images_fits() {
         [false, true]
     );
 }
+
+#[test]
+fn a_held_sharers_save_does_not_count_though_no_start_of_its_domain_is_known() {
+    let mut history = History::new(true);
+    history.step(1, DomainStep::Arrive);
+    let image = history.save(1, Save { is_shareable: true, ..Save::default() });
+    assert!(!history.admits(image));
+}
