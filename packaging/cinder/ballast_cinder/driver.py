@@ -461,7 +461,9 @@ def _once_recorded(volume: objects.Volume, is_enough: Callable[[Records], bool])
 def _is_migration(volume: objects.Volume, host: str) -> bool:
     """Only that, or another instance of a multiattach volume, may bring a volume to a second host."""
     records = Records(volume)
-    if not (records.pending or records.unplaced or records.on(host)):
+    # Cinder's older calls reserve a volume by its status alone, and make their record last.
+    is_reserved = volume.multiattach and volume.status == "attaching" and all(it.attach_status == "attached" for it in records.all)
+    if not (records.pending or records.unplaced or records.on(host) or is_reserved):
         why = "has an attachment on another host, and one cannot be moved"
     elif volume.multiattach and not (records.pending and records.are_of_one_instance()):
         return False
