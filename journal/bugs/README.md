@@ -28,16 +28,16 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [core4-2](core4-2-moved-nodes-kept-the-lead-moving.md): nodes that had moved kept the lead moving, and never served
 - [a restore's seed](ci-restore-a-simulated-map-outlived-a-restore.md): a simulated map outlived a restore of the monitors
 - [tools3-4](tools3-4-a-removed-nodes-inventory.md): a restore did not say that an inventory was of a removed node
-- [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md), which is open: a replaced VM's image is restored onto a token
-- [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md), which is open: a moved attachment outdates a sound image
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent
 - [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md): a replaced VM's image was restored onto a token
 - [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md): an old image was restored onto a shared token, or beneath an overlay
 - [fronts4-3](fronts4-3-the-hook-read-from-libvirts-pipes.md): the hook read from libvirt's pipes, and could spoil another domain's saved image
+- [mends18-1](mends18-1-a-held-sharers-image-was-restored.md): a held sharer's image was restored
+- [fronts4-2](fronts4-2-a-busy-gateway-spoilt-a-saved-image.md): a busy or reloaded gateway spoilt a saved image
+- [field-6b](field-6b-older-calls-could-not-add-a-host.md): Cinder's older calls could not bring a multiattach volume to a second host
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md): a moved attachment outdated a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md): an earlier sharer could not be confirmed
-- [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md), which is open: a source that has written frees its stranded target
 - [seeds4-2](seeds4-2-a-source-that-has-written-frees-its-stranded.md): the simulated operator left a volume shared, so a stranded target wrote
 - [field-1, leads-9](field-1-a-multiattach-volume-kept-a-forgotten-host.md): a multiattach volume kept a forgotten host
 - [clients1-4](clients1-4-cinder-kept-a-forgotten-target.md): Cinder kept a forgotten target

@@ -36,6 +36,7 @@ const HEARD_LIMIT: Duration = Duration::from_secs(8);
 const ENDED: &str = ".ended";
 const BEGIN_IN_FULL: &str = ".begin-in-full";
 const END_IN_FULL: &str = ".end-in-full";
+const AWAITED: &str = ".awaited";
 const STARTING: &str = ".starting";
 const CLIENTS: &str = ".clients";
 const HELD: &str = ".held";
@@ -90,7 +91,9 @@ impl Use {
     pub fn end(self, directory: &Path, step: DomainStep) -> anyhow::Result<()> {
         let (note, Self { volume, uuid, .. }) = (self.note(directory, ENDED)?, &self);
         // If an earlier end is still on its way, the domain has not had the volume since.
-        if notes::read(&note).is_none() {
+        let is_news = notes::read(&note).is_none();
+        let _awaited = is_news.then_some(self.note(directory, AWAITED)?).map(notes::Lock::take);
+        if is_news {
             let step = abridge(&self.note(directory, END_IN_FULL)?, step);
             step.and_then(|it| notes::write(&note, &serde_json::to_string(&it)?)).with_context(
                 || {
@@ -129,7 +132,7 @@ impl Use {
         hook: BorrowedFd<'_>,
     ) -> anyhow::Result<()> {
         let step = in_full(&self.note(directory, BEGIN_IN_FULL)?, step);
-        self.detach(directory, lanes, None).await?;
+        self.detach(directory, lanes).await?;
         ensure!(is_waiting(hook), "the hook has given up");
         let is_reader = self.is_read_only && step == DomainStep::Arrive;
         let step = if is_reader { DomainStep::ArriveToRead } else { step };
@@ -144,17 +147,13 @@ impl Use {
         outcome.with_context(|| format!("cannot attach {}", self.volume))
     }
 
-    /// Does nothing unless there is a note of an end. That is late unless the `hook` that left it waits.
-    pub(super) async fn detach(
-        &self,
-        directory: &Path,
-        lanes: &Lanes,
-        hook: Option<BorrowedFd<'_>>,
-    ) -> anyhow::Result<()> {
+    /// Does nothing unless there is a note of an end. That is late unless the hook that left it
+    /// still waits, which it may do behind other orders.
+    pub(super) async fn detach(&self, directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
         let note = self.note(directory, ENDED)?;
         let Some(text) = notes::read(&note) else { return Ok(()) };
         if let Ok(step) = serde_json::from_str(&text) {
-            let is_late = !hook.is_some_and(is_waiting);
+            let is_late = !notes::Lock::is_held(&self.note(directory, AWAITED)?);
             let step = match in_full(&self.note(directory, END_IN_FULL)?, step) {
                 DomainStep::SaveImage(save) => DomainStep::SaveImage(Save { is_late, ..save }),
                 // Another client may have had the token since.
@@ -193,7 +192,7 @@ fn is_waiting(hook: BorrowedFd) -> bool {
 /// Stops at the first failure, so that other orders have their turns.
 pub(super) async fn repeat_ends(directory: &Path, lanes: &Lanes) -> anyhow::Result<()> {
     for ended in Use::noted(directory, ENDED) {
-        ended.detach(directory, lanes, None).await?;
+        ended.detach(directory, lanes).await?;
     }
     Ok(())
 }

@@ -188,7 +188,7 @@ impl Exports {
                 Ok(fs::remove_file(self.path(&volume))?)
             }
             Order::Begin(wanted, step) => wanted.attach(&self.directory, lanes, step, sender).await,
-            Order::End(ended) => ended.detach(&self.directory, lanes, Some(sender)).await,
+            Order::End(ended) => ended.detach(&self.directory, lanes).await,
             Order::CheckStarted => {
                 ensure!(self.began.elapsed() > STARTING_FOR || lanes.are_ready().await, STARTING);
                 Ok(())
