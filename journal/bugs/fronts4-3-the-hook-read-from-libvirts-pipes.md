@@ -10,4 +10,6 @@
 
 **Test.** `a_descriptor_that_turns_into_a_pipe_is_not_read` swaps the descriptor at that very moment.
 
+The check's script then damaged none of 78 saves, and [a later check](../checks/mends18.md) none of 90.
+
 **Cost.** None.

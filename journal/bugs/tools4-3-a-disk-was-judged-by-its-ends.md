@@ -7,7 +7,7 @@ A drive whose partition tables have been wiped by mistake looks just like that, 
 
 **Cause.** `Store::inspect` reads the first and last MiB.
 
-**Fix.** Those commands read the whole of a new disk, and name the first byte that is not zero. A file's holes are skipped, and `join` reads all its disks at once. A disk that cannot be read is refused.
+**Fix.** Those commands read the whole of a new disk, and name the first byte that is not zero. A file's holes are skipped, and all the disks are read at once. At first `up` read one after another, which kept a cluster on nine slow disks from starting for six minutes. A disk that cannot be read is refused.
 A node that starts still judges its own drive by its ends, since that drive has been given to it.
 
 **Other ways.** Samples would be quick, but miss whatever lies between them. To leave `--force` as the only way round the wait would teach operators to use it, and it erases file systems too. So `join --trust-ends` keeps the old check.

@@ -9,7 +9,7 @@ use std::os::unix::fs::symlink;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ballast_daemon::api::Application;
@@ -21,7 +21,7 @@ use ballast_monitor::admin;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
-use super::{Token, application, certify, check_middle, open_if_removed};
+use super::{Token, application, certify, open_if_removed, read_through};
 use crate::output::note;
 
 const NBD_SOCKET: &str = "nbd.sock";
@@ -137,18 +137,9 @@ impl JoinArgs {
         Ok(disks)
     }
 
-    /// Refuses the new disks that are blank only at their ends. A drive takes long, so all are read at once.
     fn read_through(&self, disks: &[PathBuf]) -> Vec<anyhow::Result<PathBuf>> {
-        let check = |disk: &PathBuf| {
-            if !self.force && !self.trust_ends && self.node_on(disk).is_none() {
-                check_middle(disk, "--trust-ends")?;
-            }
-            Ok(disk.clone())
-        };
-        thread::scope(|scope| {
-            let readers = Vec::from_iter(disks.iter().map(|disk| scope.spawn(|| check(disk))));
-            readers.into_iter().map(|it| it.join().expect("a reader does not panic")).collect()
-        })
+        let is_new = |disk: &Path| !self.force && !self.trust_ends && self.node_on(disk).is_none();
+        read_through(disks, is_new, "--trust-ends")
     }
 
     fn join_one(&self, role: Role, disk: Option<&Path>) -> anyhow::Result<String> {

@@ -10,7 +10,8 @@ pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenCommand};
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::thread;
 
 use ballast_daemon::api::{Application, Certified, Client};
 use ballast_daemon::units::show_size;
@@ -47,8 +48,26 @@ fn certify(
     Ok(key.complete(&certificates)?)
 }
 
-/// Fails if a disk is blank only at its ends. The operator is told that `option` skips a long read.
-pub fn check_middle(path: &Path, option: &str) -> anyhow::Result<()> {
+/// Refuses each of the disks that is new, and blank only at its ends. A drive takes long, so all are
+/// read at once. The operator is told that `option` skips that.
+pub fn read_through(
+    disks: &[PathBuf],
+    is_new: impl Fn(&Path) -> bool + Sync,
+    option: &str,
+) -> Vec<anyhow::Result<PathBuf>> {
+    let check = |disk: &PathBuf| {
+        if is_new(disk) {
+            check_middle(disk, option)?;
+        }
+        Ok(disk.clone())
+    };
+    thread::scope(|scope| {
+        let readers = Vec::from_iter(disks.iter().map(|disk| scope.spawn(|| check(disk))));
+        readers.into_iter().map(|it| it.join().expect("a reader does not panic")).collect()
+    })
+}
+
+fn check_middle(path: &Path, option: &str) -> anyhow::Result<()> {
     ballast_daemon::check_middle(path, |size| {
         let (size, path) = (show_size(size), path.display());
         note(format!("reading all {size} of {path}, to see that it is blank; {option} skips that"));

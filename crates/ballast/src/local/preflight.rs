@@ -10,6 +10,7 @@ use ballast_map::ClusterId;
 use ballast_runtime::Disk;
 
 use super::member::Member;
+use crate::deploy::read_through;
 
 pub fn check_ports(member: Member) -> anyhow::Result<()> {
     member.listens_on().into_iter().try_for_each(|address| {
@@ -29,19 +30,18 @@ pub fn check_disks<'a>(
     force: bool,
 ) -> anyhow::Result<()> {
     // Each stays locked until all are checked, so that one named twice shows as in use.
-    let mut held = Vec::new();
+    let (mut held, mut disks) = (Vec::new(), Vec::new());
     for node in nodes {
         if let Some(size) = node.disk_to_create() {
             ballast_daemon::check_size(size).with_context(|| node.name())?;
             continue;
         }
-        if !force {
-            crate::deploy::check_middle(&node.disk(), "--force")?;
-        }
         let (id, format) = (Some(node.node_id()), MayFormat::by_order(force));
         held.push(open_vetted(&node.disk(), false, cluster, id, &format)?);
+        disks.push(node.disk());
     }
-    Ok(())
+    drop(held);
+    read_through(&disks, |_| !force, "--force").into_iter().try_for_each(|it| it.map(drop))
 }
 
 /// `--disk` may follow a store that has moved, or replace a disk that has lost it, but not abandon one.
