@@ -11,4 +11,4 @@ It was a failed migration's target whose domain had no start on record, or a rep
 
 **Tests.** `a_held_sharers_save_does_not_count_though_no_start_of_its_domain_is_known`, and `leads/a-stranded-sharers-image-is-restored.py`.
 
-**What is left.** If a sharer has moved since a backup from which the monitors are restored, its own next image needs `volume confirm`.
+**What is left** is mends18-1b, for which no fix has been tried. `leads/a-held-sharers-image-is-restored.py` shows it with `successor`. If a sharer has moved since a backup from which the monitors are restored, its own next image needs `volume confirm`.
