@@ -328,6 +328,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md): a lost reader still stopped a migrated sharer
 - [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md): a neighbour's migration shut an idle sharer out
 - [sharers-1](sharers-1-a-lost-successor-replaced-nobody.md): a successor that was lost before it wrote replaced nobody
+- [mends18-2](mends18-2-a-forgotten-sharer-was-never-held.md): a replaced sharer that a restore forgot was never held
+- [mends18-3](mends18-3-newcomers-made-a-held-target-hang.md): newcomers made a held target on TCP hang
+- [mends18-4](mends18-4-a-restore-keeps-an-earlier-sharer-held.md), which is open: after a restore, an earlier sharer cannot be confirmed
 - [sharers-2](sharers-2-a-restore-forgot-a-succession.md): a restore forgot whom a successor would replace
 - [fronts2-11b](fronts2-11b-a-held-target-kept-newcomers-out.md): a held target on TCP kept newcomers out
 - [k-101](k-101-chains-of-targets.md): chains of migrations had not been tried in every order

@@ -89,6 +89,14 @@ impl Gateway {
         }
     }
 
+    /// Whether a newcomer has gone ahead of a write of this client, and that still waits.
+    pub fn has_passed_write(&self, client: ClientId) -> bool {
+        self.lane.volumes.clients.get(&client).is_some_and(|it| {
+            let Volume { arrivals, doors, .. } = &self.lane.volumes[it.volume];
+            arrivals.passed.contains(&client) && doors.parked.iter().any(|it| it.client == client)
+        })
+    }
+
     /// Answers [`Event::Doubted`].
     pub fn note_alive(&mut self, now: Time, client: ClientId) {
         if let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume)

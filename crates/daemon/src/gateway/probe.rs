@@ -20,6 +20,8 @@ use std::time::Duration;
 pub const POLL: Duration = Duration::from_millis(1);
 /// How long a newcomer waits for a probe that is under way, which its arrival would make useless.
 pub const MAX_WAIT: Duration = Duration::from_secs(1);
+/// How long a target has to give the proof once its door has opened. Its probes may be used up.
+pub const MAX_DOUBT: Duration = Duration::from_secs(10);
 
 /// Each byte goes in a segment of its own, because TCP delays its acknowledgement of a single one.
 const PROBE_LEN: usize = 2;

@@ -8,7 +8,7 @@ mod restored;
 
 use std::collections::BTreeSet;
 
-use ballast_map::VolumeId;
+use ballast_map::{Epoch, VolumeId};
 use ballast_wire::control::{AttachError, DomainStep};
 use ballast_wire::holders::{hash_of, hash_of_unknown};
 use ballast_wire::origin::{MAX_IDENTIFIED, Origin, Origins};
@@ -34,6 +34,9 @@ struct Instance {
     awaits: Awaits,
     /// Whom its first write would have replaced when the latest target arrived, if its clients were known.
     predecessors: Option<BTreeSet<Loser>>,
+    /// It has been started since the last restore, and has run. So it replaces any that the restore has
+    /// forgotten, when that is heard of.
+    follows_restore: bool,
 }
 
 /// What must come before an instance may write.
@@ -55,6 +58,7 @@ impl Instance {
             clients: BTreeSet::new(),
             awaits: Awaits::Nothing,
             predecessors: None,
+            follows_restore: false,
         }
     }
 
@@ -116,7 +120,7 @@ impl Sharers {
         for it in self.0.iter_mut().filter(|it| it.domain == domain) {
             match it.awaits {
                 Awaits::Departure if departs && was_rightful => {
-                    it.awaits = Awaits::Nothing;
+                    (it.awaits, it.follows_restore) = (Awaits::Nothing, last.follows_restore);
                     freed =
                         Some(Instance { predecessors: last.predecessors.clone(), ..it.clone() });
                 }
@@ -201,7 +205,16 @@ impl State {
     ) {
         let is_latest =
             self.volume_mut(id).attachments.saved.runs_mut().place_of(domain) == Some(gateway);
+        let is_restored = self.map.rewrites.last_restore() > Epoch(0);
         self.change_sharers(id, |sharers| {
+            let own = sharers.0.iter().filter(|it| it.is_of(domain));
+            let is_forgotten = own.clone().all(|it| it.gateway != gateway)
+                && own.clone().any(|it| it.follows_restore);
+            let place = sharers.place_of(domain, gateway);
+            if is_forgotten {
+                sharers.0[place].awaits = Awaits::Reinstatement;
+                sharers.0[..=place].rotate_right(1);
+            }
             let place = sharers.place_of(domain, gateway);
             // After a restore, the one that was latest in the backup may be held.
             let is_rightful = is_latest && !sharers.0[place].is_held();
@@ -213,7 +226,8 @@ impl State {
                 .iter_mut()
                 .filter(is_replaced)
                 .for_each(|it| it.awaits = Awaits::Reinstatement);
-            let clients = &mut sharers.0[place].clients;
+            let Instance { clients, follows_restore, .. } = &mut sharers.0[place];
+            *follows_restore |= is_restored && is_rightful && clients.is_empty();
             if clients.len() > MAX_IDENTIFIED {
                 clients.pop_first();
             }

@@ -10,7 +10,7 @@ use ballast_gateway::ClientId;
 use ballast_map::Time;
 use ballast_wire::control::{Arrival, AttachError};
 
-use super::{Lane, Seat, is_same, probe};
+use super::{Lane, is_same, probe};
 
 #[derive(PartialEq)]
 pub enum Newcomer {
@@ -36,9 +36,11 @@ impl Lane {
             Newcomer::Elsewhere(volume, _) => Some(volume.clone()),
         };
         let Some(volume) = volume else { return };
-        let is_probing = |seat: &Seat| is_same(&seat.volume, &volume) && seat.guest.is_probing();
-        let mut withholding = self.withholding.iter().filter_map(|other| self.seats.get(other));
-        if now < deadline && withholding.any(is_probing) {
+        let is_probing = |other: &ClientId| {
+            let seat = self.seats.get(other).filter(|seat| is_same(&seat.volume, &volume));
+            seat.is_some_and(|seat| seat.guest.is_probing() || self.doubted.contains_key(other))
+        };
+        if now < deadline && self.withholding.iter().any(is_probing) {
             self.newcomers.push((newcomer, deadline));
             self.next_probe = self.next_probe.min(now + probe::POLL);
             return;
@@ -118,14 +120,25 @@ impl Lane {
 
     fn probe(&mut self, now: Time, client: ClientId) -> io::Result<()> {
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
+        match self.doubted.get(&client) {
+            Some(deadline) if now >= *deadline => {
+                return Err(io::Error::other("it does not show that it is alive"));
+            }
+            // A held client gets no reply, so its few probes are kept for when its door opens.
+            None if self.gateway.has_passed_write(client) => {
+                self.withholding.remove(&client);
+                return Ok(());
+            }
+            _ => {}
+        }
         for (tag, command) in seat.guest.probe()? {
             self.gateway.submit(now, client, tag, command);
         }
-        if !seat.guest.is_in_doubt() && self.doubted.remove(&client) {
+        if !seat.guest.is_in_doubt() && self.doubted.remove(&client).is_some() {
             self.gateway.note_alive(now, client);
             self.stirred = true;
         }
-        if seat.guest.is_withholding() || self.doubted.contains(&client) {
+        if seat.guest.is_withholding() || self.doubted.contains_key(&client) {
             self.next_probe = now + probe::POLL;
         } else {
             self.withholding.remove(&client);

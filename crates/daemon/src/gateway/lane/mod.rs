@@ -94,8 +94,8 @@ pub struct Lane {
     heralds: FxHashMap<ClientId, ClientId>,
     /// Guests with a write that waits for proof that their client is alive.
     withholding: BTreeSet<ClientId>,
-    /// Those of them whose write the gateway already has.
-    doubted: BTreeSet<ClientId>,
+    /// Those of them whose write the gateway already has, and until when each may show it.
+    doubted: FxHashMap<ClientId, Time>,
     next_probe: Time,
     accounts: Accounts,
     next_retry: Time,
@@ -147,7 +147,7 @@ impl Lane {
             newcomers: Vec::new(),
             heralds: FxHashMap::default(),
             withholding: BTreeSet::new(),
-            doubted: BTreeSet::new(),
+            doubted: FxHashMap::default(),
             next_probe: Time::NEVER,
             accounts: Accounts::new(pool),
             next_retry: Time::NEVER,
@@ -563,7 +563,7 @@ impl Lane {
             }
             Event::OwnDoorOpened { client } => self.register.clear(client),
             Event::Doubted { client } => {
-                self.doubted.insert(client);
+                self.doubted.entry(client).or_insert(now + probe::MAX_DOUBT);
                 self.withholding.insert(client);
                 self.next_probe = now;
             }

@@ -77,7 +77,9 @@ impl State {
         for id in Vec::from_iter(self.catalogue.volume_ids()) {
             let saved = &mut self.volume_mut(id).attachments.saved;
             if saved.sharers().is_some() {
-                let held = saved.sharers_mut().0.iter_mut().filter(|it| it.is_held());
+                let all = &mut saved.sharers_mut().0;
+                all.iter_mut().for_each(|it| it.follows_restore = false);
+                let held = all.iter_mut().filter(|it| it.is_held());
                 held.for_each(|it| it.awaits = Awaits::Confirmation);
             }
         }

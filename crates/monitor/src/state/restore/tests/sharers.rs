@@ -240,3 +240,19 @@ fn a_confirmation_undoes_a_second_start_once_and_not_after_a_migration() {
     migrated.confirm();
     assert_eq!(migrated.held(), [0]);
 }
+
+#[test]
+fn an_instance_that_a_restore_forgot_is_held_only_if_another_has_started_since() {
+    for has_successor in [false, true] {
+        let mut hosts = Hosts::new();
+        let backup = hosts.clone();
+        hosts.end(0, Release);
+        hosts.begin(1, Start);
+        hosts.restore(&backup, &[]);
+        if has_successor {
+            assert!(hosts.begin(2, Start));
+        }
+        hosts.connect(1);
+        assert_eq!(hosts.held(), Vec::from_iter(has_successor.then_some(1)));
+    }
+}

@@ -1,0 +1,15 @@
+# mends18-2: a replaced sharer that a restore forgot was never held
+
+**Found by** the [independent check mends18](../checks/mends18.md).
+
+**How it showed.** The monitors were restored from a backup that was older than a domain's start. Its gateway stayed away, so it was started elsewhere. The gateway returned before the successor had written, and the old instance later overwrote the successor's block.
+
+**Cause.** A start held only the instances that were known when it connected.
+
+**Fix.** An instance that is first heard of by its connection is held, if another has been started since the last restore.
+
+**Tests.** `leads/a-sharer-that-a-restore-forgot-is-never-held.py`, which failed in that check, and `an_instance_that_a_restore_forgot_is_held_only_if_another_has_started_since`.
+
+**Cost.** In a cluster that has been restored, a domain that migrates to a hypervisor with no hook needs `volume confirm` for its shared volumes.
+
+**What is left.** A gateway that cannot see the old instance's process cannot say which domain it is, so it is not held.
