@@ -26,6 +26,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md): a restore freed a kept parent
 - [core4-1](core4-1-a-snapshots-lost-block-ended-a-wait.md): a snapshot's lost block ended the wait for a good copy of its overwrite
 - [core4-2](core4-2-moved-nodes-kept-the-lead-moving.md): nodes that had moved kept the lead moving, and never served
+- [core4-4](core4-4-elections-put-a-rebuild-off.md), which is open: changes of leader put a rebuild off for ever
 - [a restore's seed](ci-restore-a-simulated-map-outlived-a-restore.md): a simulated map outlived a restore of the monitors
 - [tools3-4](tools3-4-a-removed-nodes-inventory.md): a restore did not say that an inventory was of a removed node
 - [mends16-3](mends16-3-a-restore-frees-a-kept-parent.md), which is open: a restore frees a kept parent

@@ -15,3 +15,4 @@ Even that would leave the clone without its parent until the rebuild reached it.
 
 **Tests.** The simulator's `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` is expected to fail, and takes the place of a script that judged by a time limit.
 `it_is_named_meanwhile_and_mends_what_rots_on_the_clone_s_two_copies` stages mends19-1.
+It covers only a rebuild that is refused. The undone fix had a test that rotted more blocks, some on all three of the clone's copies, which only its scrub could find in time. That test fails without the scrub, and went with it.
