@@ -40,3 +40,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [fronts4](fronts4.md), with its [verdicts](fronts4-verdicts.md) | the fronts, libvirt and Cinder, at 37bc1576 |
 | [mends18](mends18.md) | the fixes of sharers and of saved images |
 | [mends19](mends19.md) | the fixes of restores, kept parents, joins and repeated writes |
+| [changed-tests-4](changed-tests-4.md) | the tests and promises that changed from 782f54cc to f88cd10a, by reading only |
