@@ -29,4 +29,4 @@ In the first column p99 was 1.7 to 2.6 times its baseline in the two seconds aft
 With the bound, `a_rebuild_takes_little_longer_among_stalls` took 21.9 s when calm and 32.9 among stalls, which is just over its limit. Requests that met one stall now count once against the brake.
 After that, and other changes that moved its draw, it took 30.3 and 36.4 s, and the scrub's went from 42 and 51 s to 79 and 83. So the ratio improved because the calm run was slower, which was not traced. twins-3 stays open.
 
-**A later run was far worse.** On 7fba3e09 the script of busy-9 rebuilt at 23 MiB/s, and p99 went from 35 to 1,700 ms. Before the least share it had gone from 35 to 60 ms. That of busy-10 gave 16 times its baseline. Each was one run, beside other tests, and neither is traced.
+**A later run was far worse.** On 7fba3e09 the script of busy-9 rebuilt at 23 MiB/s, and p99 went from 35 to 1,700 ms. Before the least share it had gone from 35 to 60 ms. That of busy-10 gave 16 times its baseline. Each was one run, beside other tests. The first was [a fault in the pacing of checkpoints](bugs/busy-11-a-rebuild-put-checkpoints-off.md).

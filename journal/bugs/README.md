@@ -114,6 +114,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [busy-8](busy-8-a-slow-disk-hides-behind-floods.md): a slow disk hid behind floods
 - [busy-9, k-79](busy-9-on-a-busy-cluster-repair-sinks-to.md): on a busy cluster repair sinks to under 0.5 MiB/s
 - [busy-10](busy-10-own-7-on-real-processes.md), which is open: own-7 on real processes
+- [busy-11](busy-11-a-rebuild-put-checkpoints-off.md): a rebuild put checkpoints off, ran away, and filled the journals
 - [daily-1](daily-1-one-dead-host-or-rack-of-three.md): one dead host or rack of three gives ENOSPC on disks that are mostly empty
 - [mends8-1](mends8-1-rebuilt-data-counted-twice.md): data that had been rebuilt counted twice, and held up the next rebuild
 - [daily-2](daily-2-a-dead-hosts-rebuild-fills-the-cluster.md): a dead host's rebuild fills the cluster, though `health` said that it would be held back

@@ -129,6 +129,26 @@ fn nine_nodes() -> Cluster {
     })
 }
 
+/// Most of tenants' wait is then behind checkpoints. A rebuild that put those off would find tenants
+/// prompt and go ever faster, until the journals were full.
+#[test]
+fn a_rebuild_does_not_run_away_on_disks_that_checkpoints_keep_busy() {
+    let mut cluster = nine_nodes();
+    let shape = Profile { volumes: 24, chunks_per_volume: 12, ..Profile::default() };
+    let shape = Profile { blocks_per_chunk: 1024, write_share: 0.9, ..shape };
+    let mut load = Load::attach(&mut cluster, Profile { requests_per_second: 1400.0, ..shape });
+    load.prefill(&mut cluster);
+    cluster.run_for(seconds(3));
+    (0..9).for_each(|node| Hardware::Scarce.install(&mut cluster, NodeId(node)));
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+    load.run(&mut cluster, seconds(5));
+    let healthy = load.run(&mut cluster, seconds(10)).quantile(0.99);
+    cluster.kill(NodeId(5));
+    load.run(&mut cluster, seconds(1));
+    let ratio = load.run(&mut cluster, seconds(15)).quantile(0.99).div_duration_f64(healthy);
+    assert!(ratio < 2.0, "p99 is {ratio:.2} times what it was");
+}
+
 /// Sixteen volumes that will each keep 32 small requests outstanding.
 fn floods(cluster: &mut Cluster) -> Load {
     let idle = Profile { volumes: 1, requests_per_second: 0.001, ..Profile::default() };

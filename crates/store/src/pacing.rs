@@ -16,6 +16,9 @@ pub const DIRECT_DEPTH: usize = 8;
 /// The cost of a frame of the image, which is mostly the time that the thread takes to encode it.
 pub const IMAGE_FRAME_COST: usize = 32;
 
+/// So many blocks that need no write are as much work as one that does.
+const SETTLED_FOR_A_WRITE: usize = 64;
+
 pub const MIN_DEPTH: usize = 2;
 const MAX_DEPTH: usize = 256;
 
@@ -51,6 +54,12 @@ pub fn depth(progress: Progress, urgency: Urgency) -> usize {
         // The cube is for a sick disk, which must keep up in case a group needs it back.
         _ => MAX_DEPTH.min(MIN_DEPTH + behind + behind.pow(3) / 64),
     }
+}
+
+/// A drain's work. Blocks that are in their extents already, as repair's are, cost only the thread's time.
+/// If they counted in full, a checkpoint would seem far behind with the others, and press the disk.
+pub fn work(written: usize, settled: usize) -> u64 {
+    (written + settled / SETTLED_FOR_A_WRITE) as u64
 }
 
 /// Four blocks take about as long to transfer as one operation takes to start.

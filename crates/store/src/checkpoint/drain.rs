@@ -23,6 +23,9 @@ pub struct Drain {
     cursor: u8,
     in_flight: Vec<Range<Place>>,
     load: usize,
+    /// The blocks whose writes have been started, and the blocks and extents that needed none.
+    written: usize,
+    settled: usize,
 }
 
 impl Drain {
@@ -30,6 +33,18 @@ impl Drain {
         let mut extents: Vec<_> = generation.blocks.keys().copied().collect();
         extents.sort_unstable_by(|one, other| other.cmp(one));
         Self { extents, ..Self::default() }
+    }
+
+    /// The work that it has to do, in the units of [`pacing::work`].
+    pub fn total(generation: &Generation) -> u64 {
+        let blocks = generation.blocks.values().flat_map(|it| it.range(0..POSITIONS));
+        let written = blocks.filter(|(_, block)| is_unwritten(block)).count();
+        pacing::work(written, generation.emptied.len() + generation.block_count - written)
+    }
+
+    /// How much of that it has done or started.
+    pub fn done(&self) -> u64 {
+        pacing::work(self.written, self.settled)
     }
 
     pub fn in_flight(&self) -> &[Range<Place>] {
@@ -45,14 +60,15 @@ impl Drain {
         generation.emptied.is_empty() && generation.blocks.is_empty()
     }
 
-    /// Does or starts a little, and says how many extents or blocks: none if all is under way.
-    pub fn step(&mut self, depth: usize, core: &mut Core) -> usize {
+    /// Does or starts a little, unless all is under way. Says whether it did.
+    pub fn step(&mut self, depth: usize, core: &mut Core) -> bool {
         let generation = core.state.dirty.oldest();
         if let Some((extent, background)) = generation.emptied.pop_first() {
             core.sums.empty(extent, background);
-            return 1;
+            self.settled += 1;
+            return true;
         }
-        let Some(&extent) = self.extents.last() else { return 0 };
+        let Some(&extent) = self.extents.last() else { return false };
         let mut blocks = generation.blocks[&extent].range(self.cursor..POSITIONS).peekable();
         let &(start, block) = blocks.peek().expect("an extent is dropped with its last block");
         let (first, must_write) = (extent.place(start.into()), is_unwritten(block));
@@ -74,10 +90,12 @@ impl Drain {
             core.ops.write(Purpose::Drain(first), core.layout.offset_of(first), parts);
             self.in_flight.push(places);
             self.load += pacing::cost(count);
+            self.written += count;
         } else {
             Self::settle(places, core);
+            self.settled += count;
         }
-        count
+        true
     }
 
     pub fn handle_written(&mut self, first: Place, core: &mut Core) {

@@ -301,9 +301,8 @@ impl Checkpoints {
 
     fn begin(&mut self, core: &mut Core) -> Phase {
         let generation = core.state.dirty.oldest();
-        let total = (generation.emptied.len() + generation.block_count) as u64;
         self.progress = Progress {
-            total: total + std::mem::take(&mut self.later_work),
+            total: Drain::total(generation) + std::mem::take(&mut self.later_work),
             generation: core.layout.shape.generation_bytes() / BLOCK,
             ..Progress::default()
         };
@@ -330,10 +329,10 @@ impl Checkpoints {
     /// Says whether the step is over.
     fn drain(&mut self, core: &mut Core) -> bool {
         while let Some(depth) = Some(self.depth(core)).filter(|depth| self.drain.load() < *depth) {
-            match self.drain.step(depth, core) {
-                0 => break,
-                work => self.progress.done += work as u64,
+            if !self.drain.step(depth, core) {
+                break;
             }
+            self.progress.done = self.drain.done();
         }
         Drain::is_done(core)
     }

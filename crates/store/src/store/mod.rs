@@ -52,7 +52,7 @@ impl Core {
 
     /// The same, but direct patches count for an eighth. They fill no journal, and eight generations of them can share a checkpoint.
     pub fn pressing_clock(&self) -> u64 {
-        self.clock().saturating_sub(self.state.patched * 7 / 8)
+        self.journal.end() / BLOCK + (self.state.unjournalled + self.state.patched / 8) / 2
     }
 }
 

@@ -95,6 +95,46 @@ fn a_rebuild_does_not_hurry_a_checkpoint_that_is_behind() {
     );
 }
 
+/// The most of a checkpoint's writes that are at the disk at once, and its greatest arrears, while
+/// tenants write 4,000 blocks and repair patches so many for each. Each of those writes takes as long
+/// as tenants do over four blocks.
+fn checkpoints_beside_repair(patched: u16) -> (usize, f64) {
+    let mut rig = roomy();
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    let (mut slow, mut deepest, mut arrears) = (Vec::new(), 0, 0.0_f64);
+    for round in 0..1000_u16 {
+        for write in 4 * round..4 * round + 4 {
+            let (key, span) = (ChunkKey { index: 1000, ..KEY }, Span::block(write * 5 % 1024));
+            rig.apply(key, Op::Write(blocks(key, span, 1)));
+        }
+        if patched > 0 {
+            let (count, rounds) = (4 * patched, 256 / patched);
+            let key = ChunkKey { index: (round / rounds).into(), ..KEY };
+            let span = Span { first: round % rounds * count, count };
+            rig.store.set_version(key, Position::UNSYNCED).unwrap();
+            rig.store.patch(key, blocks(key, span, 1)).unwrap();
+        }
+        std::mem::take(&mut slow).into_iter().for_each(|id| rig.complete(id));
+        while let Some(io) = rig.store.poll_io() {
+            let (id, class) = (io.id, io.class);
+            rig.disk.submit(io);
+            if class == IoClass::Apply { slow.push(id) } else { rig.complete(id) }
+        }
+        (deepest, arrears) = (deepest.max(slow.len()), arrears.max(rig.store.arrears()));
+    }
+    (deepest, arrears)
+}
+
+#[test]
+fn a_rebuild_neither_puts_checkpoints_off_nor_makes_them_press_the_disk() {
+    let (usual_depth, _) = checkpoints_beside_repair(0);
+    for patched in [1, 4] {
+        let (depth, arrears) = checkpoints_beside_repair(patched);
+        assert!(arrears < 0.1, "checkpoints are {arrears:.2} generations behind");
+        assert!(depth <= 3 * usual_depth, "they keep {depth} writes there, against {usual_depth}");
+    }
+}
+
 /// A node that lags applies every entry before it has written it.
 #[test]
 fn a_large_write_leaves_memory_once_it_is_written_however_early_it_was_applied() {
