@@ -23,3 +23,8 @@ We hoped that this was the whole cause, and over the first 16 draws it looked so
 
 **Cost.** A start lasts a little longer where the harm is real. On disks that stall as they fill, the worst 10 s of four short rebuilds went from 1.10, 1.58, 1.10 and 1.12 times the healthy p99 to 1.22, 1.66, 1.11 and 1.16.
 On slow disks and behind narrow links no figure of four moved by over 0.03. Four draws were too few: the true cost was far higher until [own-12](own-12-a-repair-hid-behind-its-own-lags.md) was mended.
+
+**A false fall in load.** The fix of [busy-11](busy-11-a-rebuild-put-checkpoints-off.md) moved the ordinary test's draw, which then took 21.3 s when calm and 34.8 among stalls. In both runs one node had dropped to its least share, because it took its load to have [fallen by a third](busy-6-a-rebuild-keeps-the-limit-of-the.md).
+It stayed there until it had 300 requests to go by, which took 8 s when calm and 16 among stalls. The load had not changed. Its figure from before was a mean over a spell that reached back into the filling of the volumes.
+Now work counts only if quiet tenants' requests came within a second of each other around it. The draw takes 17 and 20 s, and six others took 19 and 22, 35 and 38, 21 and 22, 16 and 21, 32 and 32, and 18 and 21.
+The test is `the_end_of_work_that_no_quiet_tenant_met_is_no_fall_in_their_load`. Why two of those draws are slow when calm was not traced.

@@ -19,6 +19,8 @@ const LIMIT_WHEN_HOPELESS: f64 = 1.1;
 const FALLEN: f64 = 2.0 / 3.0;
 /// The load is averaged over at least so many requests, and so long.
 const SPELL: (u32, Duration) = (200, Duration::from_secs(1));
+/// Work in a longer gap between quiet tenants' requests has no bearing on their p99.
+const MAX_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Yardstick {
@@ -27,6 +29,8 @@ pub(super) struct Yardstick {
     /// Tenants' work for each second, when their p99 was taken.
     load: f64,
     spell: Spell,
+    last_request: Time,
+    work_since_request: f64,
 }
 
 /// How much repair there is.
@@ -39,7 +43,7 @@ pub(super) enum Repair {
 
 #[derive(Default)]
 struct Spell {
-    began: Time,
+    time: Duration,
     requests: u32,
     work: f64,
 }
@@ -65,26 +69,60 @@ impl Yardstick {
 
     /// A tenant has given the disk work of this cost.
     pub fn note_work(&mut self, cost: u32) {
-        self.spell.work += f64::from(cost);
+        self.work_since_request += f64::from(cost);
     }
 
     /// A quiet tenant has been answered.
     pub fn note_request(&mut self, now: Time, repair: Repair) {
-        self.spell.requests += 1;
-        if self.spell.requests < SPELL.0 || now - self.spell.began < SPELL.1 {
+        let gap = now - std::mem::replace(&mut self.last_request, now);
+        let work = std::mem::take(&mut self.work_since_request);
+        if gap > MAX_GAP {
             return;
         }
-        let load = self.spell.work / (now - self.spell.began).as_secs_f64();
+        self.spell.requests += 1;
+        self.spell.time += gap;
+        self.spell.work += work;
+        if self.spell.requests < SPELL.0 || self.spell.time < SPELL.1 {
+            return;
+        }
+        let Spell { time, work, .. } = std::mem::take(&mut self.spell);
+        let load = work / time.as_secs_f64();
         if repair == Repair::Absent || load < FALLEN * self.load {
-            *self = Self { is_outdated: repair != Repair::Absent, load, ..Self::default() };
+            (self.is_outdated, self.load) = (repair != Repair::Absent, load);
+            self.at_least_share = Tail::default();
         } else if repair == Repair::AtLeastShare {
             self.load = self.load.max(load);
         }
-        self.spell = Spell { began: now, ..Spell::default() };
     }
 
     /// A request has taken `latency` while repair had its least share.
     pub fn add(&mut self, now: Time, latency: Duration) {
         self.at_least_share.add(now, latency);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Quiet tenants make 25 requests a second, for ten seconds from `from`.
+    fn serve(yardstick: &mut Yardstick, from: u64, cost: u32, repair: Repair) {
+        for request in 0..250 {
+            yardstick.note_work(cost);
+            let now = Time(0) + Duration::from_millis(1000 * from + 40 * request);
+            yardstick.note_request(now, repair);
+        }
+    }
+
+    #[test]
+    fn the_end_of_work_that_no_quiet_tenant_met_is_no_fall_in_their_load() {
+        let mut yardstick = Yardstick::default();
+        yardstick.note_work(100_000);
+        serve(&mut yardstick, 30, 6, Repair::Absent);
+        serve(&mut yardstick, 40, 6, Repair::Faster);
+        assert!(!yardstick.is_outdated());
+        serve(&mut yardstick, 50, 3, Repair::Faster);
+        serve(&mut yardstick, 60, 3, Repair::Faster);
+        assert!(yardstick.is_outdated());
     }
 }
