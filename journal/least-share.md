@@ -30,3 +30,32 @@ With the bound, `a_rebuild_takes_little_longer_among_stalls` took 21.9 s when ca
 After that, and other changes that moved its draw, it took 30.3 and 36.4 s, and the scrub's went from 42 and 51 s to 79 and 83. So the ratio improved because the calm run was slower, which was not traced. twins-3 stays open.
 
 **A later run was far worse.** On 7fba3e09 the script of busy-9 rebuilt at 23 MiB/s, and p99 went from 35 to 1,700 ms. Before the least share it had gone from 35 to 60 ms. That of busy-10 gave 16 times its baseline. Each was one run, beside other tests. The first was [a fault in the pacing of checkpoints](bugs/busy-11-a-rebuild-put-checkpoints-off.md).
+
+## After the pacing of checkpoints was mended
+
+These are real processes of debug builds, on nine disks of 1,000 operations and 100 MiB a second, with one node killed. Each row is one run, and none had a wrong answer.
+At 70% of their peak these disks already do 880 to 980 operations a second with all nine nodes up.
+
+| case | processors | p99 before; during, ms | ratio | MiB/s |
+| --- | --- | --- | --- | --- |
+| 70%, with no rebuild, on the earlier build | its own | 35; 45 | 1.26 | |
+| 70% | its own | 38; 67, and 53 once it was over | 1.78 | 4.4 |
+| 70%, by busy-9's script | crowded | 80; 119 | 1.5 | 5.3 |
+| half of the peak amid stalls, by busy-10's script | crowded | 95; 119 | 1.3 | |
+| a load that falls, by busy-6's script, in its worst 15 s | crowded | 67; 142 | **2.1** | |
+
+The crowded runs shared their cores with another cluster and with simulations. Their baselines are two to five times those of a quiet machine, which flatters their ratios, so they close neither busy-6 nor busy-10.
+Fast disks, groups of 1 GiB, 80% of the peak, busy-7's script and `big-groups` were not played on this build.
+
+These are **simulated** rebuilds, one draw each, with half of the requests writes. Each cell is the time, p99 in the worst 10 s against its baseline, and the same once the rebuild was over. They are from before the [false fall in load](bugs/twins-3-some-rebuilds-are-slowed-by-stalls.md) was mended.
+
+| disks, and requests a second | before | after |
+| --- | --- | --- |
+| 1,000 operations a second, 855 | 49 s; 1.53; 1.01 | 32 s; 1.55; 1.11 |
+| the same, 1,425 | 39 s; 1.60; 1.29 | 17 s; 1.46; 1.46 |
+| the same, 1,995 | 138 s; **2.48**; 2.12 | 143 s; **2.48**; 1.90 |
+| 20 MiB/s, 1,710 | 42 s; 1.39; 1.12 | 31 s; 1.43; 1.05 |
+| the same, 2,850 | 64 s; 1.67; 1.23 | 51 s; 1.43; 1.14 |
+| the same, 3,990 | 313 s; **2.16**; 2.08 | 315 s; **2.09**; 1.99 |
+
+So where the promise is missed, the eight disks that are left give about twice the baseline with no repair at all.
