@@ -36,6 +36,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [mends18-1](mends18-1-a-held-sharers-image-was-restored.md): a held sharer's image was restored
 - [fronts4-2](fronts4-2-a-busy-gateway-spoilt-a-saved-image.md): a busy or reloaded gateway spoilt a saved image
 - [field-6b](field-6b-older-calls-could-not-add-a-host.md): Cinder's older calls could not bring a multiattach volume to a second host
+- [mends20-1, mends20-2](mends20-1-a-sharers-target-waited-for-ever.md): a sharer's target waited for ever under Cinder
 - [mends17-4](mends17-4-a-moved-attachment-outdates-a-sound-image.md): a moved attachment outdated a sound image
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md), which is open: an earlier sharer cannot be confirmed
 - [mends17-5](mends17-5-an-earlier-sharer-cannot-be-confirmed.md): an earlier sharer could not be confirmed

@@ -358,6 +358,8 @@ class BallastDriver(driver.VolumeDriver):
             try:
                 return any(evacuations.has_begun_since(it) for it in records.moving(host, leaving))
             except client.Conflict as error:
+                # Nova does not repeat this detach, and a guest that has migrated live already runs on its target.
+                self._free_targets(volume, records.settled_hosts(host, leaving))
                 why = f"{error}. First mend the [nova] section of cinder.conf"
         raise client.Conflict(
             f"{host} could still write {volume.name}, for the sake of {', '.join(it.id for it in staying)}, and {why}. If those "
@@ -465,6 +467,8 @@ def _is_migration(volume: objects.Volume, host: str) -> bool:
     is_reserved = volume.multiattach and volume.status == "attaching" and all(it.attach_status == "attached" for it in records.all)
     if not (records.pending or records.unplaced or records.on(host) or is_reserved):
         why = "has an attachment on another host, and one cannot be moved"
+    elif records.pending and all(len(records.hosts_of(it) - {host}) > 1 for it in records.pending):
+        why = "is still attached to both hosts of an earlier migration"
     elif volume.multiattach and not (records.pending and records.are_of_one_instance()):
         return False
     elif not records.are_of_one_instance():

@@ -38,6 +38,10 @@ class Records:
     def are_of_one_instance(self) -> bool:
         return len({_instance(it) for it in self.all}) == 1
 
+    def hosts_of(self, record: Record) -> set[str]:
+        """Those of its instance."""
+        return {it.connector.get("nqn") for it in self.placed if _instance(it) == _instance(record)}
+
     def arriving(self, host: str) -> list[Record]:
         """Those that are pending while their instances are still on another host than this."""
         elsewhere = {_instance(it) for it in self.placed if it.connector.get("nqn") != host}
@@ -47,7 +51,9 @@ class Records:
         """Those with an instance that is on no other, after a detach from `host` with the connector `leaving`."""
         gone = {it.id for it in self._ended_by(leaving, host)} if host and leaving else set()
         places: dict[str, set[str]] = {}
-        for record in (it for it in self.placed if it.id not in gone):
+        # One that leaves for a record which is still pending has not gone to any that is placed.
+        moving = {_instance(it) for it in self.placed if it.id in gone} & {_instance(it) for it in self.pending}
+        for record in (it for it in self.placed if it.id not in gone and _instance(it) not in moving):
             places.setdefault(_instance(record), set()).add(record.connector.get("nqn"))
         return {one for it in places.values() if len(it) == 1 for one in it}
 
