@@ -8,6 +8,9 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md), which are open: latency in a large fleet, under floods and on an overloaded machine
 - [k-98](k-98-what-the-seeds-never-play.md): what the seeds never played
 - [X47, X48, X61](X47-late-writes-that-look-rightful.md), which are open: late writes that look rightful
+- [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md), which is open: a rightful sharer is taken for a forgotten one
+- [mends20-4](mends20-4-a-second-restore-freed-a-forgotten-sharer.md): a second restore freed a forgotten sharer
+- [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md): a leftover reservation stalled a migrated sharer
 - [ci-8](ci-8-an-export-made-litter-after-clearing-up.md): an export made litter after it had cleared up
 - [ci-9](ci-9-a-common-slowdown-counted-as-proof.md): a slowdown of every disk counted as proof against a few
 - [C34](C34-restarts-put-scrubs-off.md): restarts put the weekly scrub off for ever

@@ -6,7 +6,7 @@
 
 **Cause.** A start held only the instances that were known when it connected.
 
-**Fix.** An instance that is first heard of by its connection is held, if another has been started since the last restore.
+**Fix.** An instance that is first heard of by its connection is held, if another has been started since a restore.
 
 **Tests.** `leads/a-sharer-that-a-restore-forgot-is-never-held.py`, which failed in that check, and `an_instance_that_a_restore_forgot_is_held_only_if_another_has_started_since`.
 

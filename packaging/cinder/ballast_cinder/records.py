@@ -52,7 +52,8 @@ class Records:
         gone = {it.id for it in self._ended_by(leaving, host)} if host and leaving else set()
         places: dict[str, set[str]] = {}
         # One that leaves for a record which is still pending has not gone to any that is placed.
-        moving = {_instance(it) for it in self.placed if it.id in gone} & {_instance(it) for it in self.pending}
+        awaited = {_instance(it) for it in self.pending if not self._after(it)}
+        moving = {_instance(it) for it in self.placed if it.id in gone} & awaited
         for record in (it for it in self.placed if it.id not in gone and _instance(it) not in moving):
             places.setdefault(_instance(record), set()).add(record.connector.get("nqn"))
         return {one for it in places.values() if len(it) == 1 for one in it}

@@ -34,7 +34,7 @@ struct Instance {
     awaits: Awaits,
     /// Whom its first write would have replaced when the latest target arrived, if its clients were known.
     predecessors: Option<BTreeSet<Loser>>,
-    /// It has been started since the last restore, and has run. So it replaces any that the restore has
+    /// It has been started since a restore, and has run. So it replaces any that the restore has
     /// forgotten, when that is heard of.
     follows_restore: bool,
 }

@@ -78,7 +78,7 @@ impl State {
             let saved = &mut self.volume_mut(id).attachments.saved;
             if saved.sharers().is_some() {
                 let all = &mut saved.sharers_mut().0;
-                all.iter_mut().for_each(|it| it.follows_restore = false);
+                all.iter_mut().for_each(|it| it.follows_restore &= !it.is_held());
                 let held = all.iter_mut().filter(|it| it.is_held());
                 held.for_each(|it| it.awaits = Awaits::Confirmation);
             }

@@ -256,3 +256,17 @@ fn an_instance_that_a_restore_forgot_is_held_only_if_another_has_started_since()
         assert_eq!(hosts.held(), Vec::from_iter(has_successor.then_some(1)));
     }
 }
+
+#[test]
+fn and_a_second_restore_does_not_free_it() {
+    let mut hosts = Hosts::new();
+    let backup = hosts.clone();
+    hosts.end(0, Release);
+    hosts.begin(1, Start);
+    hosts.restore(&backup, &[]);
+    assert!(hosts.begin(2, Start));
+    let backup = hosts.clone();
+    hosts.restore(&backup, &[]);
+    hosts.connect(1);
+    assert_eq!(hosts.held(), [1]);
+}
