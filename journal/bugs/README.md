@@ -7,6 +7,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [k-77, k-78](k-77-a-gateway-far-behind-needs-a-monitor.md), which are open: two waits that are the price of a guard
 - [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md), which are open: latency in a large fleet, under floods and on an overloaded machine
 - [k-98](k-98-what-the-seeds-never-play.md): what the seeds never played
+- [k-99](k-99-older-scripts-gave-no-verdict.md), which is partly open: some scripts of older bugs gave no verdict
 - [X47, X48, X61](X47-late-writes-that-look-rightful.md), which are open: late writes that look rightful
 - [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md), which is open: a rightful sharer is taken for a forgotten one
 - [mends20-4](mends20-4-a-second-restore-freed-a-forgotten-sharer.md): a second restore freed a forgotten sharer

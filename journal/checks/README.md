@@ -34,7 +34,7 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [changed-tests-3](changed-tests-3.md) | the tests and promises that changed from 077f8b46 to 782f54cc, by reading only |
 | [mends16](mends16.md) | the fixes of kept parents, receipts, loopback ports and TLS |
 | [mends17](mends17.md) | the fixes of the monitors' file, Cinder's driver and the detector |
-| [reproducers](reproducers.md) | the scripts of the bugs of 0.3, as we ran them on ea1e0084 |
+| [reproducers](reproducers.md) | the scripts of earlier bugs and their controls, as we ran them on ea1e0084 and 37bc1576 |
 | [tools4](tools4.md), with its [verdicts](tools4-verdicts.md) | the operator's tools and the package, at 37bc1576 |
 | [core4](core4.md), with its [verdicts](core4-verdicts.md) | a record of requests, cold starts, restores and full disks, at 37bc1576 |
 | [fronts4](fronts4.md), with its [verdicts](fronts4-verdicts.md) | the fronts, libvirt and Cinder, at 37bc1576 |

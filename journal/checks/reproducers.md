@@ -1,4 +1,4 @@
-# The scripts of 0.3's bugs, run together
+# The scripts of earlier bugs, run together
 
 All 186 scripts of the outside checks of 0.3, but for those on a busy cluster, ran once on ea1e0084, with a debug build and six shared cores. Their controls were not run. Of those, 176 did not show their bug.
 
@@ -13,3 +13,27 @@ All 186 scripts of the outside checks of 0.3, but for those on a busy cluster, r
 | disks-5 | It ran out of time. It connects until the gateway has used every descriptor, and a client now waits before that. |
 
 The project's own scripts then ran 350 times in all, on the same cores, to look for any that fail now and then. None did.
+
+## Their controls
+
+The controls of those 186 ran once on 37bc1576, with a release build on crowded cores, and 180 passed.
+
+| id | outcome |
+| --- | --- |
+| field-6 | It showed a real fault, [field-6b](../bugs/field-6b-older-calls-could-not-add-a-host.md), which has been mended. |
+| attach-1 | One of its two controls could not set itself up, since libvirt's migration ended before the script had cut it. |
+| attach-8, snaps-3, disks-5 | These no longer fit, as above. |
+| field-3 | It ran out of time. It expects a target's write that now waits for its source, and the project's port passes. |
+
+## The scripts of the bugs at 165251f
+
+All 98 were tried once on 37bc1576, in the same way, and 89 did not show their bug.
+
+| id | outcome |
+| --- | --- |
+| guests-8b | It showed, and is among the known issues. |
+| operator-11 | It does not copy `switch.secret`, as the replacement of a signing key now needs. A copy that does passed. |
+| vms-5 | Its wrapper hides libvirt's directory from the hook, which then refuses the migration. A copy that shows the directory passed. |
+| guests-7 | Its first two cases passed. It then brings back an NVMe host that another has replaced, and that is now refused. |
+| store-4, vms-2, operator-23 | They could not set themselves up. The last imports a file of tests that has since been split. |
+| operator-16, operator-22 | They need a build of 0.1 and of a later release. The first was given 0.2 by mistake, so its verdict means nothing. |
