@@ -114,9 +114,13 @@ impl Vm {
         self.outstanding.is_empty()
     }
 
+    fn is_away(&self, now: Time) -> bool {
+        !self.is_alive() || now < self.cut_off_until || self.is_kept_away
+    }
+
     pub fn act(&mut self, cluster: &mut Cluster, writers: &mut Writers, dice: &mut Dice) {
         let (now, id) = (cluster.now(), self.gateway);
-        let is_away = !self.is_alive() || now < self.cut_off_until || self.is_kept_away;
+        let is_away = self.is_away(now);
         match self.link {
             _ if !cluster.is_running(id) => {}
             Some(Link { client, .. }) if is_away => {
@@ -191,7 +195,16 @@ impl Vm {
             Event::Dropped { .. } => self.lose_link(cluster, dice),
             Event::Completed { tag: MAP, .. } => link.has_mapped = true,
             Event::Completed { tag, result, .. } => self.finish(cluster, writers, tag, result),
-            Event::TakingOver { .. } if !cluster.is_running(self.gateway) => return Some(event),
+            Event::TakingOver { .. } | Event::Doubted { .. }
+                if !cluster.is_running(self.gateway) =>
+            {
+                return Some(event);
+            }
+            // As a daemon's probe would find. One that is away is about to lose its connection.
+            Event::Doubted { client } if !self.is_away(cluster.now()) => {
+                cluster.note(format_args!("VM {number} shows that it is alive"));
+                cluster.call(self.gateway, |machine, now| machine.note_alive(now, client));
+            }
             Event::TakingOver { client } => {
                 let writer = match (self.kind, self.activity) {
                     (Kind::Domain, Activity::Running) => Writer::Guest,
