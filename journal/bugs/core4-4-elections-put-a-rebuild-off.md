@@ -8,7 +8,7 @@
 
 **What was tried.** In [a draft](../patches/core4-4-a-new-leader-goes-on-with-the-wait.patch), a leader that has led for 10 s also goes by the time that the state has recorded, counted from when half of the nodes came up.
 On real processes the copies were then rebuilt within 24 s, in one run. The simulator's 535 protocol tests passed, and so did four of its tests of seeds. Four more were not finished.
-But `seeds_pass_in_which_replaced_vms_keep_coming_back_and_replay_exactly` failed. We did not find which seed, or whether it fails without the draft, so the draft was left out.
+But `seeds_pass_in_which_replaced_vms_keep_coming_back_and_replay_exactly` failed. We did not find which seed, or whether it fails without the draft, so the draft was left out. The cause may well have been [seeds4-3](seeds4-3-a-simulated-vm-never-showed-that-it-was-alive.md), which was traced later.
 The simulated monitors' wall clocks differ by up to 1,000 s, so the draft begins some rebuilds early there, and redraws those seeds.
 
 **Test.** `rescue/elections-put-a-rebuild-off-for-ever.py` reports it.

@@ -13,3 +13,5 @@ The daemon answers by probing the client, or disconnects it. The simulator's ord
 **Test.** Seed 62500000299, which is kept in `failed_seeds.txt`. Its trace now shows the answer just after the door opens.
 
 **Wrong guesses.** We suspected the operator's repeated detach and the monitors' rules for targets. Both traces have a grant that lets the target write.
+
+A model that had not written the change read it. It lets only a VM that could really answer do so, and leaves every check as it was.
