@@ -521,6 +521,7 @@ Those that are still open are in the [known issues](../../README.md#known-issues
 - [seeds4-1](seeds4-1-the-check-trusted-an-unscrubbed-disk.md): a seed failed because the check trusted a disk that nobody had scrubbed
 - [seeds4-3](seeds4-3-a-simulated-vm-never-showed-that-it-was-alive.md): seeds failed because a simulated VM never showed that it was alive
 - [seeds4-4](seeds4-4-a-restore-left-a-deletion-half-done.md): a restore left a deletion half done, so some nodes kept the volume for ever
+- [seeds4-5](seeds4-5-the-operator-forced-a-replaced-vms-target.md): the simulated operator forced the target of a replaced VM
 - [ci-5](ci-5-linux-raises-sigpipe.md): Linux's NVMe host killed a reader with SIGPIPE
 - [cinder-1 to cinder-4](cinder-1-a-forced-off-host-came-back.md): a host that Cinder had forced off wrote to the reverted volume, and smaller faults
 - [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md): a busy NVMe host lost its controller for want of a keep-alive

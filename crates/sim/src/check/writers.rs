@@ -49,6 +49,14 @@ impl Writers {
         self.memories.get(&vm).is_some_and(|it| it.replaced.is_some())
     }
 
+    /// Whether any VM but it and its `heir` has sent a write that may land, since the last that it
+    /// remembers. Such a write may have replaced it, though it has had no answer.
+    pub fn has_rival(&self, vm: VmNumber, heir: VmNumber) -> bool {
+        let beliefs = self.memories.get(&vm).into_iter().flat_map(|it| it.blocks.values());
+        let last = beliefs.flat_map(|it| &it.stamps).max().map_or(0, |it| it.0.exact());
+        self.writes[last..].iter().any(|it| it.forbidden.is_none() && ![vm, heir].contains(&it.vm))
+    }
+
     pub fn has_seen(&self, vm: VmNumber, block: u64) -> bool {
         self.memories.get(&vm).is_some_and(|it| it.blocks.contains_key(&block))
     }

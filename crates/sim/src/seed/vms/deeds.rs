@@ -57,6 +57,11 @@ pub enum Step {
         from: VmNumber,
         to: VmNumber,
     },
+    /// `--force` is the operator's word that the source had the volume. In doubt, both are shut down.
+    Vouch {
+        source: VmNumber,
+        target: VmNumber,
+    },
     /// Its migration has failed though it runs, so it may never write.
     Strand(VmNumber),
     /// Whether it cannot reach its gateway from now on.
@@ -326,7 +331,8 @@ impl Vms {
         let mut steps = Vec::from_iter((!lingers).then_some(Step::End(source, end)));
         match (kind, self.all[target].kind) {
             (Kind::Token, _) => steps.extend(self.detach(source)),
-            (_, Kind::Token) => steps.push(Step::Attach(target, AttachMode::Force)),
+            (_, Kind::Token) => steps
+                .extend([Step::Vouch { source, target }, Step::Attach(target, AttachMode::Force)]),
             _ => {}
         }
         if lingers {
@@ -377,4 +383,43 @@ pub fn delete(name: &str) -> Step {
 
 pub fn halt(vm: VmNumber) -> [Step; 2] {
     [Step::Set(vm, Activity::Halted), Step::Await(vm, Sign::ReadyToLeave, seconds(3))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::world::{Cluster, Dice, Spec};
+
+    /// Migrates a bare VM by hand, and says whether its target may then write.
+    fn is_target_forced(has_rival: bool) -> bool {
+        let cluster = &mut Cluster::serving(Spec { gateways: 2, ..Spec::default() });
+        let mut vms = Vms::new(cluster, Dice::new(0), 0);
+        let (source, _) = vms.add(Kind::Bare, gateway(0));
+        let (rival, _) = vms.add(Kind::Bare, gateway(1));
+        let (target, _) = vms.add(Kind::Token, gateway(1));
+        let mut steps = vec![
+            Step::Set(source, Activity::Running),
+            Step::Await(source, Sign::Written, seconds(8)),
+            Step::Attach(target, AttachMode::Migrating),
+        ];
+        steps.extend(halt(source));
+        steps.push(Step::CopyMemory { from: source, to: target });
+        vms.insist(cluster, steps);
+        if has_rival {
+            vms.writers.begin_write(rival, 0);
+        }
+
+        vms.otherwise.clear();
+        vms.steps = vms.leave_source(source, target).into();
+        vms.steps.push_front(Step::Set(target, Activity::Running));
+        vms.steps.push_back(Step::Await(target, Sign::Written, seconds(8)));
+        vms.carry_on(cluster, |it| it.steps.is_empty());
+        vms.all[target].written > 0
+    }
+
+    #[test]
+    fn no_target_is_forced_whose_source_an_unanswered_write_may_have_replaced() {
+        assert!(is_target_forced(false));
+        assert!(!is_target_forced(true));
+    }
 }

@@ -76,6 +76,11 @@ impl Vms {
                 self.all[to].has_been_served = true;
                 self.entitled = None;
             }
+            Step::Vouch { source, target } if self.writers.has_rival(source, target) => {
+                self.otherwise = [self.shut_down(source), self.shut_down(target)].concat();
+                return Some(false);
+            }
+            Step::Vouch { .. } => {}
             Step::Strand(vm) => self.writers.replace(vm, "its migration has failed"),
             Step::KeepAway(vm, is_kept_away) => self.all[vm].is_kept_away = is_kept_away,
             Step::Entitle(vm) => self.entitled = Some(vm),
