@@ -6,7 +6,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 
 | on | page | about | superseded by |
 | --- | --- | --- | --- |
-| **bugs** | [their index](bugs/README.md) | one page for each bug | |
+| **bugs** | [their table](bugs/README.md) | one page for each bug, with its state and its test | |
 | | [checks](checks/README.md) | independent checks, with what held and the leads that they left | |
 | **replication** | [peering](peering.md) | where it left the starting design | |
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |

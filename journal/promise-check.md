@@ -5,6 +5,12 @@ line and `cluster.json`. There are two, which share no code. *Scenarios* belong 
 [guarantees.md](../docs/concepts/guarantees.md) gives those for each promise. *Plays* use libnbd
 and a judge of their own, and have since become the scenarios of `crates/verify/second_client`. Every play ends with all read back, a scrub, and no panic in any log.
 
+## The checks of 0.4
+
+Each of [the independent checks](checks/README.md) has its own page and verdicts. The last three, of 37bc1576, found 11 bugs between them, which broke 18 of the 230 rows. All are mended but core4-4, and what is left of tools4-4.
+Their record of 4.1 million answers had no wrong byte. Sixty rows had no run on that commit, and all but nine of those had one on b527a7a2. [Another check](checks/rows4.md) then tried seven of the nine.
+No independent check of 0.4 has a verdict on P8, P95, P108, P110 or N69. They need a quiet machine, a large fleet, or a node that lies.
+
 ## The thirteenth check: leaves, signed steps and the request's path
 
 Each redesign was read by someone who had written none of it, before it landed. No reading found a way to lose a write. These were the chief findings, all by reading:

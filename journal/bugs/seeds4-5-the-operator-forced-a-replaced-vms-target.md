@@ -14,3 +14,5 @@ The checker's rules are unchanged, and the migration runs as before up to that p
 **Test.** `no_target_is_forced_whose_source_an_unanswered_write_may_have_replaced`, and that seed, which passes on 8bbf1c97 with this change.
 
 **Wrong guesses.** The seed also restores the monitors, but that played no part.
+
+**Cost.** The seeds no longer play `--force` for such a target. A replaced VM that is forced in still overwrites its successor, as that order says.
