@@ -43,3 +43,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [changed-tests-4](changed-tests-4.md) | the tests and promises that changed from 782f54cc to f88cd10a, by reading only |
 | [rows4](rows4.md), with its verdicts | N3, N66, N69, P87, P90, P95 and P108, at 6189d2b6 |
 | [mends20](mends20.md) | the fixes of sharers under Cinder and libvirt, and of a stopping gateway |
+| [mends21](mends21.md) | the pacing of checkpoints, a second restore of sharers, and `up`'s reading of disks |
