@@ -76,7 +76,7 @@ impl State {
                 self.confirm_snapshot(&name)?
             }
             Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
-                if !holder.as_ref().is_some_and(|it| self.free_sharer(&name, it)) {
+                if !holder.as_ref().map_or(Ok(false), |it| self.free_sharer(&name, it))? {
                     self.confirm_target(&name, holder.as_deref())?;
                     self.order_confirm(&name, holder.as_deref())?;
                 }

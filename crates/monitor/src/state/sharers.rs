@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::recall::hash;
 use super::replaced::Loser;
 use super::{State, Volume};
+use crate::admin::Error;
 
 const MAX_INSTANCES: usize = 4096;
 
@@ -237,20 +238,28 @@ impl State {
 
     /// An operator says that the domain's latest instance is the rightful one. If that is not held, the word
     /// is for one that it has replaced and that still runs, since a dead gateway cannot report the latest's
-    /// end. Returns whether there was one to free.
-    pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> bool {
-        let Ok((id, volume)) = self.catalogue.find(name) else { return false };
+    /// end. Returns whether there was one to free, and refuses if the word could be for several.
+    pub(super) fn free_sharer(&mut self, name: &str, domain: &str) -> Result<bool, Error> {
+        let Ok((id, volume)) = self.catalogue.find(name) else { return Ok(false) };
         let all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
         let mut latest_first = all.filter(|it| it.is_of(domain)).rev();
         let is_waiting = |it: &&Instance| {
             it.awaits == Awaits::Reinstatement
                 && it.may_be_among(&self.bars.present_on(id, it.gateway).collect())
         };
-        let meant = latest_first.next().filter(|it| it.is_held());
-        let Some(gateway) = meant.or_else(|| latest_first.find(is_waiting)).map(|it| it.gateway)
-        else {
-            return false;
-        };
+        let waiting = Vec::from_iter(latest_first.clone().filter(is_waiting));
+        let latest = latest_first.next().filter(|it| it.is_held());
+        let Some(meant) = latest.or(waiting.first().copied()) else { return Ok(false) };
+        if is_waiting(&meant) && waiting.len() > 1 {
+            let gateways =
+                Vec::from_iter(waiting.iter().map(|it| self.name_of_gateway(it.gateway)));
+            return Err(Error::Refused(format!(
+                "{domain} runs through {}, and nothing shows which is the rightful one. Destroy \
+                 the others, and confirm it again",
+                gateways.join(" and ")
+            )));
+        }
+        let gateway = meant.gateway;
         self.volume_mut(id).attachments.saved.runs_mut().confirm(domain, gateway);
         self.change_sharers(id, |sharers| {
             // It is the latest now, so the same word again hands nothing back.
@@ -261,7 +270,7 @@ impl State {
                     if it.gateway == gateway { Awaits::Nothing } else { Awaits::Confirmation };
             }
         });
-        true
+        Ok(true)
     }
 
     /// It has gone if it is no client that its gateway serves, has lost or refuses.

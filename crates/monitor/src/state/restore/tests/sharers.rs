@@ -270,3 +270,23 @@ fn and_a_second_restore_does_not_free_it() {
     hosts.connect(1);
     assert_eq!(hosts.held(), [1]);
 }
+
+#[test]
+fn no_confirmation_chooses_between_two_instances_that_restores_forgot() {
+    let mut hosts = Hosts::new();
+    let backup = hosts.clone();
+    hosts.end(0, Release);
+    hosts.begin(1, Start);
+    hosts.restore(&backup, &[]);
+    assert!(hosts.begin(2, Start));
+    let backup = hosts.clone();
+    hosts.end(2, Release);
+    hosts.begin(3, Start);
+    hosts.restore(&backup, &[]);
+    [1, 3].into_iter().for_each(|it| hosts.connect(it));
+    assert_eq!(hosts.held(), [1, 3]);
+    assert!(hosts.0.free_sharer("a", DOMAIN).is_err());
+    hosts.serve(1, &[]);
+    hosts.confirm();
+    assert!(!hosts.held().contains(&3));
+}
