@@ -83,6 +83,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [own-10](own-10-bystanders.md) | a boot storm's reads no longer hold up others on its lane; narrowed to its first moments | **partly** | `bystander.py` | It is narrowed to a storm's first moments, which are not traced. |
 | [sides-1, sides-2](sides-1-two-losses-known-only-by-name.md) | two losses that are known only by name | mended | `a_target_whose_volume_is_shared_writes_once_its_source_has_heard_that_or_lost_its_lease` | |
 | [k-98](k-98-what-the-seeds-never-play.md) | what the seeds never played | mended | `crates/sim/tests/seeds.rs` | |
+| [mends21-1](mends21-1-a-confirmation-freed-the-wrong-sharer.md) | a confirmation freed the wrong sharer | mended | `no_confirmation_chooses_between_two_instances_that_restores_forgot` | |
 | [mends20-4](mends20-4-a-second-restore-freed-a-forgotten-sharer.md) | a second restore freed a forgotten sharer | mended | `and_a_second_restore_does_not_free_it` | |
 | [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md) | a leftover reservation stalled a migrated sharer | mended | `field/a-leftover-reservation-stalls-a-migrated-sharer.py` | |
 | [ci-8](ci-8-an-export-made-litter-after-clearing-up.md) | an export made litter after it had cleared up | mended | `nothing_is_made_after_the_last_chore` | |
@@ -631,12 +632,13 @@ It was taken once more after all but the last few fixes, again for 12 s and with
 | `rebuild-weak-20`: the worst window's p99, against healthy | not run again | 1.60; 1.64; 1.67 |
 | and the seconds until it is clean | not run again | 78; 83; 77 |
 
-The fixes of 0.4 were measured with `--nodes 9 --size 64M --duration 8s --warm-up 2s`, four runs of each build in turn, without LTO. The median peak is 3.7% lower, which is below the range of 0.3's runs.
-A whole run, with its set-up, takes 0.9 s longer. Which fix costs that has not been traced, and vhost and NVMe were not measured.
+The fixes of 0.4 were measured with `--nodes 9 --size 64M --duration 8s --warm-up 2s`, four runs of each build in turn, without LTO. The median peak was 3.7% lower on 9826788d and 3.6% lower on a8ab3f69, each time below the range of 0.3's runs.
+A whole run, with its set-up, takes about a second longer. Which fix costs that has not been traced, and vhost and NVMe were not measured.
 
-| | 62589170 | 9826788d |
+| small requests a second, at the peak | 62589170 | that commit |
 | --- | --- | --- |
-| small requests a second, at the peak | 180,954; 171,407; 170,856; 180,246 | 171,048; 167,459; 167,209; 172,019 |
+| 9826788d | 180,954; 171,407; 170,856; 180,246 | 171,048; 167,459; 167,209; 172,019 |
+| a8ab3f69 | 186,871; 180,914; 183,750; 187,440 | 178,193; 171,321; 179,042; 196,125 |
 
 These are the costs that an operator is most likely to meet.
 
