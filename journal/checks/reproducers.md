@@ -37,3 +37,19 @@ All 98 were tried once on 37bc1576, in the same way, and 89 did not show their b
 | guests-7 | Its first two cases passed. It then brings back an NVMe host that another has replaced, and that is now refused. |
 | store-4, vms-2, operator-23 | They could not set themselves up. The last imports a file of tests that has since been split. |
 | operator-16, operator-22 | They need a build of 0.1 and of a later release. The first was given 0.2 by mistake, so its verdict means nothing. |
+
+## The last run, on d91fd54d
+
+The 186 scripts ran again with a release build, beside the project's whole test suite. Of those, 175 did not show their bug. The same five showed, and the same five gave no verdict, as did field-3, which no longer fits.
+
+Seven of the scripts for a busy cluster ran too, three at once on the same crowded cores, so their figures close nothing.
+
+| id | outcome |
+| --- | --- |
+| busy-2, in two scripts | No node was sidelined. |
+| busy-3 | One death set off no copying, and p99 went from 40 to 63 ms. |
+| busy-4 | The second copy of 768 MiB took 26 s, and so did the longest write. |
+| busy-5 | Bystanders' p99 was 18 ms before the repair, 30 ms during it and 22 ms after it. |
+| busy-1, busy-8 | Their clusters did not start within a minute, since `up` now [reads new disks through](../bugs/tools4-3-a-disk-was-judged-by-its-ends.md). The project's ports pass `--force`. |
+
+The others were stopped or not begun.
