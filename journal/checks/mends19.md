@@ -14,7 +14,7 @@ All runs were on real processes, with disks in files.
 The first two came from `make_room`, which freed every deleted parent whenever any rebuild lacked room, and scrubbed only once. Commit 580cf451 has since removed it, and was read but not run.
 The third is there because a dry run counts the token's uses, but not the names that it has counted on.
 
-The scripts, `rescue/a-kept-parent-is-freed-for-nothing.py` and `a-dry-run-passes-two-disks-of-one-name.py`, are in the history at f7a71893. Both passed on d91fd54d, and quicker tests have taken their place. The second find has none here, since [mends16-2](../bugs/mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) now covers it.
+The scripts are `rescue/a-kept-parent-is-freed-for-nothing.py` and `a-dry-run-passes-two-disks-of-one-name.py`. Both passed on d91fd54d, and a quicker test has taken the second's place. The second find has none here, since [mends16-2](../bugs/mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) now covers it.
 
 ## What held
 

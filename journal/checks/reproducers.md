@@ -42,7 +42,7 @@ All 98 were tried once on 37bc1576, in the same way, and 89 did not show their b
 
 The 186 scripts ran again with a release build, beside the project's whole test suite. Of those, 175 did not show their bug. The same five showed, and the same five gave no verdict, as did field-3, which no longer fits.
 
-Seven of the scripts for a busy cluster ran too, three at once on the same crowded cores, so their figures close nothing.
+Eight of the scripts for a busy cluster ran too, three at once on the same crowded cores, so their figures close nothing.
 
 | id | outcome |
 | --- | --- |
@@ -50,6 +50,7 @@ Seven of the scripts for a busy cluster ran too, three at once on the same crowd
 | busy-3 | One death set off no copying, and p99 went from 40 to 63 ms. |
 | busy-4 | The second copy of 768 MiB took 26 s, and so did the longest write. |
 | busy-5 | Bystanders' p99 was 18 ms before the repair, 30 ms during it and 22 ms after it. |
+| busy-6 | In the rebuild's worst 15 s p99 was 89 ms, against at most 67 ms without it. |
 | busy-1, busy-8 | Their clusters did not start within a minute, since `up` now [reads new disks through](../bugs/tools4-3-a-disk-was-judged-by-its-ends.md). The project's ports pass `--force`. |
 
 The others were stopped or not begun.
