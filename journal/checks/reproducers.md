@@ -54,3 +54,7 @@ Eight of the scripts for a busy cluster ran too, three at once on the same crowd
 | busy-1, busy-8 | Their clusters did not start within a minute, since `up` now [reads new disks through](../bugs/tools4-3-a-disk-was-judged-by-its-ends.md). The project's ports pass `--force`. |
 
 The others were stopped or not begun.
+
+The races guards-1, guards-2, mons-2 and disks-6 then ran ten times each, and none showed.
+
+In the whole test suite on that commit, beside other tests, busy-9 rebuilt at 5.3 MiB/s with p99 at 1.7 times its baseline, and busy-10 gave 3.8 times. own-10 gave 4.1 to 7.5 times, and the crowded fleet of own-11 did not come to serve. Each was one run.
