@@ -89,6 +89,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md) | a leftover reservation stalled a migrated sharer | mended | `field/a-leftover-reservation-stalls-a-migrated-sharer.py` | |
 | [ci-8](ci-8-an-export-made-litter-after-clearing-up.md) | an export made litter after it had cleared up | mended | `nothing_is_made_after_the_last_chore` | |
 | [ci-9](ci-9-a-common-slowdown-counted-as-proof.md) | a slowdown of every disk counted as proof against a few | mended | `a_node_is_not_slow_for_waiting_behind_its_own_repairs` | |
+| [ci-10](ci-10-linux-logged-a-stale-opcode.md) | Linux logged a failed read-ahead as a flush, and a test believed it | mended | `a_request_that_found_no_path_is_excused_only_if_it_was_a_read_ahead` | |
 | [C34](C34-restarts-put-scrubs-off.md) | restarts put the weekly scrub off for ever | mended | `a_restart_does_not_put_the_weekly_scrub_off` | |
 | [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md) | cutting off both ends of a migration let its target write | mended | `field/cutting-off-both-hosts-lets-a-target-write.py` | |
 | [fronts3-3](fronts3-3-a-restore-hid-hosts-from-cinders-driver.md) | a restore hid hosts from Cinder's driver | mended | `field/a-restore-hides-hosts-from-cinder.py` | |

@@ -29,7 +29,8 @@ pub const AWAIT_PROGRESS: &str =
     ": >/progress; until [ $(wc -l </progress) -ge 15 ]; do sleep 0.1; done";
 pub const AWAIT_REQUEST: &str = "until grep -q '[1-9]' /sys/block/vda/inflight; do sleep 0.1; done";
 const STOP_WRITING: &str = "touch /enough; wait; [ ! -e /failed ] && fstrim /mnt && umount /mnt";
-pub const NO_ERRORS: &str = "! dmesg | grep -i -E 'I/O error|EXT4-fs error|is not a head'";
+pub const NO_ERRORS: &str =
+    "! dmesg | grep -i -E 'I/O error|transport error|EXT4-fs error|is not a head'";
 const CHECK_FILES: &str = "/sbin/e2fsck -fn /dev/vda && mount /dev/vda /mnt && \
     [ $(cat /mnt/*/*.sum | md5sum -c | grep -c OK$) = $(ls /mnt/*/*.sum | wc -l) ]";
 

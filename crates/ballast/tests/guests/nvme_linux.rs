@@ -1,5 +1,7 @@
 //! NVMe over TCP, from Debian's kernels and `nvme-cli`.
 
+use std::process::Command;
+
 use ballast_verify::cluster::{Cluster, Options};
 
 use crate::machine::{GUEST, Machine, NETWORK, NO_ERRORS};
@@ -73,12 +75,33 @@ fn and_so_does_one_that_reads_through_its_page_cache() {
     let (cluster, mut machine) = boot_and_begin_work();
     machine.begin_reading();
     qemu::cause_faults(&cluster, &mut machine);
-    // The block layer's line has the flag of a read-ahead. The driver's says that the host aborted a read.
-    // Where the pages have buffers, those get a line too.
-    let excused = "I/O error, .* op 0x0:.READ. flags 0x[0-9a-f]*[89a-f][0-9a-f]{4} |\
-        Cmd.0x2. @ .*sct 0x3 / sc 0x7[01]|Buffer I/O error .* async page read";
-    let check_log = NO_ERRORS.replace("dmesg", &format!("dmesg | grep -v -E '{excused}'"));
-    machine.stop_and_reboot_and_check_with(&check_log);
+    machine.stop_and_reboot_and_check_with(&only_read_aheads_failed());
+}
+
+/// A check of the kernel's log. The block layer's line about a request says whether it was a read-ahead.
+/// The driver's says that the host aborted a read (0x71), or had no path for a request (0x70). If it never
+/// built that command, the opcode is an earlier one's. Where the pages have buffers, those get a line too.
+fn only_read_aheads_failed() -> String {
+    let excused = "(I/O|transport) error, .* op 0x0:.READ. flags 0x[0-9a-f]*[89a-f][0-9a-f]{4} |\
+        Cmd.0x2. @ .*sct 0x3 / sc 0x71|@ LBA .*sct 0x3 / sc 0x70|Buffer I/O error .* async page read";
+    NO_ERRORS.replace("dmesg", &format!("dmesg | grep -v -E '{excused}'"))
+}
+
+#[test]
+fn a_request_that_found_no_path_is_excused_only_if_it_was_a_read_ahead() {
+    let passes = |opcode: &str, request: &str| {
+        let log = format!(
+            "nvme0c0n1: I/O Cmd({opcode}) @ LBA 29922, 256 blocks, I/O Error (sct 0x3 / sc 0x70) \n\
+             recoverable transport error, dev nvme0c0n1, sector 29922 op {request} phys_seg 24 prio class 2"
+        );
+        let script = format!("dmesg() {{ echo '{log}'; }}; {}", only_read_aheads_failed());
+        Command::new("sh").args(["-c", &script]).status().unwrap().success()
+    };
+    for opcode in ["0x0", "0x1", "0x2"] {
+        assert!(passes(opcode, "0x0:(READ) flags 0x4080700"));
+        assert!(!passes(opcode, "0x0:(READ) flags 0x4000000"));
+        assert!(!passes(opcode, "0x1:(WRITE) flags 0x4008800"));
+    }
 }
 
 #[test]
