@@ -11,6 +11,8 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
 | [seeds4-6](seeds4-6-the-operator-never-made-its-volume-again.md) | the simulated operator never made its volume again | **open** | its seed | It is a flaw of the simulator. Nothing has been tried. |
+| [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hides the rightful sharer from a confirmation | **open** | `leads/a-confirmation-frees-a-replaced-sharer-during-a-restart.py` | Nothing has been tried. |
+| [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [fronts3-5b](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md) | a sharer's target wrote at once under Cinder | **partly** | `field/a-failed-migrations-target-writes-a-multiattach-volume.py` | fronts3-5c is left, since a host's instances are one client. |
 | [k-91, k-92, k-93, k-94, k-95, k-96, k-100](k-91-tests-and-promises-of-03-that-had-been.md) | tests and promises of 0.3 that had been loosened | **partly** | none by name | k-92's tenant cannot tell a right bar from a wrong one, so it stays as it is. |
