@@ -567,6 +567,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [onset-1](onset-1-a-wave-of-drops.md) | an overload began with a wave of drops that took every node | mended | `a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog` | |
 | [onset-2](onset-2-the-brake-had-too-little-slack.md) | repair's brake had too little slack | mended | `a_flood_that_is_over_does_not_loosen_the_brake` | |
 | [ci-3](ci-3-a-guest-panicked-as-it-booted.md) | a test's guest panicked as it booted | mended | none by name | |
+| [ci-11](ci-11-a-paused-gateway-still-answered.md) | a test took a gateway for paused while its lanes still ran | mended | `nor_if_the_next_gateway_has_lost_the_last_ones_shared_memory` | |
 | [room2-1, room2-2, room2-3](room2-1-flaws-in-keeping-room.md) | a primary could claim all of a learner's room, a flood outran the quotas, and roomy groups waited for dead monitors | mended | `protocol/full.rs` | |
 | [final-1, consensus3-2](final-1-a-quota-from-an-earlier-absence.md) | a flood spent a quota that was left from an earlier absence | mended | `nor_one_that_is_left_from_an_earlier_absence_whether_or_not_the_monitors_answered_then` | |
 | [again-1](again-1-a-flood-outran-the-leaders-answer.md) | a flood outran the quotas unless the leader answered at once | mended | `a_flood_does_not_outrun_the_quotas` | |

@@ -15,6 +15,7 @@ use serde_json::Value;
 use crate::hypervisor::*;
 use crate::machine::AWAIT_REQUEST;
 use crate::raw::Raw;
+use crate::takeover::pause;
 use crate::{LIMIT, MIB, command, eventually, options, path_of, refused, sh};
 
 const CHANGED: &str = "since this domain was saved";
@@ -129,7 +130,7 @@ fn a_replaced_domain_never_writes_again(
     old.run(&write("one"));
     refused(&mut there.create(&cluster, disk), "is attached to domain");
 
-    cluster.pause("gateway-0").unwrap();
+    pause(&cluster);
     old.run(&format!("{} & {AWAIT_REQUEST}", write("old")));
     there.boot(&cluster, disk).run(&write("new"));
     there.run("destroy vm1");
@@ -183,7 +184,7 @@ fn a_domain_that_was_started_elsewhere_does_not_get_its_volume_back_by_migrating
         [0, 1, 2].map(|it| Hypervisor::start(&cluster, &format!("gateway-{it}")));
     let disk = example("vhostuser");
     let mut old = first.boot(&cluster, disk);
-    cluster.pause("gateway-0").unwrap();
+    pause(&cluster);
     old.run(&format!("{} & {AWAIT_REQUEST}", write("old")));
     second.boot(&cluster, disk).run(&write("one"));
     cluster.resume("gateway-0").unwrap();
@@ -387,7 +388,7 @@ fn the_order_of_a_hook_that_has_given_up_attaches_nothing() {
     let directory = PathBuf::from(path_of(&cluster, "gateway-0", "vhost"));
     let wanted = Use { volume: "vm1".into(), uuid: UUID.into(), is_read_only: false };
     let order = serde_json::to_string(&Order::Begin(wanted, DomainStep::Start)).unwrap();
-    cluster.pause("gateway-0").unwrap();
+    pause(&cluster);
     writeln!(UnixStream::connect(directory.join("control")).unwrap(), "{order}").unwrap();
     cluster.resume("gateway-0").unwrap();
     // Orders are taken in turn.

@@ -14,6 +14,7 @@ use crate::keeper::{ask_for_size, await_keepers, signal_keepers};
 use crate::needs;
 use crate::raw::{READ, Raw};
 use crate::restart::await_log;
+use crate::takeover::pause;
 use crate::vhost::export;
 use crate::{MIB, eventually, options, path_of};
 
@@ -64,7 +65,7 @@ fn a_sources_late_write_does_not_land_on_that_of_a_target_which_was_already_open
     cluster.cut(&["gateway-0"], &cluster.names("node")).unwrap();
     offer_write(&guest, b"old");
     thread::sleep(Duration::from_millis(100));
-    cluster.pause("gateway-0").unwrap();
+    pause(&cluster);
     drop(source);
     // The guest resets its disk, so that the rings do not even show what is owed.
     guest.write(AVAILABLE, &[0; 0x200]);
@@ -143,7 +144,7 @@ fn crash_with_an_overwritten_write_owed(cluster: &Cluster, guest: &FrontEnd, oth
     disks("stall");
     offer_write(guest, b"old");
     thread::sleep(Duration::from_secs(1));
-    cluster.pause("gateway-0").unwrap();
+    pause(cluster);
     disks("heal");
     eventually("the write to take effect", || {
         assert_eq!(other.ask(READ, 0, 0, 3), 0);

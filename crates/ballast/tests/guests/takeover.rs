@@ -33,7 +33,7 @@ fn kill(cluster: &Cluster) {
     cluster.kill("gateway-0").unwrap();
 }
 
-/// Returns once every thread has stopped.
+/// Returns once every thread has stopped. The lanes run on until the thread that has the signal gets a processor.
 pub fn pause(cluster: &Cluster) {
     cluster.pause("gateway-0").unwrap();
     let threads = format!("/proc/{}/task", cluster.process("gateway-0").unwrap().pid);
