@@ -25,6 +25,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md) | after a takeover, an open volume needs the monitors for its first write | **partly** | `attach/an-open-volume-needs-the-monitors-for-its-first-write.py` | A restored domain's case is mended. We saw no safe fix for a takeover. |
 | [mons-4](mons-4-two-confirmed-orders-undo-each-other.md) | two confirmed orders undo each other | **partly** | `leads/racing-orders-of-0.3-undo-each-other-before-finish.py` | It is mended in format 9, and the rules of format 8 are frozen. |
 | [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md) | Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together | **open** | `leads/an-nvme-host-gets-errors-when-its-gateways-container-ends.py` | Only a holder outside the gateway's container could help, and that was not built. |
+| [ci-10b](ci-10b-linux-crashed-as-it-reconnected.md) | Linux 6.1's NVMe host crashed as it reconnected | **open** | none, since it takes hours to show | It is a fault of Linux. Nothing has been tried. |
 | [k-66](k-66-a-node-can-make-passes.md) | a node can make any gateway's passes | **partly** | `a_node_cannot_make_a_gateways_pass` | Nodes now run as a user of their own. Fixes for the shared key were weighed, and none was built. |
 | [k-108](k-108-the-units-had-never-run.md) | the units had never run under systemd | **partly** | `scripts/check-package` | The units have run under systemd in a container, but not through a reboot or with libvirt. |
 | [k-67](k-67-a-local-user-opens-any-volume.md) | any local user opened every volume through a port on loopback | **partly** | `guards/any-local-user-opens-a-loopback-port.py` | Other local users are refused. libvirt's guests share one user, so they cannot be told apart. |
@@ -91,6 +92,9 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md) | a leftover reservation stalled a migrated sharer | mended | `field/a-leftover-reservation-stalls-a-migrated-sharer.py` | |
 | [ci-8](ci-8-an-export-made-litter-after-clearing-up.md) | an export made litter after it had cleared up | mended | `nothing_is_made_after_the_last_chore` | |
 | [ci-9](ci-9-a-common-slowdown-counted-as-proof.md) | a slowdown of every disk counted as proof against a few | mended | `a_node_is_not_slow_for_waiting_behind_its_own_repairs` | |
+| [tools5-1](tools5-1-a-namesake-hid-a-daemon.md) | a namesake hid a daemon that had not renewed | mended | `a_certificate_does_not_count_for_a_namesake_of_another_role` | |
+| [tools5-2](tools5-2-monitors-of-0.3-ignored-a-role.md) | monitors of 0.3 ignored `--role` | mended | `a-monitor-of-0.3-revokes-every-role.py` | |
+| [tools5-4](tools5-4-a-scrub-waited-beside-stalled-groups.md) | `scrub --wait` never ended while a group was stalled | mended | `the_wait_ends_a_minute_after_only_stalled_groups_are_left` | |
 | [ci-10](ci-10-linux-logged-a-stale-opcode.md) | Linux logged a failed read-ahead as a flush, and a test believed it | mended | `a_request_that_found_no_path_is_excused_only_if_it_was_a_read_ahead` | |
 | [C34](C34-restarts-put-scrubs-off.md) | restarts put the weekly scrub off for ever | mended | `a_restart_does_not_put_the_weekly_scrub_off` | |
 | [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md) | cutting off both ends of a migration let its target write | mended | `field/cutting-off-both-hosts-lets-a-target-write.py` | |

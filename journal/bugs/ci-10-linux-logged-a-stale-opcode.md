@@ -1,16 +1,16 @@
 # ci-10: Linux logged a failed read-ahead as a flush
 
 **Found by** the full CI, in which `nvme_linux::and_so_does_one_that_reads_through_its_page_cache` failed after 56 s. Only the end of that log was kept, and it did not have the test's output.
-So the cause below is the one failure that we could bring about, at the same step as that time suggests. Nothing proves that it was the same.
+So the cause below is that of a failure which we could bring about, at the step that this time suggests. Nothing proves that it was the same.
 
-**How it showed.** The test passed 26 runs of 26. It kills the gateway only three times, so we ran its guest and workload through a hundred kills in each of ten runs. One failed, at the check of the kernel's log:
+**How it showed.** The test passed 28 runs of 28. It kills the gateway only three times, so we ran its guest and workload through a hundred kills in each of twenty runs. Two failed at the check of the kernel's log, one with the opcode of a write and one thus:
 
 ```text
 nvme0c0n1: I/O Cmd(0x0) @ LBA 29922, 256 blocks, I/O Error (sct 0x3 / sc 0x70)
 recoverable transport error, dev nvme0c0n1, sector 29922 op 0x0:(READ) flags 0x4080700 phys_seg 24 prio class 2
 ```
 
-In those thousand kills no program had an error or a wrong byte. Linux gave up about 320 read-aheads, as it may, and six of them had the status 0x70.
+No program had an error or a wrong byte. In the first thousand kills Linux gave up about 320 read-aheads, as it may, and six of them had the status 0x70.
 
 **Cause.** The test was wrong. It excuses the lines about a failed read-ahead, and knew the driver's line by the opcode of a read, 0x2.
 But the driver fails a request that arrives while the controller is not ready *before* it builds the command, and then logs whatever that slot held last. The block layer's line, which is the second above, shows that this was a read-ahead of those very sectors.
@@ -18,6 +18,8 @@ But the driver fails a request that arrives while the controller is not ready *b
 **Fix.** The driver's line about a missing path is excused whatever its opcode, and the block layer's line decides. That line was not looked at before, since it does not say "I/O error".
 So an ordinary read that fails for lack of a path, which used to be excused, now fails the test, and a write still does. The faults, workload and limits are unchanged.
 A failed test's output is now repeated at the end of the log.
+
+With the new check the test passed three runs of three, and nine of ten runs of a hundred kills. In the other [Linux crashed](ci-10b-linux-crashed-as-it-reconnected.md).
 
 **Wrong guesses.**
 

@@ -10,6 +10,7 @@ use ballast_daemon::api::{Client, Method};
 use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
+use ballast_map::Format;
 use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, TokenSummary};
 use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -17,7 +18,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use super::Options;
 use super::output::table;
 use crate::cluster_dir::ClusterDir;
-use crate::deploy::{Step, Token, TokenCommand, daemons, obtain, replace_authority};
+use crate::deploy::{Daemon, Step, Token, TokenCommand, obtain, replace_authority};
 use crate::output::note;
 
 /// How long `renew-daemons` waits for the next daemon, before it names those that are left.
@@ -108,7 +109,7 @@ impl Credential {
             }
             Self::Reinstate { name, role } => {
                 let path = ["holders", &name, "reinstate"];
-                options.client()?.order_with(Method::POST, &path, &[("role", role)])?;
+                order_in_role(&options.client()?, Method::POST, &path, role.as_deref())?;
                 options.done(format!("{name} is a member again, and reconnects by itself."))
             }
             Self::WithdrawTokens => {
@@ -160,28 +161,24 @@ fn renew_daemons(options: &Options) -> anyhow::Result<()> {
     let signed = || client.get::<Vec<Certificate>>(&["credentials"]);
     let before: BTreeSet<_> = signed()?.into_iter().map(|it| it.serial).collect();
     client.order(&["renewal", "all"], &())?;
-    let (running, down) = daemons(&client.status()?);
-    let mut left: BTreeSet<_> = running.iter().map(String::as_str).collect();
+    let (running, down) = Daemon::all(&client.status()?);
+    let mut left = Vec::from_iter(&running);
     let mut deadline = Instant::now() + RENEWAL_PATIENCE;
     while !left.is_empty() {
         if Instant::now() > deadline {
-            bail!(
-                "these have not renewed; their logs say why: {}",
-                Vec::from_iter(left).join(", ")
-            );
+            bail!("these have not renewed; their logs say why: {}", Daemon::list(left));
         }
         thread::sleep(RENEWAL_POLL / 4);
-        for new in
-            signed()?.iter().filter(|it| !before.contains(&it.serial) && it.used_with.is_some())
-        {
-            if left.remove(new.name.as_str()) {
-                deadline = Instant::now() + RENEWAL_PATIENCE;
-            }
+        let (mut new, awaited) = (signed()?, left.len());
+        new.retain(|it| !before.contains(&it.serial) && it.used_with.is_some());
+        left.retain(|daemon| !new.iter().any(|it| daemon.holds(it)));
+        if left.len() < awaited {
+            deadline = Instant::now() + RENEWAL_PATIENCE;
         }
     }
     let rest = match &down[..] {
         [] => String::new(),
-        _ => format!(" These are down, and will when they start: {}.", down.join(", ")),
+        _ => format!(" These are down, and will when they start: {}.", Daemon::list(&down)),
     };
     options.done(format!("Renewed: {}.{rest}", count(running.len(), "daemon")))
 }
@@ -240,7 +237,7 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
     ensure!(own.name != name || role.is_some_and(|role| role != own.role), OWN_CREDENTIAL);
     let role = role.map(Role::as_str);
     let before = client.get(&["credentials"])?;
-    client.order_with(Method::DELETE, &["holders", name], &[("role", role)])?;
+    order_in_role(&client, Method::DELETE, &["holders", name], role)?;
     let held = ended_since(&client, before, |it| {
         it.name == name && role.is_none_or(|role| it.role == role)
     });
@@ -250,6 +247,20 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
         ));
     }
     report_revocation(options, &held)
+}
+
+/// A monitor of release 0.3 would ignore the role, and obey the order for every holder of the name.
+fn order_in_role(
+    client: &Client,
+    method: Method,
+    path: &[&str],
+    role: Option<&str>,
+) -> anyhow::Result<()> {
+    ensure!(
+        role.is_none() || client.status()?.format >= Format::NINE.0,
+        "--role is new in release 0.4, so first run `ballast upgrade finish`"
+    );
+    Ok(client.order_with(method, path, &[("role", role)])?)
 }
 
 fn revoke_one(options: &Options, serial: u64, keep: Option<u64>) -> anyhow::Result<()> {

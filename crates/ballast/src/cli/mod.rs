@@ -20,6 +20,7 @@ mod node;
 mod nvme;
 mod output;
 mod report;
+mod scrub;
 mod settings;
 mod several;
 mod snapshot;
@@ -224,7 +225,7 @@ impl Cli {
             Command::Nvme(command) => command.run(options),
             Command::Node(command) => command.run(options),
             Command::Config(command) => command.run(options),
-            Command::Scrub { wait } => status::scrub(options, wait),
+            Command::Scrub { wait } => scrub::scrub(options, wait),
             Command::Bench(bench) => bench.run(options),
             Command::Demo(demo) => demo.run(options),
             Command::Verify(verify) => verify.run(options),

@@ -1,15 +1,14 @@
-//! `status`, `health` and `scrub`: the cluster as a whole.
+//! `status` and `health`: the cluster as a whole.
 
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
-use ballast_daemon::api::{Health, Report, ScrubRound};
+use ballast_daemon::api::{Health, Report};
 use ballast_daemon::units::{count, show_seconds, show_size};
 use ballast_monitor::admin::{NodeCondition, NodeStatus, RepairProgress, ScrubProgress, Status};
 
 use super::Options;
 use super::output::{fields, word};
-use super::wait::{self, Progress};
+use super::wait;
 use crate::output::note;
 
 /// The exit status of `health` for a degraded cluster. Any failure has 1, and wrong usage 2.
@@ -124,7 +123,7 @@ pub fn describe_repair(repair: &RepairProgress) -> String {
     format!("{} of {} at {rate}/s{}", show_size(done), show_size(all), left.unwrap_or_default())
 }
 
-fn describe_scrub(scrub: &ScrubProgress) -> String {
+pub fn describe_scrub(scrub: &ScrubProgress) -> String {
     let ScrubProgress { checked, corrupt, repaired, nodes_skipped, .. } = scrub;
     let counts =
         format!("{checked} copies of blocks checked, {corrupt} corrupt, {repaired} repaired");
@@ -132,42 +131,4 @@ fn describe_scrub(scrub: &ScrubProgress) -> String {
         0 => counts,
         _ => format!("{counts}; unfinished on {nodes_skipped} of the nodes, until they are back"),
     }
-}
-
-/// A node that is out may only be restarting.
-const WAIT_FOR_SKIPPED: Duration = Duration::from_secs(60);
-
-pub fn scrub(options: &Options, wait: bool) -> anyhow::Result<()> {
-    let client = options.client()?;
-    let started: ScrubRound = client.post(&["scrub"], &())?;
-    if !wait {
-        return options
-            .show(&started, |_| "Scrubbing. `ballast status` shows how far it is.".into());
-    }
-    let mut last_busy = Instant::now();
-    let status = wait::follow(&client, |Status { scrub, nodes, .. }| {
-        let is_busy = scrub.round < started.round || scrub.nodes_left > 0;
-        if is_busy {
-            last_busy = Instant::now();
-        }
-        (is_busy || scrub.nodes_skipped > 0 && last_busy.elapsed() < WAIT_FOR_SKIPPED).then(|| {
-            Progress {
-                done: (nodes.len() as u64).saturating_sub(scrub.nodes_left.into()),
-                total: nodes.len() as u64,
-                message: describe_scrub(scrub),
-            }
-        })
-    })?;
-    options.show(&status.scrub, describe_scrub)?;
-    anyhow::ensure!(
-        status.scrub.nodes_skipped == 0,
-        "the scrub has not finished: the copies on nodes that are down, sidelined or full have not \
-         been verified. Each node does that when it is back; `ballast status` shows which are out"
-    );
-    anyhow::ensure!(
-        status.scrub.repaired >= status.scrub.corrupt,
-        "the scrub has left some corrupt copies unrepaired. `ballast status` names the blocks that \
-         are lost, or the nodes that may have a good copy"
-    );
-    Ok(())
 }

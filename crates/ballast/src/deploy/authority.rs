@@ -3,7 +3,6 @@
 //! Each step rewrites the authority's file, and every credential is renewed from it before the
 //! next. So two members are never more than one step apart, and each trusts the other's signer.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -13,9 +12,10 @@ use ballast_daemon::api::Client;
 use ballast_daemon::config::CREDENTIAL_LIFETIME;
 use ballast_daemon::renewal::{RENEWAL_POLL, authorities_digest};
 use ballast_daemon::{SwitchSecret, files};
-use ballast_monitor::admin::{Certificate, NodeCondition, Status};
+use ballast_monitor::admin::Certificate;
 use ballast_runtime::trust::{Authority, Credential, Role};
 
+use super::Daemon;
 use crate::cluster_dir::ClusterDir;
 
 /// For a daemon that has just been given its credential to say so.
@@ -104,11 +104,12 @@ fn check_daemons(client: &Client, authorities: u64) -> anyhow::Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let signed: Vec<Certificate> = client.get(&["credentials"])?;
-        // They are oldest first, so each name is left with its latest.
-        let in_use: BTreeMap<_, _> =
-            signed.iter().filter_map(|it| Some((&it.name, it.used_with?))).collect();
-        let (mut behind, _) = daemons(&client.status()?);
-        behind.retain(|name| in_use.get(name) != Some(&authorities));
+        // They are oldest first.
+        let in_use = |daemon: &Daemon| {
+            signed.iter().rev().filter(|it| daemon.holds(it)).find_map(|it| it.used_with)
+        };
+        let (mut behind, _) = Daemon::all(&client.status()?);
+        behind.retain(|daemon| in_use(daemon) != Some(authorities));
         if behind.is_empty() {
             return Ok(());
         }
@@ -117,19 +118,8 @@ fn check_daemons(client: &Client, authorities: u64) -> anyhow::Result<()> {
             "the last step is not complete for {}. Check that every monitor has the new \
              `authority` and every other daemon any `switch.secret`, and run `ballast credential \
              renew-daemons`. To go on without a daemon, stop it or revoke it",
-            behind.join(", ")
+            Daemon::list(&behind)
         );
         thread::sleep(RENEWAL_POLL / 4);
     }
-}
-
-/// The names of the daemons that run, and of those that are down.
-pub fn daemons(status: &Status) -> (Vec<String>, Vec<String>) {
-    let monitors = status.monitors.iter().map(|it| (&it.name, it.votes()));
-    let nodes = status.nodes.iter().map(|it| (&it.name, it.state != NodeCondition::Down));
-    let all = monitors.chain(nodes).chain(status.gateways.iter().map(|it| (&it.name, it.up)));
-    let names = |wanted| {
-        all.clone().filter(|(_, is_up)| *is_up == wanted).map(|(name, _)| name.clone()).collect()
-    };
-    (names(true), names(false))
 }

@@ -1,11 +1,13 @@
 //! A cluster on machines of its own: making one, joining it, and changing its monitors or authority.
 
 mod authority;
+mod daemons;
 mod join;
 mod monitors;
 mod token;
 
-pub use authority::{Step, daemons, replace_authority};
+pub use authority::{Step, replace_authority};
+pub use daemons::Daemon;
 pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenCommand};
