@@ -45,4 +45,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends20](mends20.md) | the fixes of sharers under Cinder and libvirt, and of a stopping gateway |
 | [mends21](mends21.md) | the pacing of checkpoints, a second restore of sharers, and `up`'s reading of disks |
 | [mends22](mends22.md) | the last fixes of sharers, hosts' devices, NVMe handshakes, credentials and restored deletions |
-| [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to fe4e293a |
+| [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to a4eb5c52 |
