@@ -21,8 +21,8 @@ for name in ("vm1", "vm2")[CONTROL:]:
 [it.run("until [ -b /dev/vdb ]; do sleep 1; done") for it in (first, second)]
 first.run(write("first", "vdb"))
 Path("moved.xml").write_text(host.run("dumpxml vm2 --migratable").replace(str(host.dir), str(other.dir)))
-has_moved = not host.virsh(f"migrate-setmaxdowntime vm2 2000; migrate --live vm2 {other.uri} tcp://127.0.0.1 --xml {DIR}/moved.xml").returncode
-has_written = (other.console(2) if has_moved else second).attempt(write("second", "vdb"), 15) == ("", 0)
+migration = host.virsh(f"migrate-setmaxdowntime vm2 2000; migrate --live vm2 {other.uri} tcp://127.0.0.1 --xml {DIR}/moved.xml")
+has_written = (second if migration.returncode else other.console(2)).attempt(write("second", "vdb"), 15) == ("", 0)
 found = first.attempt("dd if=/dev/vdb bs=4k count=1 iflag=direct status=none | head -1", 15)
 verdict(
     has_written or found != ("first", 0),
