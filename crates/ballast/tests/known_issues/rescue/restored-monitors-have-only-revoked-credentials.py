@@ -41,4 +41,5 @@ if c.until_clean(30) and within(20, lambda: c.read("vm")[:4096]) == data:
     finish(False, "the monitors came back, and the volume reads as it did")
 issued = c.run("credential", "issue", "monitor", monitors[0], "-o", "new.pem")
 print(c.log(monitors[1]).splitlines()[-1])
-finish(True, f"the restore succeeded, no volume opens, and `credential issue` says {' '.join((issued.stdout + issued.stderr).split())[:400]!r}")
+said = " ".join((issued.stdout + issued.stderr).split())[:400]
+finish(True, f"the restore succeeded, no volume opens, and `credential issue` says {said!r}")
