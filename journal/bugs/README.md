@@ -49,7 +49,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-64, tools2-4, tools2-10](k-64-an-order-was-confirmed-before-a-node-could-prove-it.md) | an order was confirmed before any node could prove it | **partly** | `monitors_cannot_go_back_unnoticed_past_a_setting_that_was_confirmed_with_no_node_up` | Orders wait for receipts. Those that may be needed to start a node cannot. |
 | [vouching-1](vouching-1-blank-or-old-nodes-vouched.md) | blank or old nodes vouched for monitors that had gone back | **partly** | `old_monitors_give_nothing_out_though_two_nodes_have_been_stopped_since_that_very_state` | What is left cannot be told from a reboot. |
 | [k-81](k-81-a-restore-ends-a-forgotten-attachment.md) | a restore ends an attachment that the backup and the nodes have both missed | **open** | `an_attachment_that_the_backup_and_the_nodes_have_both_missed_does_not_count_as_ended` | Nothing has been tried. |
-| [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md) | two domains could write one device of the host | **partly** | `two_domains_do_not_write_the_same_blocks_of_one_device` | A start is refused. No hook runs when a device is plugged in. |
+| [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md) | two domains could write one device of the host | **partly** | `leads/two-domains-write-through-one-device-of-the-host.py` | A start is refused. No hook runs when a device is plugged in. |
 | [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md) | two domains wrote one private volume that was plugged into both | **partly** | `leads/two-qemus-write-one-private-volume.py` | A default for processes that cannot be seen was built, and killed three of fio's four jobs. |
 | [fronts2-5](fronts2-5-a-container-hid-its-clients.md) | a gateway in a container let a replaced VM write | **partly** | `leads/a-gateway-in-a-container-lets-a-replaced-vm-write.py` | Before Linux 6.9 the old client looks like a guest that has outlived two restarts. |
 | [fronts2-6](fronts2-6-a-bitmap-froze-a-migration.md) | a domain cannot migrate if QEMU itself writes on the target | **partly** | `leads/a-bitmap-freezes-a-migration.py` | The guest goes on at its source. To let the write through would give the target the volume too soon. |
@@ -58,9 +58,9 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-60](k-60-a-shut-down-source-freed-its-target.md) | a failed migration's target wrote once its source was shut down | **partly** | `an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save` | What is left [cannot be told from rightful use](../source-lets-go.md#a-close-is-no-proof). |
 | [k-61](k-61-a-replaced-client-on-tcp.md) | a replaced client on TCP overwrote its successor | **partly** | `and_a_client_on_the_same_machine_as_its_successor` | What is left looks like a guest that has outlived two restarts. |
 | [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md) | sharers that fail over replace each other | **open** | `leads/sharers-that-fail-over-replace-each-other.py` | A fix would let a replaced client write. |
-| [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md) | a lost reader still stopped a migrated sharer | **partly** | `leads/a-lost-backup-still-stops-a-migrated-sharer.py` | mends15-4b is left, where a gateway cannot see processes. Nothing was tried for it. |
-| [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md) | a neighbour's migration shut an idle sharer out | **partly** | `leads/a-neighbours-migration-shuts-an-idle-sharer-out.py` | fronts3-9b is left, and nothing was tried for it. |
-| [mends18-2](mends18-2-a-forgotten-sharer-was-never-held.md) | a replaced sharer that a restore forgot was never held | **partly** | `leads/a-sharer-that-a-restore-forgot-is-never-held.py` | mends18-2b is left, where a gateway cannot see processes. Nothing was tried for it. |
+| [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md) | a lost reader still stopped a migrated sharer | **partly** | `a_replaced_reader_stops_no_migration_of_an_instance_that_its_gateway_cannot_name` | mends15-4b is left, where a gateway cannot see processes. Nothing was tried for it. |
+| [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md) | a neighbour's migration shut an idle sharer out | **partly** | `a_confirmed_target_does_not_replace_its_sources_neighbour` | fronts3-9b is left, and nothing was tried for it. |
+| [mends18-2](mends18-2-a-forgotten-sharer-was-never-held.md) | a replaced sharer that a restore forgot was never held | **partly** | `a_forgotten_instance_is_held_though_its_gateway_cannot_name_it` | mends18-2b is left, where a gateway cannot see processes. Nothing was tried for it. |
 | [mends18-4](mends18-4-a-restore-keeps-an-earlier-sharer-held.md) | after a restore, an earlier sharer cannot be confirmed | **open** | `leads/a-restore-keeps-an-earlier-sharer-from-being-confirmed.py` | Nothing has been tried. |
 | [guests-8b](guests-8b-a-proxy-hides-a-death.md) | a proxy hides a client's death | **partly** | `record/late-write-through-a-tunnel.py` | `behind-proxy` and attachments prevent it. No default can. |
 | [pages-2](pages-2-a-stalled-migration-stalls-reads.md) | a migration that stalls holds up its guest's reads | **open** | `or_stalls` | Its page has the attempts. The wait keeps pages from going stale. |
@@ -78,7 +78,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [disks-6](disks-6-a-full-file-system-stops-reads-too.md) | a full file system stopped reads too, and `status` then blamed the disks | **partly** | `nodes_that_restart_on_a_full_file_system_answer_reads` | The advice is mended. Nothing was tried for the reads that wait. |
 | [core2-4](core2-4-joined-gaps-stopped-a-sound-group.md) | once a gateway was unheard, later power cuts had sound disks called old | **partly** | `so_it_does_however_long_a_lane_is_unheard` | A log of fixed size must join gaps or forget one, which can lose a write. |
 | [tools2-6](tools2-6-a-restore-awaits-the-backups-gateways.md) | after a restore, `status` blamed a power cut for a wait | **partly** | `a_restore_waits_for_no_gateway_that_has_closed_the_volume_since_the_backup` | `status` names the cause. The wait stays, since a backup cannot know that the gateway has left. |
-| [tools4-4](tools4-4-reinstate-revived-a-superseded-certificate.md) | after a restore, `credential reinstate` revived a superseded certificate | **partly** | `reinstate-after-a-restore-revives-nobody.py` | It is refused now, which leaves tools4-4b: that member needs a new credential. |
+| [tools4-4](tools4-4-reinstate-revived-a-superseded-certificate.md) | after a restore, `credential reinstate` revived a superseded certificate | **partly** | `a_gateway_that_was_revoked_since_the_backup_can_be_reinstated` | It is refused now, which leaves tools4-4b: that member needs a new credential. |
 | [X8](X8-a-slow-clock-outlasts-a-lease.md) | a slow clock outlasts a lease | **open** | `a_gateway_that_has_lost_its_volume_reads_nothing_however_slow_its_clock` | Only a confirmation of every read prevents it. |
 | [k-85](k-85-a-twin-takes-over.md) | a twin that is left running takes a silent node's place | **open** | `nor_during_a_longer_pause` | Nothing has been tried. |
 | [k-88](k-88-mended-pages-are-not-counted.md) | a scrub does not count the pages of checksums that it mends | **open** | `a_scrub_counts_a_page_of_checksums_that_it_mends` | Nothing has been tried. |

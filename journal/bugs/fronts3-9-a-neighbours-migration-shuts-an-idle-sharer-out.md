@@ -13,3 +13,5 @@
 **Tests.** `leads/a-neighbours-migration-shuts-an-idle-sharer-out.py`, which failed before, and `a_target_replaces_just_those_whom_its_source_would_have`.
 
 **Cost.** A target still counts as a newcomer if an operator has to confirm it, or if the gateways cannot tell which client it or its source is.
+
+**What is left** is that, fronts3-9b. `a_confirmed_target_does_not_replace_its_sources_neighbour` is expected to fail. It plays only the monitors, and only the confirmation.

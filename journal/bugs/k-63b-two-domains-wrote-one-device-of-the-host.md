@@ -12,4 +12,5 @@ Notes of the hook's own were not built: they would miss a disk that had been plu
 
 **Cost.** Two domains that start at once may both be refused, just after their processors have started. A device of NBD is checked even if it is no volume.
 
-**What is left, and cannot be mended.** `virsh attach-device` runs no hook, and the writes of both domains then reach the gateway on one connection. No code of Ballast's sees a difference from one domain, so there is nothing that a test could expect of it.
+**What is left, and cannot be mended.** `virsh attach-device` runs no hook, and the writes of both domains then reach the gateway on one connection. No code of Ballast's sees a difference from one domain.
+`leads/two-domains-write-through-one-device-of-the-host.py` is expected to fail. It uses neither libvirt nor a real device: a QEMU that passes one connection on to two others stands in for the host's kernel. With the volume itself plugged into both, it passes.

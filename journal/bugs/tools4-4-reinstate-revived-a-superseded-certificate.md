@@ -11,3 +11,5 @@
 **Cost.** After a restore, a member whose only certificate was revoked between the backup and the restore, or by its serial number, needs a new credential. P133 now says so.
 
 **Test.** `reinstate-after-a-restore-revives-nobody.py`.
+
+**What is left** is that cost, tools4-4b. `a_gateway_that_was_revoked_since_the_backup_can_be_reinstated` is expected to fail. To mend it, the nodes would have to keep which certificate each member last had.

@@ -171,6 +171,20 @@ fn a_node_that_has_joined_again_since_the_backup_is_on_record_with_its_certifica
 }
 
 #[test]
+#[should_panic = "known issue tools4-4b"]
+fn a_gateway_that_was_revoked_since_the_backup_can_be_reinstated() {
+    let mut backup = cluster();
+    let role = crate::admin::Role::Gateway;
+    give(&mut backup, [Order::Enrol(Enrolment { join: None, role, name: "g".into(), serial: 8 })]);
+    let mut state = backup.clone();
+    give(&mut state, [Order::RevokeHolder { name: "g".into() }]);
+    assert_eq!(state.to_reinstate("g", None), Ok(8));
+    let (state, _) = restore(backup, &state).unwrap();
+    assert!(state.is_revoked(8));
+    assert_eq!(state.to_reinstate("g", None), Ok(8), "known issue tools4-4b");
+}
+
+#[test]
 fn the_inventory_of_a_node_that_the_backup_has_removed_is_refused_by_name() {
     let mut state = cluster();
     boot(&mut state, NodeId(3), Mark::default());

@@ -290,3 +290,61 @@ fn no_confirmation_chooses_between_two_instances_that_restores_forgot() {
     hosts.confirm();
     assert!(!hosts.held().contains(&3));
 }
+
+#[test]
+#[should_panic = "known issue mends18-2b"]
+fn a_forgotten_instance_is_held_though_its_gateway_cannot_name_it() {
+    let mut hosts = Hosts::new();
+    let backup = hosts.clone();
+    hosts.end(0, Release);
+    hosts.begin(1, Start);
+    hosts.restore(&backup, &[]);
+    assert!(hosts.begin(2, Start));
+    hosts.serve(1, &[1]);
+    let mut named = hosts.clone();
+    named.connect(1);
+    assert_eq!(named.held(), [1]);
+    assert_eq!(hosts.held(), [1], "known issue mends18-2b: it may write beside its successor");
+}
+
+#[test]
+#[should_panic = "known issue mends15-4b"]
+fn a_replaced_reader_stops_no_migration_of_an_instance_that_its_gateway_cannot_name() {
+    let held_after_migration = |is_named: bool| {
+        let mut hosts = Hosts::new();
+        hosts.end(0, Release);
+        hosts.order(VolumeOrder::Share(false));
+        hosts.step(0, Start);
+        hosts.serve(0, &[0, 9]);
+        hosts.boot(0);
+        hosts.serve(0, &[0]);
+        hosts.order(VolumeOrder::Share(true));
+        if is_named {
+            hosts.connect(0);
+        }
+        hosts.serve(2, &[2]);
+        hosts.0.replace_losers(ID, lane(2), Some(process(2)));
+        assert_eq!(hosts.0.replaced_on("a", 0), [process(9)].into());
+        assert!(hosts.begin(1, Arrive));
+        hosts.end(0, DEPART);
+        hosts.held()
+    };
+    assert_eq!(held_after_migration(true), [0; 0]);
+    assert_eq!(held_after_migration(false), [0; 0], "known issue mends15-4b: the target waits");
+}
+
+#[test]
+#[should_panic = "known issue fronts3-9b"]
+fn a_confirmed_target_does_not_replace_its_sources_neighbour() {
+    let mut hosts = Hosts::new();
+    hosts.serve(3, &[9]);
+    hosts.boot(3);
+    assert!(hosts.begin(1, Arrive));
+    let mut departed = hosts.clone();
+    departed.end(0, DEPART);
+    assert!(!departed.would_replace(1, 1));
+    hosts.serve(0, &[]);
+    hosts.confirm();
+    assert!(!hosts.held().contains(&1));
+    assert!(!hosts.would_replace(1, 1), "known issue fronts3-9b: the neighbour would be refused");
+}
