@@ -10,7 +10,6 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
-| [seeds4-6](seeds4-6-the-operator-never-made-its-volume-again.md) | the simulated operator never made its volume again | **open** | its seed | It is a flaw of the simulator. Nothing has been tried. |
 | [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hides the rightful sharer from a confirmation | **open** | `leads/a-confirmation-frees-a-replaced-sharer-during-a-restart.py` | Nothing has been tried. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
@@ -547,6 +546,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [seeds4-3](seeds4-3-a-simulated-vm-never-showed-that-it-was-alive.md) | seeds failed because a simulated VM never showed that it was alive | mended | none by name | |
 | [seeds4-4](seeds4-4-a-restore-left-a-deletion-half-done.md) | a restore left a deletion half done, so some nodes kept the volume for ever | mended | `a_volume_made_and_deleted_since_the_backup_is_freed_on_the_node_that_still_has_it` | |
 | [seeds4-5](seeds4-5-the-operator-forced-a-replaced-vms-target.md) | the simulated operator forced the target of a replaced VM | mended | `no_target_is_forced_whose_source_an_unanswered_write_may_have_replaced` | |
+| [seeds4-6](seeds4-6-the-operator-never-made-its-volume-again.md) | the simulated operator never made its volume again | mended | its seed | |
 | [ci-5](ci-5-linux-raises-sigpipe.md) | Linux's NVMe host killed a reader with SIGPIPE | mended | `no_program_of_a_busy_linux_host_fails_when_its_gateway_is_killed` | |
 | [cinder-1 to cinder-4](cinder-1-a-forced-off-host-came-back.md) | a host that Cinder had forced off wrote to the reverted volume, and smaller faults | mended | `a_host_that_cinder_has_migrated_from_evacuated_or_forced_off_never_writes_again` | |
 | [clients-1](clients-1-a-busy-host-sent-no-keep-alive.md) | a busy NVMe host lost its controller for want of a keep-alive | mended | `a_host_need_not_begin_its_keep_alives_while_it_waits_for_answers` | |

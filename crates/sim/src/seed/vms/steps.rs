@@ -161,6 +161,14 @@ impl Vms {
                 self.progress.order = None;
                 return None;
             }
+            // Every other deed expects the volume to exist.
+            Some(Err(Error::Refused(why)))
+                if matches!(order, Order::CreateVolumes(_))
+                    && why.starts_with("fewer than two failure domains") =>
+            {
+                self.progress.order = None;
+                return None;
+            }
             // Every other deed expects a private volume.
             Some(Err(_)) if leads_to_unsharing(order, &self.steps) => {
                 self.progress.order = None;
