@@ -13,6 +13,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hides the rightful sharer from a confirmation | **open** | `leads/a-confirmation-frees-a-replaced-sharer-during-a-restart.py` | Nothing has been tried. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
+| [fronts5-6](fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | a gateway's crashes during a stall fail an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-crashes-in-a-stall.py` | Nothing has been tried. |
 | [fronts5-5](fronts5-5-a-former-owner-writes-beside-the-next.md) | a former owner writes beside the next | **open** | `leads/a-former-owner-writes-beside-the-next.py` | Nothing has been tried. |
 | [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | a disk that is plugged back spoils a saved image | **open** | `leads/a-disk-that-is-plugged-back-spoils-a-saved-image.py` | Nothing has been tried. |
 | [fronts5-3](fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | a slow cluster fails an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-a-slow-cluster.py` | Nothing has been tried. |

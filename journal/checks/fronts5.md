@@ -1,12 +1,13 @@
 # A check of the clients and connectors at d91fd54d
 
-There were five finds, and release 0.3 has them all. Every control passed. The scripts are in `leads/`, and the worst find comes first.
+There were six finds, and release 0.3 has them all. Every control passed. The scripts are in `leads/`, and the worst find comes first.
 
 | find | what | breaks | showed | control |
 | --- | --- | --- | --- | --- |
 | [fronts5-5](../bugs/fronts5-5-a-former-owner-writes-beside-the-next.md) | **Lost data.** A volume's former owner has it plugged back, and writes beside the domain that has it now. | N20, P128 | 3 of 3, over both transports | It never had the volume. |
 | fronts5-1 | **Lost data.** A private volume is plugged into two domains. The second migrates, takes it and writes, and the first pauses on an I/O error. The script is `a-second-domain-takes-a-plugged-volume-by-migrating.py`. | N20, P128 | 3 of 3 | The first had it from its start. |
 | [fronts5-3](../bugs/fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | An NVMe host without multipath gets EIO from a cluster that is only slow. | P20, P34 | 3 of 3 with timeouts of 5 s, and 1 of 1 with the default | A limit slows the volume instead, or the host has multipath. |
+| [fronts5-6](../bugs/fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | Such a host also gets EIO after eight or nine kills of its gateway during one stall. | N29, P34 | 3 of 3, with timeouts of 5 or 10 s | The gateway is stopped in good order. |
 | [fronts5-2](../bugs/fronts5-2-a-reboot-loses-a-save.md) | The latest image is refused if the monitors missed the save, and the hypervisor has rebooted. | N23 | 3 of 3 | The monitors stop after the save, or the gateway only restarts. |
 | [fronts5-4](../bugs/fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | The latest image is refused if a disk has been unplugged, detached and plugged back. | N23 | 3 of 3 | The domain started without the disk. |
 
@@ -19,7 +20,7 @@ The first script for fronts5-3 queued 128 MiB with timeouts of 3 s. That failed 
 - **NVMe.** Five walks on Linux 6.1 and 6.12 made 179 steps, and checked 18,650 writes, zeroings, discards and reads. There was no error and no wrong byte.
   Their hosts used digests, secrets, queues for writing and for polling, and deep queues, with multipath and without.
   The gateway was killed, stopped, paused and reloaded, also while groups were stalled, the monitors were away or the host was frozen. Controllers were reset, and volumes grew.
-- A host without multipath had no error through eight kills of its gateway in one minute while its groups were stalled, in two runs. With the default timeout it had none in seven minutes behind a limit, with 384 MiB queued.
+- With the default timeout, a host without multipath had no error in seven minutes behind a limit, with 384 MiB queued.
 - **vhost-user-blk.** Three walks made 56 steps, with rings of 16 to 1,024 entries, a legacy device, and with no indirect descriptors, event index or MSI-X. Guests were paused and reset while their gateway was down or their groups were stalled, and none saw an error or a wrong byte.
 - **libvirt.** A guest that checked its reads made nine migrations on each transport: paused, suspended, tunnelled, renamed, persistent and parallel ones among them. It then went through dumps, a snapshot of its memory and a save.
 - A volume that was moved from one running domain to another, as libvirt.md says, kept its data. So it did through the next migration or save of its new owner.
