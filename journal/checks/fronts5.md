@@ -7,7 +7,7 @@ There were six finds, and release 0.3 has them all. Every control passed. The sc
 | [fronts5-5](../bugs/fronts5-5-a-former-owner-writes-beside-the-next.md) | **Lost data.** A volume's former owner has it plugged back, and writes beside the domain that has it now. | N20, P128 | 3 of 3, over both transports | It never had the volume. |
 | fronts5-1 | **Lost data.** A private volume is plugged into two domains. The second migrates, takes it and writes, and the first pauses on an I/O error. The script is `a-second-domain-takes-a-plugged-volume-by-migrating.py`. | N20, P128 | 3 of 3 | The first had it from its start. |
 | [fronts5-3](../bugs/fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | An NVMe host without multipath gets EIO from a cluster that is only slow. | P20, P34 | 3 of 3 with timeouts of 5 s, and 1 of 1 with the default | A limit slows the volume instead, or the host has multipath. |
-| [fronts5-6](../bugs/fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | Such a host also gets EIO after eight or nine kills of its gateway during one stall. | N29, P34 | 3 of 3, with timeouts of 5 or 10 s | The gateway is stopped in good order. |
+| [fronts5-6](../bugs/fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | Such a host also gets EIO after eight or nine kills of its gateway during one stall. | N29, P34 | 4 of 4, with timeouts of 5 or 10 s | The gateway is stopped in good order. |
 | [fronts5-2](../bugs/fronts5-2-a-reboot-loses-a-save.md) | The latest image is refused if the monitors missed the save, and the hypervisor has rebooted. | N23 | 3 of 3 | The monitors stop after the save, or the gateway only restarts. |
 | [fronts5-4](../bugs/fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | The latest image is refused if a disk has been unplugged, detached and plugged back. | N23 | 3 of 3 | The domain started without the disk. |
 
