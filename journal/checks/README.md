@@ -45,7 +45,7 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends20](mends20.md) | the fixes of sharers under Cinder and libvirt, and of a stopping gateway |
 | [mends21](mends21.md) | the pacing of checkpoints, a second restore of sharers, and `up`'s reading of disks |
 | [mends22](mends22.md) | the last fixes of sharers, hosts' devices, NVMe handshakes, credentials and restored deletions |
-| [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to a4eb5c52 |
+| [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to de972f63 |
 | [fronts5](fronts5.md), with its [verdicts](fronts5-verdicts.md) | the fronts and libvirt, at d91fd54d |
 | [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to fe4e293a |
 | [tools5](tools5.md), with its [verdicts](tools5-verdicts.md) | restores, streams, scrubs and credentials, at d91fd54d |

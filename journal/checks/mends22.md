@@ -15,6 +15,8 @@ The stranded instance then begins to migrate, which is allowed, since only one i
 
 **[mends22-3](../bugs/mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md): `volume confirm` still frees a replaced sharer,** just after the rightful one's gateway has restarted.
 
+**[mends22-4](../bugs/mends22-4-a-late-departure-frees-the-next-migrations-target.md): a late departure frees the next migration's target,** even with the fix of mends22-1.
+
 ## What was tried
 
 | Fix | How | What held |
@@ -29,6 +31,7 @@ The stranded instance then begins to migrate, which is allowed, since only one i
 | tools4-4 | Run | A second revocation after the restore did not let `reinstate` guess. See mends22-2 for what did not hold. |
 | tools4-3 | Only read | Nothing was found. |
 | seeds4-4 | Run | A node was down while a volume that the backup did not know was deleted. After the restore it freed its 12 MiB of that, which 8bbf1c97 did not. An older volume and a clone of a deleted parent read back right. The space in use shows that an unknown volume, and an unknown clone's deleted parent, were kept. |
+| mends22-1, mends22-3 | Run, on a debug build of their fix | Both ways of showing the first passed, and so did the script of the second. A migration beside one stranded target still needed no command. See mends22-4 for what did not hold. |
 | tools5-1, tools5-2 | Run, on a debug build with the changes of a4eb5c52 | A gateway with a node's or a monitor's name failed `renew-daemons` and stopped `finish` when it could not renew. `--role` was refused while all or some monitors ran 0.3, and after `upgrade finish` it revoked only that role. |
 
 ## Costs that were seen

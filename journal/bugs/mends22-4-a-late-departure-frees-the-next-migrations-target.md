@@ -1,0 +1,12 @@
+# mends22-4: a late departure frees the next migration's target
+
+**Found by** [an attempt to break](../checks/mends22.md) the fix of mends22-1, under real libvirt. It breaks N24, and is open.
+
+**How it showed.** A domain with a shared volume migrated, and its source's gateway was killed before it had reported the departure. The domain's next migration failed with both sides running.
+When the gateway returned, the failed migration's target wrote, and its source's write waited. That showed in 2 of 2 runs with the fix of mends22-1, and in one without. With the gateway back before the second migration, the one run passed.
+
+**Cause.** A departure names no target, and frees the latest. The monitors see the same steps as when a first target is stranded and its source migrates again, and that needs no command.
+
+**A fix to try.** Have a target await a confirmation beside any held instance that may still run. The first migration beside a stranded target would then need `volume confirm`. Nothing has been tried.
+
+**Test.** `leads/a-late-departure-frees-the-next-migrations-target.py`.
