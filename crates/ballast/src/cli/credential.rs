@@ -10,7 +10,6 @@ use ballast_daemon::api::{Client, Method};
 use ballast_daemon::files;
 use ballast_daemon::renewal::RENEWAL_POLL;
 use ballast_daemon::units::count;
-use ballast_map::Format;
 use ballast_monitor::admin::{self, CREDENTIAL_LIFETIME, Certificate, TokenSummary};
 use ballast_runtime::trust::{self, Authority, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -108,8 +107,8 @@ impl Credential {
                 revoke_one(options, serial.expect("it is required without a name"), keep)
             }
             Self::Reinstate { name, role } => {
-                let path = ["holders", &name, "reinstate"];
-                order_in_role(&options.client()?, Method::POST, &path, role.as_deref())?;
+                let path = [path_of_holder(&name, role.as_deref()), vec!["reinstate"]].concat();
+                options.client()?.order(&path, &())?;
                 options.done(format!("{name} is a member again, and reconnects by itself."))
             }
             Self::WithdrawTokens => {
@@ -237,7 +236,7 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
     ensure!(own.name != name || role.is_some_and(|role| role != own.role), OWN_CREDENTIAL);
     let role = role.map(Role::as_str);
     let before = client.get(&["credentials"])?;
-    order_in_role(&client, Method::DELETE, &["holders", name], role)?;
+    client.delete(&path_of_holder(name, role))?;
     let held = ended_since(&client, before, |it| {
         it.name == name && role.is_none_or(|role| it.role == role)
     });
@@ -249,18 +248,8 @@ fn revoke_holder(options: &Options, name: &str, role: Option<Role>) -> anyhow::R
     report_revocation(options, &held)
 }
 
-/// A monitor of release 0.3 would ignore the role, and obey the order for every holder of the name.
-fn order_in_role(
-    client: &Client,
-    method: Method,
-    path: &[&str],
-    role: Option<&str>,
-) -> anyhow::Result<()> {
-    ensure!(
-        role.is_none() || client.status()?.format >= Format::NINE.0,
-        "--role is new in release 0.4, so first run `ballast upgrade finish`"
-    );
-    Ok(client.order_with(method, path, &[("role", role)])?)
+fn path_of_holder<'a>(name: &'a str, role: Option<&'a str>) -> Vec<&'a str> {
+    role.map_or(vec!["holders", name], |role| vec!["roles", role, "holders", name])
 }
 
 fn revoke_one(options: &Options, serial: u64, keep: Option<u64>) -> anyhow::Result<()> {

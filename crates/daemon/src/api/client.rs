@@ -427,6 +427,10 @@ fn refusal(status: StatusCode, body: &[u8]) -> ClientError {
     match serde_json::from_slice::<Problem>(body) {
         Ok(problem) if status == StatusCode::CONFLICT => ClientError::Conflict(problem.error),
         Ok(problem) => ClientError::Refused(problem.error),
+        Err(_) if status == StatusCode::NOT_FOUND => ClientError::Refused(
+            "the monitor does not know this request. If it runs an earlier release, first complete the upgrade"
+                .into(),
+        ),
         Err(_) => ClientError::Refused(format!("{status} {}", String::from_utf8_lossy(body))),
     }
 }

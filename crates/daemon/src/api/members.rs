@@ -46,7 +46,9 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_credentials, issue))
         .routes(routes!(revoke))
         .routes(routes!(revoke_holder))
+        .routes(routes!(revoke_in_role))
         .routes(routes!(reinstate))
+        .routes(routes!(reinstate_in_role))
         .routes(routes!(declare_gateway_lost))
         .routes(routes!(add_monitor))
         .routes(routes!(remove_monitor_leaving_one))
@@ -420,13 +422,6 @@ struct Spared {
     keep: Option<u64>,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct InRole {
-    /// Needed if holders of several roles have the name.
-    role: Option<String>,
-}
-
 /// Have every daemon refuse a certificate and its holder's renewals from it, and close the links that were made with it
 #[utoipa::path(delete, path = "/v1/credentials/{serial}", params(Spared), responses((status = OK)))]
 async fn revoke(
@@ -447,31 +442,36 @@ async fn revoke(
 }
 
 /// Revoke every certificate that has been signed for a name, and those that an admin of that name has issued to other people
-#[utoipa::path(delete, path = "/v1/holders/{name}", params(InRole), responses((status = OK)))]
-async fn revoke_holder(
-    session: Session,
-    Path(name): Path<String>,
-    Parameters(InRole { role }): Parameters<InRole>,
-) -> Answer {
+#[utoipa::path(delete, path = "/v1/holders/{name}", responses((status = OK)))]
+async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
     let (api, caller) = session.holder()?;
-    let order = match role {
-        None if !api.has_format_9() => Order::RevokeHolder { name },
-        role => Order::RevokeAs { name, role, kept: caller.serial },
-    };
-    session.order(order).await
+    if !api.has_format_9() {
+        return session.order(Order::RevokeHolder { name }).await;
+    }
+    session.order(Order::RevokeAs { name, role: None, kept: caller.serial }).await
+}
+
+// The role is in the path because a monitor of release 0.3 would ignore a parameter, and obey for every role.
+/// Revoke a holder whose name is also used in another role
+#[utoipa::path(delete, path = "/v1/roles/{role}/holders/{name}", responses((status = OK)))]
+async fn revoke_in_role(session: Session, Path((role, name)): Path<(String, String)>) -> Answer {
+    let (_, caller) = session.holder()?;
+    session.order(Order::RevokeAs { name, role: Some(role), kept: caller.serial }).await
 }
 
 /// Take back a node or gateway that has been revoked, by making the certificate that it uses good again
-#[utoipa::path(post, path = "/v1/holders/{name}/reinstate", params(InRole), responses((status = OK)))]
-async fn reinstate(
-    session: Session,
-    Path(name): Path<String>,
-    Parameters(InRole { role }): Parameters<InRole>,
-) -> Answer {
+#[utoipa::path(post, path = "/v1/holders/{name}/reinstate", responses((status = OK)))]
+async fn reinstate(session: Session, Path(name): Path<String>) -> Answer {
     session.as_sponsor().await?;
-    let Some(word) = role else { return session.order(Order::Reinstate { name }).await };
-    let role = Role::parse(&word).and_then(member_role);
-    let role = role.ok_or(admin::Error::NotFound(format!("role of a member: {word}")))?;
+    session.order(Order::Reinstate { name }).await
+}
+
+/// Take back one of a node and a gateway that have the same name
+#[utoipa::path(post, path = "/v1/roles/{role}/holders/{name}/reinstate", responses((status = OK)))]
+async fn reinstate_in_role(session: Session, Path((role, name)): Path<(String, String)>) -> Answer {
+    session.as_sponsor().await?;
+    let unknown = admin::Error::NotFound(format!("role of a member: {role}"));
+    let role = Role::parse(&role).and_then(member_role).ok_or(unknown)?;
     session.order(Order::ReinstateAs { name, role }).await
 }
 
