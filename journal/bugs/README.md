@@ -26,7 +26,6 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) | a kept parent leaves a rebuild no room | **open** | `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` | Freeing the parent sooner lost a block, and was undone. |
 | [core4-4](core4-4-elections-put-a-rebuild-off.md) | changes of leader put a rebuild off for ever | **open** | `rescue/elections-put-a-rebuild-off-for-ever.py` | A draft passes its script. It was not applied, since a test of seeds failed with it. |
 | [tools5-3](tools5-3-restored-monitors-have-only-revoked-credentials.md) | restored monitors have only revoked credentials | **open** | `rescue/restored-monitors-have-only-revoked-credentials.py` | No fix has been tried. The runbook has a way out. |
-| [tools5-5](tools5-5-outdated-monitors-refuse-a-role.md) | outdated monitors refuse a revocation that names a role | **open** | `rescue/a-role-is-refused-by-outdated-monitors.py` | Nothing has been tried. |
 | [core5-1](core5-1-a-catch-up-leaves-a-dispute-unsettled.md) | a member that has to catch up never settles a dispute | **open** | `rescue/a-catch-up-leaves-a-dispute-unsettled.py` | Nothing has been tried. |
 | [core5-2, core5-3](core5-2-a-read-fails-before-the-kept-parent-is-asked.md) | a read fails though the kept parent has its block | **open** | `rescue/a-read-fails-before-the-kept-parent-is-asked.py` | Nothing has been tried. |
 | [core5-4](core5-4-a-merge-passes-twice-the-baseline.md) | a merge takes bystanders' p99 past twice its baseline | **open** | `busy/a-merge-passes-twice-the-baseline.py` | Nothing has been tried. |

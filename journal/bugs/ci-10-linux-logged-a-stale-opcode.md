@@ -17,6 +17,7 @@ But the driver fails a request that arrives while the controller is not ready *b
 
 **Fix.** The driver's line about a missing path is excused whatever its opcode, and the block layer's line decides. That line was not looked at before, since it does not say "I/O error".
 So an ordinary read that fails for lack of a path, which used to be excused, now fails the test, and a write still does. The faults, workload and limits are unchanged.
+[An independent reading](../checks/changed-tests-5.md) found one gap: Linux limits the rate of each kind of line, so in a burst only the excused line about a write might be kept. The writers still check their own errors and files.
 A failed test's output is now repeated at the end of the log.
 
 With the new check the test passed three runs of three, and nine of ten runs of a hundred kills. In the other [Linux crashed](ci-10b-linux-crashed-as-it-reconnected.md).
