@@ -120,6 +120,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [a restore's seed](ci-restore-a-simulated-map-outlived-a-restore.md) | a simulated map outlived a restore of the monitors | mended | none by name | |
 | [tools3-4](tools3-4-a-removed-nodes-inventory.md) | a restore did not say that an inventory was of a removed node | mended | `the_inventory_of_a_node_that_the_backup_has_removed_is_refused_by_name` | |
 | [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md) | a replaced VM's image was restored onto a token | mended | `a_save_on_a_token_counts_only_while_that_may_write` | |
+| [fronts5-1](fronts5-1-a-second-domain-took-a-plugged-volume-by-migrating.md) | a second domain took a plugged volume by migrating | mended | `of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along` | |
 | [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md) | an old image was restored onto a shared token, or beneath an overlay | mended | `only_the_latest_of_a_readers_images_fits` | |
 | [fronts4-3](fronts4-3-the-hook-read-from-libvirts-pipes.md) | the hook read from libvirt's pipes, and could spoil another domain's saved image | mended | `a_descriptor_that_turns_into_a_pipe_is_not_read` | |
 | [fronts4-2](fronts4-2-a-busy-gateway-spoilt-a-saved-image.md) | a busy or reloaded gateway spoilt a saved image | mended | `leads/a-busy-gateway-spoils-a-saved-image.py` | |

@@ -1,13 +1,15 @@
 //! Live migrations under libvirt, with only the hook to help.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
 
 use ballast_verify::cluster::{Cluster, Options, output_of};
 
 use crate::hypervisor::*;
-use crate::machine::{AWAIT_PROGRESS, Machine};
+use crate::machine::{AWAIT_PROGRESS, GUEST, Machine};
 use crate::raw::{Raw, WRITE_ZEROES, header};
-use crate::{MIB, PROGRAM, eventually, noise, options, refused, sh};
+use crate::{MIB, PROGRAM, eventually, noise, options, path_of, refused, sh};
 
 const EPERM: u32 = 1;
 /// Each pass writes its number to every block of 4 MiB, one at a time, and then reads them back.
@@ -195,6 +197,64 @@ fn a_targets_write_fails_before_its_guest_has_come_and_then_waits_for_its_source
     target.assert_holds(4096, b"source");
     source.assert_closed();
     assert_only_on(&cluster, "gateway-1");
+}
+
+/// A domain's QEMU that has opened `vm1` on the first gateway with no word from the hook.
+struct Plugged(Child);
+
+impl Plugged {
+    fn into_domain(cluster: &Cluster, uuid: &str) -> Self {
+        let socket = path_of(cluster, "gateway-0", "nbd_socket");
+        let mut qemu = Command::new(format!("{GUEST}/qemu/qemu-system-x86_64"));
+        qemu.env("QEMU_MODULE_DIR", format!("{GUEST}/qemu"));
+        qemu.args("-M none -nodefaults -display none -monitor stdio -uuid".split(' ')).arg(uuid);
+        qemu.args(["-drive", &format!("if=none,driver=nbd,path={socket},export=vm1")]);
+        let mut qemu = Self(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+        // It answers only once it has its disk.
+        writeln!(qemu.0.stdin.as_mut().unwrap(), "info status").unwrap();
+        let mut lines = BufReader::new(qemu.0.stdout.as_mut().unwrap()).lines();
+        assert!(lines.any(|it| it.unwrap().contains("VM status")));
+        qemu
+    }
+}
+
+impl Drop for Plugged {
+    fn drop(&mut self) {
+        _ = writeln!(self.0.stdin.as_mut().unwrap(), "quit");
+        _ = self.0.wait();
+    }
+}
+
+/// The test plays libvirt.
+#[test]
+fn of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.create_volume("vm1", MIB).unwrap();
+    let disk = example("protocol='nbd'");
+    let depart = hook_without_libvirt(&cluster, "gateway-0", disk)("release");
+    sh(&cluster, "mv xml source");
+    let [announce, prepare, release] =
+        ["migrate", "prepare", "release"].map(hook_without_libvirt(&cluster, "gateway-1", disk));
+    let stopped = format!("{}/{UUID}.stopped", path_of(&cluster, "gateway-0", "vhost"));
+    let migrate = |source: Plugged| {
+        sh(&cluster, &format!("{announce} <xml >arrived && {prepare} <arrived"));
+        drop(source);
+        sh(&cluster, &format!("ln -s '\"Migrated\"' {stopped} && {depart} <source"));
+        let outcome = attachments(&cluster);
+        sh(&cluster, &format!("{release} <arrived"));
+        outcome
+    };
+    let plug = |uuid| Plugged::into_domain(&cluster, uuid);
+    let other = "00000000-0000-4000-8000-00000000beef";
+
+    let first = plug(other);
+    assert_eq!(migrate(plug(UUID)), ["gateway-1 migrating"]);
+
+    // That it has once been the second does not count against it.
+    drop(plug(UUID));
+    drop(first);
+    let (first, _second) = (plug(UUID), plug(other));
+    assert_eq!(migrate(first), ["gateway-1 writer"]);
 }
 
 #[test]

@@ -39,6 +39,7 @@ const END_IN_FULL: &str = ".end-in-full";
 const AWAITED: &str = ".awaited";
 const STARTING: &str = ".starting";
 const CLIENTS: &str = ".clients";
+const SECOND: &str = ".second";
 const HELD: &str = ".held";
 /// What that says if the domain has arrived with a disk that it only read, and so has no attachment.
 const TO_READ: &str = "to read";
@@ -67,6 +68,11 @@ impl Use {
             .ok()
             .and_then(|it| notes::read(&it))
             .is_some_and(|it| it != TO_READ)
+    }
+
+    /// Whether that gateway let the domain only read when it last connected, because another had the volume.
+    pub fn is_second(&self, directory: &Path) -> bool {
+        self.note(directory, SECOND).is_ok_and(|it| notes::read(&it).is_some())
     }
 
     /// Has that gateway attach the volume.
@@ -103,7 +109,7 @@ impl Use {
                 },
             )?;
         }
-        for suffix in [HELD, STARTING, CLIENTS] {
+        for suffix in [HELD, STARTING, CLIENTS, SECOND] {
             _ = fs::remove_file(self.note(directory, suffix)?);
         }
         order(directory, &Order::End(self)).map(drop).context("the gateway will try again")

@@ -299,11 +299,7 @@ impl Lanes {
                     .lane_handle
                     .ask(move |lane, _| lane.gateway.earlier_origins(client))
                     .await;
-                if earlier
-                    .ok()
-                    .flatten()
-                    .is_some_and(|it| plugged::is_second(notes, &name, origin, &it))
-                {
+                if plugged::meet(notes, &name, origin, earlier.ok().flatten().as_ref()) {
                     place.lane_handle.tell(move |lane, _| lane.gateway.note_reader(client));
                 }
             }

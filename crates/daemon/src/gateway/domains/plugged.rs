@@ -2,6 +2,7 @@
 //!
 //! libvirt runs no hook for that, so neither has an attachment. The second only reads until it lets go of the
 //! volume. Each has a note until then, `VOLUME~PID.plugged`, so a restart does not change their order.
+//! QEMU lets go before the hook hears of its end, so `VOLUME~UUID.second` tells that of a domain that only read.
 //!
 //! A QEMU that has yet to notice a restart cannot say that it lets go. But once the gateway listens again, it
 //! closes its old socket without connecting anew only if the disk has been unplugged.
@@ -14,6 +15,7 @@ use ballast_wire::origin::{Origin, Origins};
 use serde::{Deserialize, Serialize};
 
 use super::clients::domain_of;
+use super::{SECOND, Use};
 use crate::gateway::origin::pid_of;
 use crate::gateway::{notes, peer};
 
@@ -66,9 +68,25 @@ pub fn note_socket(directory: &Path, name: &str, origin: Origin, socket: Option<
     }
 }
 
-/// Notes a client that has opened this bare name after the `earlier` ones. Says whether it must only read.
-pub fn is_second(directory: &Path, name: &str, origin: Origin, earlier: &Origins) -> bool {
-    let Some(domain) = domain_of(origin).flatten() else { return false };
+/// Notes a client that has opened this name, and says whether it must only read. There are `earlier` ones
+/// only if that is a private volume's bare name.
+pub fn meet(directory: &Path, name: &str, origin: Origin, earlier: Option<&Origins>) -> bool {
+    let Some(uuid) = domain_of(origin).flatten() else { return false };
+    let is_second = earlier.is_some_and(|it| is_second(directory, name, origin, uuid.clone(), it));
+    let used = Use { volume: name.into(), uuid, is_read_only: false };
+    if let Ok(note) = used.note(directory, SECOND) {
+        _ = if is_second { notes::write(&note, "yes") } else { fs::remove_file(note) };
+    }
+    is_second
+}
+
+fn is_second(
+    directory: &Path,
+    name: &str,
+    origin: Origin,
+    domain: String,
+    earlier: &Origins,
+) -> bool {
     let users = noted(directory, name);
     if let Some(own) = users.iter().find(|it| pid_of(it.origin) == pid_of(origin)) {
         return own.is_second;
