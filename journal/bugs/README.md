@@ -10,8 +10,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
-| [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hides the rightful sharer from a confirmation | **open** | `leads/a-confirmation-frees-a-replaced-sharer-during-a-restart.py` | Nothing has been tried. |
-| [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `leads/a-late-departure-frees-the-next-migrations-target.py` | Nothing has been tried. |
+| [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `a_late_departure_frees_no_target_of_the_next_migration` | No fix was built. The one sure rule would stall a migration that must end unaided. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [fronts5-6](fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | a gateway's crashes during a stall fail an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-crashes-in-a-stall.py` | Nothing has been tried. |
@@ -96,6 +95,8 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [own-10](own-10-bystanders.md) | a boot storm's reads no longer hold up others on its lane; narrowed to its first moments | **partly** | `bystander.py` | It is narrowed to a storm's first moments, which are not traced. |
 | [sides-1, sides-2](sides-1-two-losses-known-only-by-name.md) | two losses that are known only by name | mended | `a_target_whose_volume_is_shared_writes_once_its_source_has_heard_that_or_lost_its_lease` | |
 | [k-98](k-98-what-the-seeds-never-play.md) | what the seeds never played | mended | `crates/sim/tests/seeds.rs` | |
+| [mends22-1](mends22-1-a-late-departure-freed-a-stranded-sharers-target.md) | a late departure freed a stranded sharer's target | mended | `a_late_departure_frees_no_target_that_may_be_a_stranded_ones` | |
+| [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hid the rightful sharer from a confirmation | mended | `no_confirmation_chooses_between_two_instances_that_restores_forgot` | |
 | [mends21-1](mends21-1-a-confirmation-freed-the-wrong-sharer.md) | a confirmation freed the wrong sharer | mended | `no_confirmation_chooses_between_two_instances_that_restores_forgot` | |
 | [mends20-4](mends20-4-a-second-restore-freed-a-forgotten-sharer.md) | a second restore freed a forgotten sharer | mended | `and_a_second_restore_does_not_free_it` | |
 | [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md) | a leftover reservation stalled a migrated sharer | mended | `field/a-leftover-reservation-stalls-a-migrated-sharer.py` | |

@@ -7,6 +7,7 @@ When the gateway returned, the failed migration's target wrote, and its source's
 
 **Cause.** A departure names no target, and frees the latest. The monitors see the same steps as when a first target is stranded and its source migrates again, and that needs no command.
 
-**A fix to try.** Have a target await a confirmation beside any held instance that may still run. The first migration beside a stranded target would then need `volume confirm`. Nothing has been tried.
+**A fix to try.** Have a target await a confirmation beside any held instance that may still run. The first migration beside a stranded target would then need `volume confirm`. That was not built, since `a_departure_frees_no_target_that_may_have_come_from_a_stranded_one` and the script of mends15-5 require that migration to end unaided.
+To doubt only the departures of a gateway that has restarted would miss those that are merely slow. A whole fix needs a departure to name its target, which no hook is told.
 
-**Test.** `leads/a-late-departure-frees-the-next-migrations-target.py`.
+**Tests.** `a_late_departure_frees_no_target_of_the_next_migration` is expected to fail. `leads/a-late-departure-frees-the-next-migrations-target.py` is run by hand.

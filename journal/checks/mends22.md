@@ -4,7 +4,7 @@ The runs used a release build of d91fd54d.
 
 ## Found
 
-**mends22-1: a late departure frees a stranded sharer's target.** This breaks N24 and N25, and a confirmed write is overwritten.
+**[mends22-1](../bugs/mends22-1-a-late-departure-freed-a-stranded-sharers-target.md): a late departure frees a stranded sharer's target.** This breaks N24 and N25, and a confirmed write is overwritten.
 
 A failed migration leaves its target running on a shared volume. The source writes and migrates elsewhere, but its departure is reported late, and the domain is destroyed where it has arrived.
 The stranded instance then begins to migrate, which is allowed, since only one instance is held. The late departure frees that migration's target, whose write lands.

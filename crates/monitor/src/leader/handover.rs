@@ -211,7 +211,8 @@ fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> 
             "a write to {name} waits at a migration's target or a replaced instance, domain {domain} on \
              {place}. If that is the instance to keep, end the other \
              and run `ballast volume confirm {name} --holder {domain}`. \
-             If not, destroy the domain there"
+             If not, destroy the domain there. No departure frees a target that may have come from \
+             another instance that waits"
         );
     }
     let Some(target) = all.standing.get(&door).filter(|it| it.is_target()) else {

@@ -160,18 +160,33 @@ impl State {
         if volume.attachments.saved.sharers().is_none() && !is_held {
             return;
         }
+        let awaits =
+            if is_held { self.target_awaits(volume, gateway, domain) } else { Awaits::Nothing };
         let mut freed = None;
         self.change_sharers(id, |sharers| {
             freed = sharers.follow(domain, gateway, step, &replaced);
             if !step.is_end() {
                 let place = sharers.place_of(domain, gateway);
-                sharers.0[place].awaits = if is_held { Awaits::Departure } else { Awaits::Nothing };
+                sharers.0[place].awaits = awaits;
             }
         });
         if is_held {
             self.note_predecessors(id, domain);
         }
         freed.into_iter().for_each(|it| self.inherit_predecessors(id, &it));
+    }
+
+    /// A departure may be late, and names no target. Beside an instance that awaits confirmation, the rightful
+    /// one may already have left for a target that has since ended, and this one may come from the other.
+    fn target_awaits(&self, volume: &Volume, gateway: u32, domain: &str) -> Awaits {
+        let mut all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
+        let is_in_doubt = all.any(|it| {
+            it.is_of(domain)
+                && it.gateway != gateway
+                && it.awaits == Awaits::Confirmation
+                && self.may_still_run(volume, it)
+        });
+        if is_in_doubt { Awaits::Confirmation } else { Awaits::Departure }
     }
 
     /// A source's client has left by the time that it departs, so this is done when its target arrives.
@@ -243,19 +258,23 @@ impl State {
         let Ok((id, volume)) = self.catalogue.find(name) else { return Ok(false) };
         let all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
         let mut latest_first = all.filter(|it| it.is_of(domain)).rev();
-        let is_waiting = |it: &&Instance| {
-            it.awaits == Awaits::Reinstatement
-                && it.may_be_among(&self.bars.present_on(id, it.gateway).collect())
-        };
+        // One whose gateway has restarted is not present, and may yet be the one that is meant.
+        let is_waiting =
+            |it: &&Instance| it.awaits == Awaits::Reinstatement && self.may_still_run(volume, it);
+        let is_present =
+            |it: &&Instance| it.may_be_among(&self.bars.present_on(id, it.gateway).collect());
         let waiting = Vec::from_iter(latest_first.clone().filter(is_waiting));
         let latest = latest_first.next().filter(|it| it.is_held());
-        let Some(meant) = latest.or(waiting.first().copied()) else { return Ok(false) };
+        let Some(meant) = latest.or(waiting.iter().copied().find(is_present)) else {
+            return Ok(false);
+        };
         if is_waiting(&meant) && waiting.len() > 1 {
             let gateways =
                 Vec::from_iter(waiting.iter().map(|it| self.name_of_gateway(it.gateway)));
             return Err(Error::Refused(format!(
                 "{domain} runs through {}, and nothing shows which is the rightful one. Destroy \
-                 the others, and confirm it again",
+                 the others, and confirm it again. If they have gone, first run \
+                 `ballast volume forget-guests {name}`",
                 gateways.join(" and ")
             )));
         }

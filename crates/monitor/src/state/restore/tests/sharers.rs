@@ -135,6 +135,34 @@ fn a_departure_frees_no_target_that_may_have_come_from_a_stranded_one() {
 }
 
 #[test]
+fn a_late_departure_frees_no_target_that_may_be_a_stranded_ones() {
+    for is_restored in [false, true] {
+        let mut hosts = Hosts::new();
+        let backup = hosts.clone();
+        assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
+        hosts.end(2, Release);
+        if is_restored {
+            hosts.restore(&backup, &[0, 1]);
+        }
+        assert!(hosts.begin(3, Arrive));
+        hosts.end(0, DEPART);
+        assert_eq!(hosts.held(), [1, 3]);
+        hosts.confirm();
+        assert_eq!(hosts.held(), [1]);
+    }
+}
+
+#[test]
+fn a_migration_needs_no_confirmation_once_the_stranded_targets_have_ended() {
+    let mut hosts = Hosts::new();
+    assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
+    [2, 1].into_iter().for_each(|it| hosts.end(it, Release));
+    assert!(hosts.begin(3, Arrive));
+    hosts.end(0, DEPART);
+    assert_eq!(hosts.held(), [0; 0]);
+}
+
+#[test]
 fn stranded_targets_hinder_a_migration_until_they_are_destroyed_or_forgotten() {
     let mut hosts = Hosts::new();
     assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
@@ -286,6 +314,16 @@ fn no_confirmation_chooses_between_two_instances_that_restores_forgot() {
     [1, 3].into_iter().for_each(|it| hosts.connect(it));
     assert_eq!(hosts.held(), [1, 3]);
     assert!(hosts.0.free_sharer("a", DOMAIN).is_err());
+    for restarted in [1, 3] {
+        let mut hosts = hosts.clone();
+        hosts.boot(restarted);
+        assert!(hosts.0.free_sharer("a", DOMAIN).is_err());
+    }
+    let mut forgotten = hosts.clone();
+    forgotten.boot(1);
+    forgotten.order(VolumeOrder::ForgetGuests);
+    forgotten.confirm();
+    assert!(!forgotten.held().contains(&3));
     hosts.serve(1, &[]);
     hosts.confirm();
     assert!(!hosts.held().contains(&3));
@@ -347,4 +385,15 @@ fn a_confirmed_target_does_not_replace_its_sources_neighbour() {
     hosts.confirm();
     assert!(!hosts.held().contains(&1));
     assert!(!hosts.would_replace(1, 1), "known issue fronts3-9b: the neighbour would be refused");
+}
+
+#[test]
+#[should_panic = "known issue mends22-4"]
+fn a_late_departure_frees_no_target_of_the_next_migration() {
+    let mut hosts = Hosts::new();
+    assert!(hosts.begin(1, Arrive));
+    hosts.boot(0);
+    assert!(hosts.begin(2, Arrive));
+    hosts.end(0, DEPART);
+    assert!(hosts.held().contains(&2), "known issue mends22-4");
 }
