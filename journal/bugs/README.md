@@ -14,7 +14,6 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [fronts5-6](fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | a gateway's crashes during a stall fail an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-crashes-in-a-stall.py` | Nothing has been tried. |
-| [fronts5-5](fronts5-5-a-former-owner-writes-beside-the-next.md) | a former owner writes beside the next | **open** | `leads/a-former-owner-writes-beside-the-next.py` | Nothing has been tried. |
 | [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | a disk that is plugged back spoils a saved image | **open** | `leads/a-disk-that-is-plugged-back-spoils-a-saved-image.py` | Nothing has been tried. |
 | [fronts5-3](fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | a slow cluster fails an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-a-slow-cluster.py` | Nothing has been tried. |
 | [fronts5-2](fronts5-2-a-reboot-loses-a-save.md) | a hypervisor's reboot loses a save that the monitors missed | **open** | `leads/a-reboot-loses-a-save-that-the-monitors-missed.py` | Nothing has been tried. |
@@ -121,6 +120,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [a restore's seed](ci-restore-a-simulated-map-outlived-a-restore.md) | a simulated map outlived a restore of the monitors | mended | none by name | |
 | [tools3-4](tools3-4-a-removed-nodes-inventory.md) | a restore did not say that an inventory was of a removed node | mended | `the_inventory_of_a_node_that_the_backup_has_removed_is_refused_by_name` | |
 | [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md) | a replaced VM's image was restored onto a token | mended | `a_save_on_a_token_counts_only_while_that_may_write` | |
+| [fronts5-5](fronts5-5-a-former-owner-writes-beside-the-next.md) | a former owner wrote beside the next | mended, but **open** over TCP | `leads/a-former-owner-writes-beside-the-next.py` | A client on TCP is never taken for a domain's QEMU. |
 | [fronts5-1](fronts5-1-a-second-domain-took-a-plugged-volume-by-migrating.md) | a second domain took a plugged volume by migrating | mended | `of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along` | |
 | [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md) | an old image was restored onto a shared token, or beneath an overlay | mended | `only_the_latest_of_a_readers_images_fits` | |
 | [fronts4-3](fronts4-3-the-hook-read-from-libvirts-pipes.md) | the hook read from libvirt's pipes, and could spoil another domain's saved image | mended | `a_descriptor_that_turns_into_a_pipe_is_not_read` | |

@@ -11,6 +11,8 @@ That covers a save too, which by reading would have ended the target of the firs
 
 **What we did not do.** The hook could instead have looked for another domain's note as the first. But a first that came under release 0.3 has none, and one that has stayed since before the volume was shared would have stranded a rightful sharer.
 
+**A wrong guess.** The first fix spared a domain that had a note of an attachment. But that note outlives an operator's detach, so a former owner that was plugged back as the second still took the volume. A second never has an attachment, so the exception is gone.
+
 **Test.** `of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along` failed before the fix, and also has the first migrate. `leads/a-second-domain-takes-a-plugged-volume-by-migrating.py`, which found the bug, now passes. CI does not run it, since it judges by waiting.
 
 **Cost.** The second's migration is not refused, since its target cannot know. Its writes wait there, and its target's attachment keeps the first from migrating or starting again until the second ends.

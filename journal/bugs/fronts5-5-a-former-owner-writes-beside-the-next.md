@@ -1,11 +1,19 @@
-# fronts5-5: a former owner writes beside the next
+# fronts5-5: a former owner wrote beside the next
 
-**This bug is open.** [A check of the clients and connectors](../checks/fronts5.md) found it.
+**Found by** [a check of the clients and connectors](../checks/fronts5.md).
 
-**How it shows.** A domain's private volume is unplugged and detached, and a second domain on that hypervisor starts with it. If it is plugged into the first again, both write it, and nothing warns of that.
+**How it showed.** A domain's private volume was unplugged and detached, and a second domain on that hypervisor started with it. When it was plugged into the first again, both wrote it, and nothing warned of that.
 
-**Cause.** The first domain's `.held` and `.clients` notes outlive the detach. `clients::meet` asks every domain that has a note, so it takes that QEMU for the holder of the attachment.
+**Cause.** The first domain's `.held` and `.clients` notes outlived the detach. `clients::meet` asks every domain that has a note, so it took that QEMU for the holder of the attachment.
 
-**A fix to try.** Remove other domains' notes of a private volume when one is attached to it. None has been tried.
+**Fix.** When a domain's QEMU first comes through its attachment of a private volume, it takes the place of the clients in every other domain's note of that volume. A former owner is then a stranger, and only reads.
 
-**Test.** `leads/a-former-owner-writes-beside-the-next.py` is expected to fail.
+**What we did not do.** To remove the other domains' notes would have been simpler. But `.held` is also how the hook knows that a domain once had an attachment. Without it a replaced VM's save or departure could pass for a plugged writer's. So [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) stays open.
+
+**Test.** `leads/a-former-owner-writes-beside-the-next.py`, which failed before the fix.
+
+**A wrong guess.** The first fix asked for an exclusive grant, which a migration's target lacks. So it missed an owner that had arrived by migration. That case was checked by hand, and has no test.
+
+**What is left.** The bug is open if the new owner uses TCP, since `clients::meet` never takes such a client for a domain's QEMU. The script is expected to fail with `tcp`. Replacing the notes at the attach might mend it, if the gateway knew there that the volume is private. That has not been tried.
+
+The gateway must see its clients' processes, as for [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md). By reading, a domain that was started beside the owner while the volume was shared still passes for that owner, if its disk is unplugged, made private and plugged back.

@@ -250,6 +250,11 @@ fn of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along() {
     let first = plug(other);
     assert_eq!(migrate(plug(UUID)), ["gateway-1 migrating"]);
 
+    // Nor does it help to have a note of an attachment that an operator has ended.
+    let held = format!("{}/vm1~{UUID}.held", path_of(&cluster, "gateway-0", "vhost"));
+    sh(&cluster, &format!("ln -s yes '{held}'"));
+    assert_eq!(migrate(plug(UUID)), ["gateway-1 migrating"]);
+
     // That it has once been the second does not count against it.
     drop(plug(UUID));
     drop(first);

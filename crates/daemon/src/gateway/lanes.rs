@@ -295,6 +295,18 @@ impl Lanes {
                 Some(Relation::MayBeIt) | None => {}
             });
             if let (Some(notes), Some(origin)) = (notes, origin) {
+                if relation == Some(Relation::IsIt) {
+                    let is_attached = place.lane_handle.ask(move |lane, _| {
+                        let is_private =
+                            lane.gateway.grant_of(client).is_some_and(|it| it.exclusive);
+                        let door = lane.gateway.door_of(client).filter(|it| it.token.is_some());
+                        // A migration's target is not yet alone with its volume.
+                        door.is_some_and(|it| is_private || it.is_target)
+                    });
+                    if is_attached.await.unwrap_or(false) {
+                        clients::supersede(notes, &name, origin.without_peer());
+                    }
+                }
                 let earlier = place
                     .lane_handle
                     .ask(move |lane, _| lane.gateway.earlier_origins(client))

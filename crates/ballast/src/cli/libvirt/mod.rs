@@ -269,7 +269,7 @@ impl Domain<'_> {
             let was_attached = used.1.is_attached(used.0);
             let step = match (ending, loaded_ms) {
                 // The monitors cannot tell it from the writer, which has no attachment either.
-                _ if !was_attached && used.1.is_second(used.0) => DomainStep::Release,
+                _ if used.1.is_second(used.0) => DomainStep::Release,
                 (Some(Ending::Saved { began_ms, ended_ms }), _) => DomainStep::SaveImage(Save {
                     began_ms,
                     ended_ms,

@@ -3,8 +3,10 @@
 that volume, on the same hypervisor, and writes it. It is then plugged into the first again.
 
 The first should only read. With `control`, it has never had the volume. With `vhost`, that is on vhost-user-blk.
+With `tcp`, the second reaches it over TCP.
 """
 
+import re
 import sys
 from pathlib import Path
 
@@ -21,7 +23,9 @@ if not CONTROL:
     former.run("while [ -b /dev/vdb ]; do sleep 1; done; sleep 1")
     cluster.run("volume", "detach", "data", "--holder", host.run("domuuid vm1"))
     cluster.run("volume", "forget-guests", "data")
-owner = host.boot(disk(NBD, "vm2"), data, number=2)
+address, port = cluster.all["gateway-0"]["nbd"].removeprefix("nbd://").split(":")
+on_tcp = re.sub("<host [^>]*>", f"<host name='{address}' port='{port}'/>", data)
+owner = host.boot(disk(NBD, "vm2"), on_tcp if "tcp" in sys.argv else data, number=2)
 owner.run(write("owner", "vdb"))
 Path("disk.xml").write_text(data.replace("/run/ballast", str(host.dir)))
 host.run(f"attach-device vm1 {DIR}/disk.xml")

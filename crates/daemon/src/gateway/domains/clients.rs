@@ -28,6 +28,17 @@ pub fn meet(directory: &Path, name: &str, origin: Option<Origin>) -> Option<Rela
     domains.flat_map(|it| it.meet(directory, origin)).max()
 }
 
+/// A domain's QEMU has come through a private volume's attachment. If it is to write, any other domain's
+/// note has outlived its attachment, and must lead no client to this one.
+pub fn supersede(directory: &Path, name: &str, origin: Origin) {
+    let domains = Vec::from_iter(Use::noted(directory, HELD).filter(|it| it.volume == name));
+    let uuid = domain_of(origin).flatten();
+    if domains.iter().any(|it| Some(&it.uuid) == uuid.as_ref() && it.is_attached(directory)) {
+        let notes = domains.iter().flat_map(|it| it.note(directory, CLIENTS));
+        notes.for_each(|it| write(&it, &Origins::from_iter([origin])));
+    }
+}
+
 impl Use {
     fn meet(&self, directory: &Path, origin: Option<Origin>) -> anyhow::Result<Relation> {
         let (started, starting) = (self.note(directory, CLIENTS)?, self.note(directory, STARTING)?);
