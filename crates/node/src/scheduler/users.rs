@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 const PERIOD: Duration = Duration::from_secs(1);
 /// In blocks. It bounds how much of others' work it takes to forget a leader that has stopped.
 const MAX_LEAD: u32 = 256;
-const STILL_AT_IT: Duration = Duration::from_millis(250);
+/// Work is counted as it starts. Repair's comes in bursts, which a weak disk takes over a second to write.
+const STILL_AT_IT: Duration = Duration::from_secs(2);
 
 /// Unlike [`super::shares`], this counts the writes that reach the disk as a backup too.
 #[derive(Default)]
@@ -82,5 +83,23 @@ impl Users {
             percent: (100 * cost / total.max(1)).try_into().expect("it is a part of the total"),
         };
         self.busiest = costs.into_iter().take(DiskUser::MAX_REPORTED).map(user).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_is_named_between_its_bursts_but_not_once_it_is_over_or_outweighed() {
+        let at = |millis| Time(0) + Duration::from_millis(millis);
+        let mut users = Users::default();
+        users.charge(at(0), None, MAX_LEAD);
+        users.charge(at(900), Some(VolumeId(1)), 6);
+        assert_eq!(users.crowd(at(1000), || false), Some(Crowd::Repair));
+        assert_eq!(users.crowd(at(3000), || false), None);
+        users.charge(at(3000), None, MAX_LEAD);
+        users.charge(at(3100), Some(VolumeId(1)), MAX_LEAD / 2);
+        assert_eq!(users.crowd(at(3200), || false), None);
     }
 }
