@@ -6,7 +6,7 @@
 So about one second in twelve blamed "the disks in general" or a healthy node, and the test must have failed in about one run of forty.
 
 **Cause.** A node named repair only within 250 ms of a piece's start. But repair reaches a node in bursts, and a weak disk is still writing one long after that.
-We logged each answer that did not name repair while that had most of the disk. In 2,926 of 3,072, repair still led the vote, and its last piece was between 250 ms and 2.1 s old. The others had too small a lead.
+We logged each time that a node did not name repair while that had most of its disk. In 2,926 of 3,072, repair still led the vote, and its last piece was between 250 ms and 2.1 s old. The others had too small a lead.
 
 **A wrong guess.** We suspected the rule of [k-82](k-82-a-flood-was-blamed-for-a-sick-disk.md), by which a disk that has turned slow names no crowd. It never applied.
 
