@@ -47,6 +47,6 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends22](mends22.md) | the last fixes of sharers, hosts' devices, NVMe handshakes, credentials and restored deletions |
 | [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to de972f63 |
 | [fronts5](fronts5.md), with its [verdicts](fronts5-verdicts.md) | the fronts and libvirt, at d91fd54d |
-| [changed-tests-5](changed-tests-5.md) | the tests and the simulator's checks that changed from f88cd10a to fe4e293a |
 | [tools5](tools5.md), with its [verdicts](tools5-verdicts.md) | restores, streams, scrubs and credentials, at d91fd54d |
 | [core5](core5.md), with its [verdicts](core5-verdicts.md) | a record of requests, disputed blocks, last copies, P8, P95, P108 and N69, at d91fd54d |
+| [mends23](mends23.md) | the fixes of late departures, and of roles in revocations |

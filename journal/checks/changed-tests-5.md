@@ -17,3 +17,16 @@ No assertion, limit, recorded seed or rule of a checker has been eased. The simu
 | `scripts.txt` and `failed_seeds.txt` | They only gain rows. The new rows of open bugs are expected to fail, or only report. No older row has changed. | They are as strict. |
 
 The other changes add tests: of restores, of checkpoints beside a rebuild, of the yardstick, of promise 5 and of open bugs. `guarantees.md` has not changed, and nor has the wording of any promise. The row of P95 names one more test that is expected to fail.
+
+## Later changes
+
+Another model, which had changed none of them, compared de972f63 with 5ab9e5c2 by reading. No assertion, limit, workload or seed has been eased, and no test was deleted.
+
+| What | How it differs | Verdict |
+|---|---|---|
+| `scripts.txt` | The rows of tools5-5 and fronts5-5 must now pass. A new row expects fronts5-5 to fail over TCP. | It is stricter. |
+| `a-former-owner-writes-beside-the-next.py` | It gains the option `tcp`, and does the same as before without it. | It is as strict. |
+| `no_confirmation_chooses_between_two_instances_that_restores_forgot` | It also restarts each gateway, and forgets guests, on copies of its state. | It is stricter. |
+| `nextest.toml` | The script of core5-4 runs last, and with fewer tests beside it. | Its load and limit are the same. It only reports, and may show its bug less often on a quieter machine. |
+
+The other changes add tests. The fix of ci-12 changes the node, and not the test that failed.
