@@ -11,10 +11,9 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
 | [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `a_late_departure_frees_no_target_of_the_next_migration` | No fix was built. The one sure rule would stall a migration that must end unaided. |
-| [mends23-2](mends23-2-a-restore-hides-an-idle-stranded-sharer.md) | a restore hides an idle stranded sharer | **open** | `leads/a-restore-hides-an-idle-stranded-sharer.py` | Nothing has been tried. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
-| [mends23-1](mends23-1-a-host-that-died-in-a-migration-stalls-the-next.md) | a host that died in a migration stalls the next | **open** | `leads/a-host-that-died-in-a-migration-stalls-the-next.py` | Nothing has been tried. |
+| [mends23-1](mends23-1-a-host-that-died-in-a-migration-stalls-the-next.md) | a host that died in a migration stalls the next | **open** | `a_source_whose_end_was_never_reported_stalls_no_later_migration` | The wait stays, since the rule behind it prevents a loss. `status` now names its cause and its cure. |
 | [fronts5-6](fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | a gateway's crashes during a stall fail an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-crashes-in-a-stall.py` | Nothing has been tried. |
 | [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | a disk that is plugged back spoils a saved image | **open** | `leads/a-disk-that-is-plugged-back-spoils-a-saved-image.py` | Nothing has been tried. |
 | [fronts5-3](fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | a slow cluster fails an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-a-slow-cluster.py` | Nothing has been tried. |
@@ -98,6 +97,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-98](k-98-what-the-seeds-never-play.md) | what the seeds never played | mended | `crates/sim/tests/seeds.rs` | |
 | [mends22-1](mends22-1-a-late-departure-freed-a-stranded-sharers-target.md) | a late departure freed a stranded sharer's target | mended | `a_late_departure_frees_no_target_that_may_be_a_stranded_ones` | |
 | [mends22-3](mends22-3-a-restart-hides-a-sharer-from-a-confirmation.md) | a restart hid the rightful sharer from a confirmation | mended | `no_confirmation_chooses_between_two_instances_that_restores_forgot` | |
+| [mends23-2](mends23-2-a-restore-hides-an-idle-stranded-sharer.md) | a restore hid an idle stranded sharer | mended | `a_restore_does_not_take_an_idle_stranded_target_to_have_gone` | |
 | [mends21-1](mends21-1-a-confirmation-freed-the-wrong-sharer.md) | a confirmation freed the wrong sharer | mended | `no_confirmation_chooses_between_two_instances_that_restores_forgot` | |
 | [mends20-4](mends20-4-a-second-restore-freed-a-forgotten-sharer.md) | a second restore freed a forgotten sharer | mended | `and_a_second_restore_does_not_free_it` | |
 | [mends20-5](mends20-5-a-leftover-reservation-stalled-a-sharer.md) | a leftover reservation stalled a migrated sharer | mended | `field/a-leftover-reservation-stalls-a-migrated-sharer.py` | |

@@ -202,17 +202,32 @@ impl Leader {
     }
 }
 
+/// `places` are the gateways of a sharing domain's other instances that await confirmation.
+fn describe_doubt(name: &str, places: &[String]) -> String {
+    let rule = "No departure frees a target that may have come from another instance that waits";
+    if places.is_empty() {
+        return rule.into();
+    }
+    format!(
+        "{rule}, and one may still run on {}. Later migrations wait too until that is destroyed. If it \
+         has gone, run `ballast volume forget-guests {name}`, but not before a dead gateway's volumes \
+         have been taken from it",
+        places.join(" and ")
+    )
+}
+
 fn describe_wait(state: &State, volume: &Volume, lane: GatewayId, door: u64) -> String {
     let (name, all) = (&volume.name, &volume.attachments);
     let place = state.name_of(Peer::Gateway(lane));
     let client = state.client_at(volume, lane, door);
-    if let Some(domain) = client.and_then(|it| volume.held_sharer(lane.number, it)).map(quoted) {
+    if let Some(domain) = client.and_then(|it| volume.held_sharer(lane.number, it)) {
+        let doubt = describe_doubt(name, &state.unconfirmed_beside(volume, lane.number, domain));
+        let domain = quoted(domain);
         return format!(
             "a write to {name} waits at a migration's target or a replaced instance, domain {domain} on \
              {place}. If that is the instance to keep, end the other \
              and run `ballast volume confirm {name} --holder {domain}`. \
-             If not, destroy the domain there. No departure frees a target that may have come from \
-             another instance that waits"
+             If not, destroy the domain there. {doubt}"
         );
     }
     let Some(target) = all.standing.get(&door).filter(|it| it.is_target()) else {

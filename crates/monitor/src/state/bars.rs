@@ -323,8 +323,9 @@ impl State {
                 self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(name)));
             }
         }
+        let mut has_forgotten = found.as_ref().is_ok_and(|id| self.forget_recalled_sharers(*id));
         let Bars { lost, doubted, recalled, .. } = &mut self.bars;
-        let mut has_forgotten = self.tail.lost_names.forget(volume);
+        has_forgotten |= self.tail.lost_names.forget(volume);
         for name in &names {
             let bars = recalled.extract_if((hash(name), 0)..=(hash(name), u32::MAX), |_| true);
             has_forgotten |= bars.count() > 0;

@@ -38,6 +38,8 @@ struct Instance {
     /// It has been started since a restore, and has run. So it replaces any that the restore has
     /// forgotten, when that is heard of.
     follows_restore: bool,
+    /// It was held at a restore, which may have forgotten its client. So it may run though none is known.
+    is_recalled: bool,
 }
 
 /// What must come before an instance may write.
@@ -60,6 +62,7 @@ impl Instance {
             awaits: Awaits::Nothing,
             predecessors: None,
             follows_restore: false,
+            is_recalled: false,
         }
     }
 
@@ -179,14 +182,20 @@ impl State {
     /// A departure may be late, and names no target. Beside an instance that awaits confirmation, the rightful
     /// one may already have left for a target that has since ended, and this one may come from the other.
     fn target_awaits(&self, volume: &Volume, gateway: u32, domain: &str) -> Awaits {
-        let mut all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
-        let is_in_doubt = all.any(|it| {
+        let is_in_doubt = !self.unconfirmed_beside(volume, gateway, domain).is_empty();
+        if is_in_doubt { Awaits::Confirmation } else { Awaits::Departure }
+    }
+
+    /// The other gateways on which an instance of the domain awaits confirmation, and may still run.
+    pub fn unconfirmed_beside(&self, volume: &Volume, gateway: u32, domain: &str) -> Vec<String> {
+        let all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
+        let others = all.filter(|it| {
             it.is_of(domain)
                 && it.gateway != gateway
                 && it.awaits == Awaits::Confirmation
                 && self.may_still_run(volume, it)
         });
-        if is_in_doubt { Awaits::Confirmation } else { Awaits::Departure }
+        others.map(|it| self.name_of_gateway(it.gateway)).collect()
     }
 
     /// A source's client has left by the time that it departs, so this is done when its target arrives.
@@ -292,7 +301,8 @@ impl State {
         Ok(true)
     }
 
-    /// It has gone if it is no client that its gateway serves, has lost or refuses.
+    /// It has gone if it is no client that its gateway serves, has lost or refuses, unless a restore has
+    /// made those records worthless.
     fn may_still_run(&self, volume: &Volume, instance: &Instance) -> bool {
         let (name, gateway) = (&volume.name, instance.gateway);
         let mut clients = self.replaced_on(name, gateway);
@@ -300,7 +310,9 @@ impl State {
         clients.extend(
             self.catalogue.find(name).iter().flat_map(|it| self.bars.present_on(it.0, gateway)),
         );
-        instance.awaits == Awaits::Departure || instance.may_be_among(&clients)
+        instance.awaits == Awaits::Departure
+            || instance.is_recalled
+            || instance.may_be_among(&clients)
     }
 
     /// No hook is told where a guest comes from, so the rightful instance's departure could free a replaced

@@ -80,8 +80,18 @@ impl State {
                 let all = &mut saved.sharers_mut().0;
                 all.iter_mut().for_each(|it| it.follows_restore &= !it.is_held());
                 let held = all.iter_mut().filter(|it| it.is_held());
-                held.for_each(|it| it.awaits = Awaits::Confirmation);
+                held.for_each(|it| (it.awaits, it.is_recalled) = (Awaits::Confirmation, true));
             }
         }
+    }
+
+    /// They stay held, in case they do return. Says whether there was one to forget.
+    pub(in crate::state) fn forget_recalled_sharers(&mut self, id: VolumeId) -> bool {
+        let saved = &mut self.volume_mut(id).attachments.saved;
+        let has_any = saved.sharers().is_some_and(|all| all.0.iter().any(|it| it.is_recalled));
+        if has_any {
+            saved.sharers_mut().0.iter_mut().for_each(|it| it.is_recalled = false);
+        }
+        has_any
     }
 }

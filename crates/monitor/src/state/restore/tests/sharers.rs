@@ -152,6 +152,43 @@ fn a_late_departure_frees_no_target_that_may_be_a_stranded_ones() {
     }
 }
 
+/// The restore is from before the failed migration, whose target does not connect again.
+fn restored_beside_an_idle_stranded_target() -> Hosts {
+    let mut hosts = Hosts::new();
+    let backup = hosts.clone();
+    assert!(hosts.begin(1, Arrive));
+    hosts.restore(&backup, &[0]);
+    hosts
+}
+
+#[test]
+fn a_restore_does_not_take_an_idle_stranded_target_to_have_gone() {
+    let mut hosts = restored_beside_an_idle_stranded_target();
+    assert!(hosts.begin(2, Arrive));
+    assert!(!hosts.begin(3, Arrive));
+    hosts.end(0, DEPART);
+    assert_eq!(hosts.held(), [2]);
+    hosts.confirm();
+    hosts.connect(1);
+    assert_eq!(hosts.held(), [1]);
+}
+
+#[test]
+fn it_hinders_no_neighbour_and_no_migration_once_it_has_ended_or_is_forgotten() {
+    let ends: [fn(&mut Hosts); 2] =
+        [|it| it.end(1, Release), |it| it.order(VolumeOrder::ForgetGuests)];
+    for end in ends {
+        let mut hosts = restored_beside_an_idle_stranded_target();
+        hosts.serve(1, &[9]);
+        assert!(hosts.0.check_unbarred("a", 1).is_ok());
+        assert!(hosts.volume().held_sharer(1, process(9)).is_none());
+        end(&mut hosts);
+        assert!(hosts.begin(2, Arrive));
+        hosts.end(0, DEPART);
+        assert!(!hosts.held().contains(&2));
+    }
+}
+
 #[test]
 fn a_migration_needs_no_confirmation_once_the_stranded_targets_have_ended() {
     let mut hosts = Hosts::new();
@@ -396,4 +433,25 @@ fn a_late_departure_frees_no_target_of_the_next_migration() {
     assert!(hosts.begin(2, Arrive));
     hosts.end(0, DEPART);
     assert!(hosts.held().contains(&2), "known issue mends22-4");
+}
+
+#[test]
+#[should_panic = "known issue mends23-1"]
+fn a_source_whose_end_was_never_reported_stalls_no_later_migration() {
+    let stalls = |is_forgotten: bool| {
+        let mut hosts = Hosts::new();
+        assert!(hosts.begin(1, Arrive));
+        hosts.boot(0);
+        hosts.confirm();
+        if is_forgotten {
+            hosts.order(VolumeOrder::ForgetGuests);
+        }
+        let places = hosts.0.unconfirmed_beside(hosts.volume(), 2, DOMAIN);
+        assert_eq!(places, Vec::from_iter((!is_forgotten).then_some("g0")));
+        assert!(hosts.begin(2, Arrive));
+        hosts.end(1, DEPART);
+        hosts.held().contains(&2)
+    };
+    assert!(!stalls(true));
+    assert!(!stalls(false), "known issue mends23-1: the target waits");
 }
