@@ -10,6 +10,7 @@ and a judge of their own, and have since become the scenarios of `crates/verify/
 Each of [the independent checks](checks/README.md) has its own page and verdicts. The last three, of 37bc1576, found 11 bugs between them, which broke 18 of the 230 rows. All are mended but core4-4, and what is left of tools4-4.
 Their record of 4.1 million answers had no wrong byte. Sixty rows had no run on that commit, and all but nine of those had one on b527a7a2. [Another check](checks/rows4.md) then tried seven of the nine.
 After the last fixes, we ran [core4](checks/core4.md)'s recorder and checker again, unchanged, on d91fd54d. In 40 runs with 938,126 answers, its only complaint was core4-4, which is open.
+[A later check](checks/core5.md) ran them on the same program with a new seed, and none of its 665,491 answers was wrong. The fixes that came after d91fd54d have had only CI's fault scenarios.
 No independent check of 0.4 has a verdict on P8, P95, P108, P110 or N69. They need a quiet machine, a large fleet, or a node that lies.
 
 ## The thirteenth check: leaves, signed steps and the request's path
