@@ -108,6 +108,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [tools5-4](tools5-4-a-scrub-waited-beside-stalled-groups.md) | `scrub --wait` never ended while a group was stalled | mended | `the_wait_ends_a_minute_after_only_stalled_groups_are_left` | |
 | [tools5-5](tools5-5-outdated-monitors-refuse-a-role.md) | outdated monitors refused a revocation that named a role | mended | `rescue/a-role-is-refused-by-outdated-monitors.py` | |
 | [ci-10](ci-10-linux-logged-a-stale-opcode.md) | Linux logged a failed read-ahead as a flush, and a test believed it | mended | `a_request_that_found_no_path_is_excused_only_if_it_was_a_read_ahead` | |
+| [ci-13](ci-13-nodes-that-were-all-down-never-asked-again.md) | members that the map had all down never asked each other again | mended | `and_survives_a_lost_entry_though_they_had_given_up_on_its_silent_members` | |
 | [ci-12](ci-12-repair-was-forgotten-between-its-bursts.md) | `volume explain` forgot repair between its bursts | mended | `repair_is_named_between_its_bursts_but_not_once_it_is_over_or_outweighed` | |
 | [C34](C34-restarts-put-scrubs-off.md) | restarts put the weekly scrub off for ever | mended | `a_restart_does_not_put_the_weekly_scrub_off` | |
 | [fronts3-2](fronts3-2-cutting-off-both-ends-of-a-migration-let.md) | cutting off both ends of a migration let its target write | mended | `field/cutting-off-both-hosts-lets-a-target-write.py` | |

@@ -260,9 +260,11 @@ impl Context {
         self.repairs.is_owed_turn = true;
     }
 
-    /// Whether it is worth asking `node` something again.
+    /// Whether it is worth asking `node` something again. A map that has this very node down may be
+    /// as wrong about others, and there may be no monitor left to correct it.
     pub fn may_answer(&self, node: NodeId) -> bool {
-        self.map().is_alive(node) && !self.peers.is_silent(self.now, node)
+        let may_be_alive = self.map().is_alive(node) || !self.map().is_alive(self.id);
+        may_be_alive && !self.peers.is_silent(self.now, node)
     }
 
     pub fn heard(&mut self, node: NodeId) {

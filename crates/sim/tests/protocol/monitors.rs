@@ -22,6 +22,29 @@ fn an_open_volume_works_with_every_monitor_down() {
     the_end!(s);
 }
 
+/// The last that the monitors say is that every member is down, which each of those knows to be untrue.
+#[test]
+fn and_survives_a_lost_entry_though_they_had_given_up_on_its_silent_members() {
+    let mut s = Script::exclusive();
+    let [a, b, c, ..] = s.cast;
+    s.write(block(0, 0));
+    let members = [a, b, c];
+    let silences = members.map(|id| s.lose(Route::out_of(id)));
+    s.until("all are down", |it| members.iter().all(|&id| !it.map().is_alive(id)));
+    s.lose(Route::default().only("Heartbeat"));
+    silences.into_iter().for_each(|route| s.mend(route));
+    s.until("the primary hears that", |it| !it.node(a).unwrap().map().is_alive(c));
+    s.monitors().collect::<Vec<_>>().into_iter().for_each(|id| s.kill(id));
+    s.write(block(0, 0));
+    let entries = s.lose(Route::between(a, c).only("Append"));
+    let write = s.begin_write(block(0, 1));
+    assert!(!s.is_answered(write));
+    s.mend(entries);
+    s.await_answer(write);
+    s.mend_all();
+    s.end();
+}
+
 /// `stalled-disk-no-monitors` turns isolation off, to be sure of the members. Here it is on.
 #[test]
 fn but_takes_no_write_past_a_hung_disk() {
