@@ -17,6 +17,6 @@ Nor does it mark instances that are not held. The nodes do not hear of their end
 If such an instance is unknown to the backup, is idle, and is held only after the restore, the monitors may still take it to have gone. That is from reading, and was not run.
 
 **Tests.** `a_restore_does_not_take_an_idle_stranded_target_to_have_gone`, which failed before, and `it_hinders_no_neighbour_and_no_migration_once_it_has_ended_or_is_forgotten` for the rightful cases.
-`leads/a-restore-hides-an-idle-stranded-sharer.py` is run by hand. No independent check has tried this fix.
+`leads/a-restore-hides-an-idle-stranded-sharer.py` is run by hand. [An independent check](../checks/mends24.md) found a loss that the fix leaves, [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md), and a wait that it brings, [mends24-2](mends24-2-a-restore-misses-a-stranded-sharers-reboot.md).
 
 **Cost.** An instance has one more field in format 9. The nodes do not hear that a held instance has been forgotten, so after a restore its domain's migrations need `volume confirm` until `volume forget-guests` is run again.
