@@ -11,11 +11,11 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
 | [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `a_late_departure_frees_no_target_of_the_next_migration` | No fix was built. The one sure rule would stall a migration that must end unaided. |
-| [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer takes its successor's departure | **open** | a script on its page | Nothing has been tried. |
+| [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer takes its successor's departure | **open** | `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` | Nothing has been tried. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [mends23-1](mends23-1-a-host-that-died-in-a-migration-stalls-the-next.md) | a host that died in a migration stalls the next | **open** | `a_source_whose_end_was_never_reported_stalls_no_later_migration` | The wait stays, since the rule behind it prevents a loss. `status` now names its cause and its cure. |
-| [mends24-2](mends24-2-a-restore-misses-a-stranded-sharers-reboot.md) | a restore misses a stranded sharer's reboot | **open** | a script on its page | Nothing has been tried. |
+| [mends24-2](mends24-2-a-restore-misses-a-stranded-sharers-reboot.md) | a restore misses a stranded sharer's reboot | **open** | `a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration` | Nothing has been tried. |
 | [mends24-3](mends24-3-repair-is-blamed-for-a-slow-disk.md) | repair is blamed for a slow disk | **open** | a script on its page | Nothing has been tried. |
 | [fronts5-6](fronts5-6-crashes-in-a-stall-fail-an-nvme-host.md) | a gateway's crashes during a stall fail an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-crashes-in-a-stall.py` | Nothing has been tried. |
 | [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | a disk that is plugged back spoils a saved image | **open** | `leads/a-disk-that-is-plugged-back-spoils-a-saved-image.py` | Nothing has been tried. |

@@ -13,5 +13,7 @@ We logged each time that a node did not name repair while that had most of its d
 **Fix.** Repair is named for 2 s after its last piece, as long as it still has two thirds of the latest work. The test is unchanged, and then got eight of eight in 24 runs of 24.
 
 **Cost.** For 2 s after a repair has ended, an almost idle disk's delays can still be put down to it. No decision depends on this.
+An independent check then found a larger cost: a disk that turns slow during a rebuild, which used to be named in half of the seconds, [is now named in none](mends24-3-repair-is-blamed-for-a-slow-disk.md).
+The fix stays, since the old bug named healthy nodes in any rebuild on weak disks, and failed CI.
 
 **Test.** `repair_is_named_between_its_bursts_but_not_once_it_is_over_or_outweighed`.

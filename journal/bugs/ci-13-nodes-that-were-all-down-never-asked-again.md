@@ -14,4 +14,6 @@ The logs do not show which message was lost. The simulator's story loses an entr
 
 **Wrong guesses.** The first two stories passed without the fix, since their nodes never heard the map that had them down.
 
+**What is not shown.** [An independent check](../checks/mends24.md) found no harm in the fix, but could not bring the stall about on real processes without it, in four runs.
+
 **Test.** The simulator's `and_survives_a_lost_entry_though_they_had_given_up_on_its_silent_members` failed without the fix.

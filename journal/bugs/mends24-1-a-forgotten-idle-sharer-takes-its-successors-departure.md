@@ -14,7 +14,9 @@ When the old instance connects, `connect_sharer` holds it, but leaves that targe
 
 **A fix to try.** When `connect_sharer` finds a forgotten instance, have the domain's target await a confirmation. That would not cover a departure that comes before the connection. Nothing has been tried.
 
-**Script.** No test runs it yet. It belongs beside `leads/rig.py`.
+**Test.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` is expected to fail.
+
+**Script.** This shows it on real processes, and is not in CI. It belongs beside `leads/rig.py`.
 
 ```python
 """The replaced instance should not write. With `control` nothing is restored. With `unwritten` the successor writes only once it has moved."""

@@ -15,7 +15,9 @@ The nodes do not hear of an end by a reboot either, since `end_runs_on` does not
 
 Run the script with `during` or `before` to see the wait, and with `after` or `during forget` to see none.
 
-**Script.** No test runs it yet. It belongs beside `leads/rig.py`.
+**Test.** `a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration` is expected to fail.
+
+**Script.** This shows it on real processes, and is not in CI. It belongs beside `leads/rig.py`.
 
 ```python
 import select, signal, socket, struct, sys, shutil

@@ -57,9 +57,13 @@ impl Hosts {
 
     /// It opens the volume, and has lost whatever clients it had.
     fn boot(&mut self, number: u32) {
+        self.boot_on(number, None);
+    }
+
+    fn boot_on(&mut self, number: u32, machine_boot: Option<u64>) {
         let (gateway, name, nonce) = (lane(number), format!("g{number}"), self.0.entries);
         let version = Default::default();
-        self.apply(Command::BootGateway { gateway, nonce, name, version, machine_boot: None });
+        self.apply(Command::BootGateway { gateway, nonce, name, version, machine_boot });
         let token = self.0.entries;
         self.tell(
             number,
@@ -454,4 +458,47 @@ fn a_source_whose_end_was_never_reported_stalls_no_later_migration() {
     };
     assert!(!stalls(true));
     assert!(!stalls(false), "known issue mends23-1: the target waits");
+}
+
+#[test]
+#[should_panic = "known issue mends24-1"]
+fn a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot() {
+    let is_freed = |is_restored: bool| {
+        let mut hosts = Hosts::new();
+        hosts.end(0, Release);
+        let backup = hosts.clone();
+        assert!(hosts.begin(1, Start));
+        if is_restored {
+            hosts.restore(&backup, &[]);
+        }
+        assert!(hosts.begin(0, Start) && hosts.begin(2, Arrive));
+        // This target comes from the replaced instance, which only then connects again.
+        let has_arrived = hosts.begin(3, Arrive);
+        hosts.connect(1);
+        hosts.end(0, DEPART);
+        has_arrived && !hosts.held().contains(&3)
+    };
+    assert!(!is_freed(false));
+    assert!(!is_freed(true), "known issue mends24-1");
+}
+
+#[test]
+#[should_panic = "known issue mends24-2"]
+fn a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration() {
+    let stalls = |reboots_afterwards: bool| {
+        let mut hosts = Hosts::new();
+        hosts.boot_on(1, Some(1));
+        let backup = hosts.clone();
+        assert!(hosts.begin(1, Arrive));
+        hosts.restore(&backup, &[0]);
+        if reboots_afterwards {
+            hosts.boot_on(1, Some(1));
+        }
+        hosts.boot_on(1, Some(2));
+        assert!(hosts.begin(2, Arrive));
+        hosts.end(0, DEPART);
+        hosts.held().contains(&2)
+    };
+    assert!(!stalls(true));
+    assert!(!stalls(false), "known issue mends24-2");
 }
