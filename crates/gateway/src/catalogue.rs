@@ -8,8 +8,8 @@ use ballast_map::{Epoch, Time, VolumeId};
 use ballast_wire::control::{AttachError, FromGateway, Listing};
 use ballast_wire::origin::Origins;
 
+use crate::access::session::ASK_AGAIN;
 use crate::guest::{Event, Ticket};
-use crate::session::ASK_AGAIN;
 
 /// How long a client waits for a monitor with a quorum.
 pub const PATIENCE: Duration = Duration::from_secs(8);

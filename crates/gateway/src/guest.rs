@@ -107,7 +107,7 @@ impl Command {
             | Self::Status { offset, len }
             | Self::Survey { offset, len }
             | Self::SurveyToWrite { offset, len } => (offset, len),
-            Self::Damage { offset } => (offset, crate::divide::BLOCK),
+            Self::Damage { offset } => (offset, crate::path::divide::BLOCK),
             Self::Flush | Self::Knock { .. } => (0, 0),
         };
         offset..offset.saturating_add(len)

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use ballast_wire::control::FromGateway;
 use ballast_wire::{MapFeed, Message, Outbox};
 
+use crate::access::session::Session;
+use crate::access::trail::Trail;
 use crate::guest::Event;
-use crate::session::Session;
-use crate::stats::Counters;
+use crate::reports::stats::Counters;
 use crate::tempo::BatchTimer;
-use crate::trail::Trail;
 use crate::volume::Volumes;
 
 pub struct Lane {

@@ -9,42 +9,17 @@
 
 #![deny(clippy::disallowed_methods)]
 
-mod absent;
-mod appetite;
-mod arrivals;
-mod attach;
-mod backlog;
-mod blame;
+mod access;
 mod catalogue;
-mod commands;
-mod credit;
-mod desertion;
-mod divide;
-mod domains;
-mod doors;
-mod drain;
-mod flatten;
 mod guest;
-mod in_flight;
-mod job;
 mod lane;
 mod layers;
-mod limit;
-mod piece;
-mod precedence;
-mod presence;
-mod read;
-mod savings;
-mod session;
+mod path;
+mod reports;
+mod share;
 mod slot;
-mod source;
-mod stats;
-mod suspects;
 mod tempo;
-mod trail;
-mod view;
 mod volume;
-mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -56,27 +31,27 @@ use ballast_wire::control::{DomainStep, HandOver, Listing, ToGateway, split_toke
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 use ballast_wire::{Blocks, Checksum, Machine, MapFeed, MapMessage, Message, Tempo};
 
-pub use blame::Tally;
+use access::domains::Domains;
+pub use access::precedence::{Rank, Yields};
+use access::session::Session;
+pub use access::source::Parting;
+pub use access::trail::{Fate, Trail};
 use catalogue::{Catalogue, Topic};
-use commands::Commands;
-pub use commands::MAX_STATUS_BYTES;
-use domains::Domains;
-use flatten::Flattening;
 pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Opener, Segment,
     Ticket,
 };
-use in_flight::{Answered, InFlight};
 use lane::Lane;
 use layers::Layering;
-pub use limit::Throttle;
-use piece::Piece;
-pub use precedence::{Rank, Yields};
-pub use savings::Cost;
-use session::Session;
-pub use source::Parting;
-pub use stats::{Counters, Latencies, LatencyNote, Spell, VolumeStats};
-pub use trail::{Fate, Trail};
+use layers::flatten::Flattening;
+use path::commands::Commands;
+pub use path::commands::MAX_STATUS_BYTES;
+use path::in_flight::{Answered, InFlight};
+use path::piece::Piece;
+pub use reports::blame::Tally;
+pub use reports::stats::{Counters, Latencies, LatencyNote, Spell, VolumeStats};
+pub use share::limit::Throttle;
+pub use share::savings::Cost;
 
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
@@ -178,7 +153,7 @@ impl Gateway {
         step: DomainStep,
     ) -> Ticket {
         let ticket = Ticket(self.lane.next_number());
-        self.domains.push(domains::Step { ticket, name, holder, step, since: now });
+        self.domains.push(access::domains::Step { ticket, name, holder, step, since: now });
         ticket
     }
 
@@ -311,7 +286,7 @@ impl Gateway {
             Some(Answered::NeverWritten(piece)) => self.write_afresh(now, piece),
             // A trim hides a parent's lost blocks as it does any others.
             Some(Answered::Done(piece, Err(CommandError::Unreadable))) if piece.precedes_trim() => {
-                let lost = Blocks::filled(divide::span_of(&piece.range), Checksum::DAMAGED);
+                let lost = Blocks::filled(path::divide::span_of(&piece.range), Checksum::DAMAGED);
                 self.pass_through(now, piece, &lost);
             }
             Some(Answered::Done(piece, result)) => self.finish(now, piece, result),
@@ -321,7 +296,11 @@ impl Gateway {
                 }
             }
             Some(Answered::Read(piece, blocks)) => {
-                read::keep_found(self.commands.job_mut(piece.job), piece.range.clone(), &blocks);
+                path::read::keep_found(
+                    self.commands.job_mut(piece.job),
+                    piece.range.clone(),
+                    &blocks,
+                );
                 self.finish(now, piece, Ok(()));
             }
         }

@@ -9,20 +9,20 @@ use ballast_wire::control::{AttachError, Grant, split_token, with_token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::arrivals::Arrivals;
-use crate::backlog::Backlog;
-use crate::desertion::Request;
-use crate::doors::{Doors, Entry};
-use crate::drain::Drain;
+use crate::access::arrivals::Arrivals;
+use crate::access::desertion::Request;
+use crate::access::doors::{Doors, Entry};
+use crate::access::drain::Drain;
+use crate::access::precedence::Precedence;
+use crate::access::presence::Presence;
 use crate::guest::{ClientId, Event, Opener};
-use crate::limit::Debts;
-use crate::precedence::Precedence;
-use crate::presence::Presence;
-use crate::savings::Cost;
+use crate::layers::view::Layers;
+use crate::reports::stats::VolumeMeter;
+use crate::share::backlog::Backlog;
+use crate::share::limit::Debts;
+use crate::share::savings::Cost;
 use crate::slot::VolumeSlot;
-use crate::stats::VolumeMeter;
 use crate::tempo::Depth;
-use crate::view::Layers;
 
 /// A client that moves between gateways may get here before the other has detached.
 const HANDOVER: Duration = Duration::from_secs(1);

@@ -12,11 +12,11 @@ use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_wire::send_queue::SendQueue;
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::budget;
+use super::access::probe::{Probe, Route};
 use super::guest::{Intake, Pulled, TURN_BYTES, TURN_REQUESTS};
-use super::probe::{Probe, Route};
-use super::stream::{FarEnd, Stream, far_end};
-use super::writer::{self, Writer};
+use super::lane::writer::{self, Writer};
+use super::memory::budget;
+use super::nbd::stream::{FarEnd, Stream, far_end};
 
 const INPUT_BYTES: usize = 64 << 10;
 const MIN_READ: usize = 8 << 10;

@@ -1,4 +1,4 @@
-//! Processes that a gateway starts, and that outlive it: a vhost [keeper](super::keeper), and the
+//! Processes that a gateway starts, and that outlive it: a vhost [keeper](super::vhost::keeper), and the
 //! [holder](super::nvme::holder) of NVMe sockets. Each gets its descriptors as standard streams.
 
 use std::ffi::CStr;

@@ -9,12 +9,12 @@ use ballast_gateway::{
 use ballast_map::Time;
 use ballast_runtime::{Reactor, Ready};
 
-use super::accounts::{Accounts, Holding};
-use super::budget::{Pressure, Verdict};
-use super::probe::Route;
+use super::access::probe::Route;
+use super::lane::writer::Writer;
+use super::memory::accounts::{Accounts, Holding};
+use super::memory::budget::{Pressure, Verdict};
+use super::memory::spare::Reach;
 use super::reload::SavedGuest;
-use super::spare::Reach;
-use super::writer::Writer;
 
 /// What a guest may read from or write to its socket in one turn, so that a small request never
 /// waits long behind a neighbour's large one.

@@ -18,20 +18,20 @@ use ballast_wire::origin::{Origin, Origins};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::accounts::Pool;
-use super::domains::clients::{self, Relation};
-use super::domains::departures::Departures;
-use super::domains::plugged;
-use super::gate::Gate;
+use super::access::domains::clients::{self, Relation};
+use super::access::domains::departures::Departures;
+use super::access::domains::plugged;
+use super::access::origin;
+use super::access::probe::Route;
+use super::access::register::{self, Register};
 use super::guest::Guest;
+use super::lane::writer::Writer;
 use super::lane::{Lane, Order, Witnesses};
 use super::latencies::Historian;
-use super::ledger::Ledgers;
-use super::origin;
-use super::probe::Route;
-use super::register::{self, Register};
+use super::memory::accounts::Pool;
 use super::reload::Standing;
-use super::writer::Writer;
+use super::reload::gate::Gate;
+use super::vhost::ledger::Ledgers;
 use crate::config::GatewayConfig;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
@@ -234,7 +234,7 @@ impl Lanes {
         origin: Option<Origin>,
     ) -> Result<Claim, OpenError> {
         if let (Opener::Newcomer, Some(directory)) = (opener, &self.vhost) {
-            super::domains::await_ends(directory, &volume).await?;
+            super::access::domains::await_ends(directory, &volume).await?;
         }
         match self.claim(volume.clone(), opener, origin).await {
             Err(OpenError::Attach(AttachError::Barred(lost)))
@@ -334,7 +334,7 @@ impl Lanes {
     /// returns.
     pub async fn report_earlier_domains(&self) {
         loop {
-            sleep(super::domains::REPEAT_EVERY).await;
+            sleep(super::access::domains::REPEAT_EVERY).await;
             for lane_handle in self.lane_handles.iter().filter(|_| self.vhost.is_some()) {
                 let unnamed = lane_handle.ask(|lane, _| lane.gateway.unnamed_sharers()).await;
                 for (client, name, origin) in unnamed.unwrap_or_default() {

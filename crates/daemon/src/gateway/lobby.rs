@@ -23,18 +23,19 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::changes::{self, Changes};
-use super::domains::plugged;
-use super::gate::Pass;
+use super::access::domains::plugged;
+use super::access::local_users::LocalUsers;
+use super::access::peer::Caller;
 use super::lanes::{Claim, Lanes, OpenError};
-use super::local_users::LocalUsers;
+use super::nbd::changes::{self, Changes};
+use super::nbd::stream::Stream;
+use super::nbd::tls;
 use super::nbd::{Connection, Manner};
 use super::nvme::Target;
-use super::peer::Caller;
+use super::reload::gate::Pass;
 use super::reload::inherited_listener;
 use super::setup::{Setup, TlsTexts};
-use super::stream::Stream;
-use super::{Start, export_description, tls};
+use super::{Start, export_description};
 use crate::config::NbdTls;
 
 /// When there are more, the oldest is dropped. Idle connections therefore keep nobody out.

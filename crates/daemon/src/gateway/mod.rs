@@ -5,45 +5,22 @@
 //! volume's lane, a thread that carries each request from the guest's socket to the nodes' links
 //! and back. Only large replies are handed off, to the lane's writer.
 
-mod accounts;
-mod budget;
-mod changes;
+mod access;
 mod channel;
 mod descriptors;
-mod desk;
 mod detached;
-pub mod domains;
-pub mod exports;
-mod gate;
 mod guest;
-pub mod handover;
-pub mod keeper;
 mod lane;
 mod lanes;
 mod latencies;
-mod ledger;
 mod lobby;
-mod local_users;
+mod memory;
 mod nbd;
-pub mod notes;
 mod nvme;
-mod origin;
-mod peer;
-mod probe;
-mod register;
 mod reload;
-mod resumption;
 mod setup;
 mod signals;
-pub mod signpost;
-mod spare;
-mod stream;
-mod tls;
-mod trial;
 mod vhost;
-mod vhost_lobby;
-mod vhost_note;
-mod writer;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -60,17 +37,19 @@ use crate::config::GatewayConfig;
 use crate::http::Server;
 use crate::metrics;
 use crate::metrics::gateway::{LaneSnapshot, describe};
-use exports::Exports;
+use access::local_users::LocalUsers;
+pub use access::{domains, handover, notes, signpost};
 use lanes::Lanes;
 use lobby::Lobby;
-use local_users::LocalUsers;
 pub use nvme::holder;
+use reload::resumption::Resumption;
+pub(crate) use reload::trial::try_start;
 pub(crate) use reload::{Inheritance, Invocation, inherited_listener, take_over};
-use resumption::Resumption;
 pub(crate) use setup::Setup;
 use signals::Signals;
 pub(crate) use signals::unblock_all;
-pub(crate) use trial::try_start;
+use vhost::exports::Exports;
+pub use vhost::{exports, keeper};
 
 /// What an NBD client is told of the volume or snapshot that it has opened. Unlike a name, it is true
 /// of no other, in this cluster or elsewhere.
@@ -124,7 +103,7 @@ async fn serve(
     let mut exports =
         start.tolerate(config.vhost.as_deref().map(|it| Exports::bind(it, config)))?;
     if let (Some(directory), Start::Fresh) = (&config.vhost, start) {
-        domains::plugged::note_sleepers(directory);
+        access::domains::plugged::note_sleepers(directory);
     }
     let inheritance = guests.unwrap_or_default();
     let monitors = config.monitors.clone().into_iter().chain(inheritance.monitors.clone());
@@ -154,7 +133,7 @@ async fn serve(
     let requires_tls = config.nbd_tls.is_some();
     let users = Arc::new(LocalUsers::open(keyring, &invocation.config));
     let sockets = inheritance.guests.iter().flat_map(|it| &it.guest.files);
-    for user in BTreeSet::from_iter(sockets.flat_map(peer::user_at)) {
+    for user in BTreeSet::from_iter(sockets.flat_map(access::peer::user_at)) {
         let (users, lanes) = (users.clone(), lanes.clone());
         // Its guests go on in any case. This notes it if they have come from release 0.3.
         tokio::spawn(async move {

@@ -1,6 +1,6 @@
 //! All that a gateway reads before it can start.
 //!
-//! A reload hands the next program what its [trial](super::trial) read, so that what is started is
+//! A reload hands the next program what its [trial](super::reload::trial) read, so that what is started is
 //! what was checked, whatever has become of the files since.
 
 use std::path::Path;

@@ -9,8 +9,8 @@ use std::collections::hash_map::Entry;
 use ballast_map::{Span, VolumeId};
 use rustc_hash::FxHashMap;
 
-use crate::divide;
-use crate::piece::{Piece, Work};
+use crate::path::divide;
+use crate::path::piece::{Piece, Work};
 use crate::slot::VolumeSlot;
 
 /// What a read asks of a parent.

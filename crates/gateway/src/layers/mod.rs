@@ -9,10 +9,13 @@
 //! A clone's reads go on `through` its ancestors, past what is known to be absent and with the
 //! help of a `cache` and of shared `fetches`. To flatten one is to read through it and write what comes back.
 
+pub(super) mod absent;
 mod cache;
 mod fetches;
+pub(super) mod flatten;
 mod ready;
 mod through;
+pub(super) mod view;
 
 use ballast_map::Time;
 use ballast_wire::Blocks;
@@ -22,11 +25,11 @@ use ballast_wire::control::FromGateway;
 use self::cache::Cache;
 use self::fetches::Fetches;
 use self::ready::Ready;
-use crate::absent::Absences;
-use crate::divide;
-use crate::in_flight::InFlight;
 use crate::lane::Lane;
-use crate::piece::{Path, Piece, Work};
+use crate::layers::absent::Absences;
+use crate::path::divide;
+use crate::path::in_flight::InFlight;
+use crate::path::piece::{Path, Piece, Work};
 use crate::slot::VolumeSlot;
 
 /// What a lane's layered volumes have in common.

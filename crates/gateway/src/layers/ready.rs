@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use ballast_wire::Blocks;
 use ballast_wire::share::{self, SMALL_COST};
 
-use crate::piece::Piece;
+use crate::path::piece::Piece;
 
 /// What each line may cost in a turn: one read of 64 KiB, or a few small ones.
 const TURN_COST: u32 = 16;

@@ -9,12 +9,12 @@ use ballast_wire::layers::Absent;
 use ballast_wire::{Blocks, Checksum, ChecksumKey};
 
 use super::Layering;
-use crate::divide;
-use crate::in_flight::InFlight;
-use crate::job::Job;
 use crate::lane::Lane;
-use crate::piece::{Path, Piece, Work};
-use crate::read::keep_found;
+use crate::path::divide;
+use crate::path::in_flight::InFlight;
+use crate::path::job::Job;
+use crate::path::piece::{Path, Piece, Work};
+use crate::path::read::keep_found;
 
 impl Layering {
     /// Sends a read to the first level from `path` on that may have some of its blocks.

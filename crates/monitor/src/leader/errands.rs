@@ -115,9 +115,9 @@ impl Leader {
         let brief = Brief {
             now: world.now,
             unix_ms: world.unix_ms,
-            reports: self.groups.reports.take_changes(),
-            last_boot: self.boots.latest,
-            obstacles: self.layers.obstacles(),
+            reports: self.fleet.groups.reports.take_changes(),
+            last_boot: self.fleet.boots.latest,
+            obstacles: self.volumes.layers.obstacles(),
             may_propose: self.errands.commands.is_empty() && !self.errands.is_proposing,
             questions,
             remarks: needs_remarks.then(|| self.remarks(world)),
@@ -130,7 +130,7 @@ impl Leader {
     /// What the planner of an earlier leader has found is dropped.
     pub fn handle_findings(&mut self, world: &mut World, planner: Box<Planner>, found: Findings) {
         let errands = &mut self.errands;
-        if !std::mem::take(&mut errands.is_away) || self.evidence.outdated_by().is_some() {
+        if !std::mem::take(&mut errands.is_away) || self.recovery.evidence.outdated_by().is_some() {
             return;
         }
         self.has_news |= !found.commands.is_empty() || !found.answers.is_empty();
@@ -140,7 +140,7 @@ impl Leader {
             errands.asked.insert(key, (query, Some(answer)));
         }
         world.outbox.extend(found.outbox);
-        self.steps.handle_count(found.peering.0, found.peering.1);
+        self.fleet.steps.handle_count(found.peering.0, found.peering.1);
     }
 
     fn remarks(&self, world: &World) -> Remarks {
@@ -155,23 +155,23 @@ impl Leader {
         });
         let nodes = || state.nodes.keys().copied();
         let lanes = state.map.gateways.iter().map(|(lane, life)| (*lane, *life));
-        let waits = self.waits.warnings(world, &self.stalls, &self.health);
+        let waits = self.fleet.waits.warnings(world, &self.fleet.stalls, &self.fleet.health);
         Remarks {
             monitors: monitors.collect(),
             map_history: world.history.count(),
             log_bytes: world.consensus.log_bytes() as u64,
-            unheard: nodes().filter(|node| self.liveness.is_unheard(now, *node)).collect(),
-            live_lanes: lanes.filter(|life| self.gateways.is_up(now, *life)).collect(),
-            disks: nodes().map(|node| (node, self.health.disk_figures(node))).collect(),
-            narrow_paths: self.narrow_paths.list(world),
-            stale_guests: self.gateways.stale.list(world),
+            unheard: nodes().filter(|node| self.fleet.liveness.is_unheard(now, *node)).collect(),
+            live_lanes: lanes.filter(|life| self.access.gateways.is_up(now, *life)).collect(),
+            disks: nodes().map(|node| (node, self.fleet.health.disk_figures(node))).collect(),
+            narrow_paths: self.fleet.narrow_paths.list(world),
+            stale_guests: self.access.gateways.stale.list(world),
             warnings: waits
                 .chain(self.waiting_writes(world))
-                .chain(self.gateways.shortages(now))
-                .chain(self.boots.twins.warnings(world))
-                .chain(self.vouching.warning(state))
-                .chain(self.gateways.twins.warnings(world))
-                .chain(self.damaged.warnings(world))
+                .chain(self.access.gateways.shortages(now))
+                .chain(self.fleet.boots.twins.warnings(world))
+                .chain(self.recovery.vouching.warning(state))
+                .chain(self.access.gateways.twins.warnings(world))
+                .chain(self.fleet.damaged.warnings(world))
                 .collect(),
         }
     }

@@ -14,18 +14,18 @@ use super::State;
 /// What only format 9 stores. It keeps its default in format 8, where a snapshot would lose it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tail {
-    pub(super) pedigree: super::revocation::Pedigree,
-    pub(super) doubted: super::takers::Doubted,
-    pub(super) unmarked: super::unheard::Unmarked,
-    pub lost_names: super::bars::LostNames,
-    pub(super) evicted: super::handover::Evicted,
+    pub(super) pedigree: super::members::revocation::Pedigree,
+    pub(super) doubted: super::access::takers::Doubted,
+    pub(super) unmarked: super::access::unheard::Unmarked,
+    pub lost_names: super::access::bars::LostNames,
+    pub(super) evicted: super::access::handover::Evicted,
     /// The volumes whose sources have written and then closed, each with its `uses` then.
     pub(super) closed_sources: std::collections::BTreeMap<ballast_map::VolumeId, u64>,
-    pub(super) readers: super::readers::Readers,
+    pub(super) readers: super::access::readers::Readers,
     pub unvouched: Option<super::Takeover>,
-    pub originals: super::originals::Originals,
-    pub salvage: super::salvage::Salvage,
-    pub(super) replaced: super::replaced::Replaced,
+    pub originals: super::volumes::originals::Originals,
+    pub salvage: super::recovery::salvage::Salvage,
+    pub(super) replaced: super::access::replaced::Replaced,
 }
 
 impl State {

@@ -4,65 +4,17 @@
 //! new [plan] for each group that it touches. So a plan is always made from the committed state,
 //! and one trip through Raft takes a node's death to a published map.
 
-mod accept;
-mod answers;
-mod attach;
-mod attachments;
-mod audit;
-mod bars;
-mod catalogue;
-mod cautions;
+mod access;
 mod command;
 mod convert;
-mod deposits;
-mod domains;
-mod doors;
-mod fleet;
 mod formats;
-mod groups;
-mod handover;
-mod history;
-mod homes;
-mod hosts;
-mod imports;
-mod leaves;
-mod machines;
 mod members;
-#[cfg(test)]
-mod model;
-mod nodes;
-mod numbered;
-mod nvme_hosts;
 mod orders;
-mod originals;
-mod passes;
-mod plain;
-mod plan;
-mod readers;
-mod recall;
-mod reinstate;
-mod replaced;
-mod replay;
-mod reserve;
-mod restore;
-mod review;
-mod revocation;
-mod revocation_in_format_8;
-mod rights;
-mod salvage;
-mod saves;
-mod saves_in_format_8;
-mod settle;
-mod sharers;
-mod snapshots;
-mod space;
-mod stamps;
-mod takers;
+mod placement;
+mod recovery;
 #[cfg(test)]
 mod tests;
-mod tree;
-mod unheard;
-mod writers;
+mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -83,23 +35,23 @@ use sha2::{Digest, Sha256};
 
 use crate::Config;
 use crate::admin::{Event, EventKind, MonitorInfo};
-pub use answers::{Fate, refusal_of};
-pub use attach::{Gateway, Holder};
-pub use attachments::{Attachment, Role};
-pub use catalogue::{Catalogue, Volume};
+pub use access::attach::{Gateway, Holder};
+pub use access::attachments::{Attachment, Role};
+pub use access::doors::DoorCommand;
+pub use access::unheard::WriterCommand;
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
 #[cfg(test)]
 pub use convert::by_name;
 pub use convert::convert;
-pub use doors::DoorCommand;
-pub use history::{HistoryCommand, Takeover};
-pub use homes::Misfit;
-pub use nodes::{Node, Presence};
-pub use restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
-pub use settle::MAX_PLANS;
-pub use unheard::WriterCommand;
+pub use members::nodes::{Node, Presence};
+pub use orders::answers::{Fate, refusal_of};
+pub use placement::homes::Misfit;
+pub use recovery::history::{HistoryCommand, Takeover};
+pub use recovery::restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
+pub use volumes::catalogue::{Catalogue, Volume};
+pub use volumes::settle::MAX_PLANS;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -114,31 +66,31 @@ pub struct State {
     removed: BTreeSet<NodeId>,
     /// One for each group.
     pub doubts: Vec<Doubts>,
-    deposited: deposits::Deposited,
+    deposited: placement::deposits::Deposited,
     pub cuts: BTreeSet<(Peer, NodeId)>,
     /// Paths that work, but slowly.
     pub detours: BTreeSet<(Peer, NodeId)>,
     pub gateways: BTreeMap<GatewayId, Gateway>,
     pub catalogue: Catalogue,
     #[serde(default)]
-    pub bars: bars::Bars,
-    pub forest: tree::Forest,
-    pub members: members::Members,
+    pub bars: access::bars::Bars,
+    pub forest: volumes::tree::Forest,
+    pub members: members::admission::Members,
     pub events: VecDeque<Event>,
     #[serde(default)]
-    old_events: audit::OldEvents,
+    old_events: orders::audit::OldEvents,
     /// By incarnations that are over.
     pub bytes_copied_before: u64,
     /// A node has shown that this state lacks part of the true history.
     pub outdated_by: Option<NodeId>,
     /// When each such stop began, including those that have been lifted.
     pub stops: BTreeSet<u64>,
-    pub stamps: stamps::Stamps,
+    pub stamps: recovery::stamps::Stamps,
     /// The percentage of each disk that the homes need for second copies.
     reserve_needed: u8,
     /// How many entries have been applied.
     entries: u64,
-    pub answers: answers::Answers,
+    pub answers: orders::answers::Answers,
     last_incarnation: Incarnation,
     /// It is stored after the rest, from format 9 on.
     #[serde(skip)]
@@ -147,9 +99,9 @@ pub struct State {
     step: Step,
     /// Both follow from the rest, and are kept so that an entry costs only what it touches.
     #[serde(skip)]
-    fleet: fleet::KeptFleet,
+    fleet: placement::fleet::KeptFleet,
     #[serde(skip)]
-    restless: fleet::Restless,
+    restless: placement::fleet::Restless,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

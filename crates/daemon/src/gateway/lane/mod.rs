@@ -7,6 +7,7 @@ mod arrivals;
 mod relief;
 mod saving;
 mod takeover;
+pub(super) mod writer;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -22,15 +23,15 @@ use ballast_wire::origin::{Origin, Origins};
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 
-use super::accounts::{Accounts, Holding, Pool};
-use super::budget::{self, Verdict};
+use super::access::probe::{self, Route};
+use super::access::register::Register;
 use super::guest::{Guest, Intake, Pulled, TOKENS};
-use super::probe::{self, Route};
-use super::register::Register;
+use super::memory::accounts::{Accounts, Holding, Pool};
+use super::memory::budget::{self, Verdict};
 use super::reload::Standing;
-use super::writer::{Writer, Written};
 use arrivals::Newcomer;
 pub use takeover::Witnesses;
+use writer::{Writer, Written};
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
@@ -390,7 +391,7 @@ impl Lane {
             if let (Some(notes), Some(origin)) = (&self.witnesses, seat.standing.origin)
                 && parting != Parting::Lost
             {
-                super::domains::plugged::forget(&notes.directory, &seat.volume, origin);
+                super::access::domains::plugged::forget(&notes.directory, &seat.volume, origin);
             }
         }
         if self.forget(client) {
@@ -530,7 +531,7 @@ impl Lane {
                     return;
                 };
                 match tag {
-                    super::spare::TAG => seat.holding.trial.handle_answer(now),
+                    super::memory::spare::TAG => seat.holding.trial.handle_answer(now),
                     _ => seat.guest.complete(tag, result),
                 }
                 seat.mark_dirty(client, &mut self.to_flush);

@@ -8,8 +8,8 @@ use ballast_map::Time;
 use ballast_runtime::Sender;
 use ballast_wire::control::{Writer, split_token};
 
-use super::super::handover;
 use super::{Lane, Order};
+use crate::gateway::access::handover;
 
 /// What a lane needs to ask a [witness](handover).
 #[derive(Clone)]

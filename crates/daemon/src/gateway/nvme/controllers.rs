@@ -16,10 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::super::lanes::Closer;
 use super::super::reload::Kept;
-use super::super::stream::{FarEnd, far_end};
 use super::backlog::Terms;
 use super::pings::Pings;
 use super::waits::Waits;
+use crate::gateway::nbd::stream::{FarEnd, far_end};
 
 /// A host's NQN, and a subsystem's.
 pub type Names = (String, String);

@@ -17,9 +17,7 @@ use smallvec::SmallVec;
 
 use super::super::channel::Channel;
 use super::super::guest::{Guest, Intake, Pulled};
-use super::super::probe::Route;
 use super::super::reload::SavedGuest;
-use super::super::writer::Writer;
 use super::backlog::{Left, Terms};
 use super::pings::{Ping, Pings};
 use super::rehearsal::Rehearsal;
@@ -27,6 +25,8 @@ use super::saved::Saved;
 use super::stalls::{self, Stalls};
 use super::tether::Tether;
 use super::waits::Waiter;
+use crate::gateway::access::probe::Route;
+use crate::gateway::lane::writer::Writer;
 
 /// What a queue shares with the lobby.
 pub struct Ties {

@@ -15,10 +15,10 @@ use tokio::time::timeout;
 use super::super::channel::Channel;
 use super::super::lobby::STEP_LIMIT;
 use super::super::reload::SavedGuest;
-use super::super::stream::Stream;
 use super::io::{Connection, Ties};
 use super::saved::Saved;
 use super::tether::{Reporter, Tether};
+use crate::gateway::nbd::stream::Stream;
 
 const READ_BYTES: usize = 2048;
 

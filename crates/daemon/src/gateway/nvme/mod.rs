@@ -35,10 +35,10 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::gate::Pass;
+use super::access::origin;
 use super::lanes::{Claim, Lanes, OpenError, Unseated};
 use super::lobby::spawn_logged;
-use super::origin;
+use super::reload::gate::Pass;
 use super::reload::{Kept, Standing};
 use crate::config::GatewayConfig;
 use controllers::{Controllers, Registration, Shared};

@@ -1,6 +1,6 @@
 //! Tells a live NVMe host from a dead one, whatever stands between it and the gateway.
 //!
-//! A proxy acknowledges bytes for a host that has died, and so deceives a [probe](super::super::probe).
+//! A proxy acknowledges bytes for a host that has died, and so deceives a [probe](crate::gateway::access::probe).
 //! But a host keeps one request for an event with its controller, and sends the next only when that
 //! has been answered. So an event that means nothing serves as a ping, and the next request shows
 //! that the host was alive after the ping was sent.

@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use tokio::time::{sleep, sleep_until};
 
-use super::super::gate::Gate;
 use super::super::lanes::Claim;
-use super::super::stream::{FarEnd, far_end};
 use super::backlog::{Backlog, Left, Terms};
 use super::controllers::{Names, names};
 use super::rehearsal::Rehearsal;
+use crate::gateway::nbd::stream::{FarEnd, far_end};
+use crate::gateway::reload::gate::Gate;
 
 /// A command that has waited so long when its queue closes is taken to have timed out.
 pub const MIN_WAIT: Duration = Duration::from_secs(2);

@@ -61,8 +61,8 @@ mod tests {
     use super::super::convert;
     use super::*;
     use crate::state::GatewayCommand;
-    use crate::state::bars::Changer;
-    use crate::state::doors::DoorCommand;
+    use crate::state::access::bars::Changer;
+    use crate::state::access::doors::DoorCommand;
 
     #[test]
     fn awaited_names_and_open_volumes_have_clients_that_can_be_lost() {

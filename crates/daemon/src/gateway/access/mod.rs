@@ -1,0 +1,11 @@
+//! Who a client is, and what this machine knows about its right to write.
+
+pub mod domains;
+pub mod handover;
+pub(super) mod local_users;
+pub mod notes;
+pub(super) mod origin;
+pub(super) mod peer;
+pub(super) mod probe;
+pub(super) mod register;
+pub mod signpost;

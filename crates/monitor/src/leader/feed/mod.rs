@@ -1,0 +1,4 @@
+//! How the map reaches those who follow it.
+
+pub(super) mod publish;
+pub(super) mod transfers;

@@ -1,0 +1,197 @@
+//! Gives each node that starts an incarnation.
+//!
+//! A boot is believed only if it echoes an inquiry made since the node's last boot. A stray one from
+//! a dead process would end a live incarnation, and its outdated mark would have a good disk called
+//! old.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballast_map::{Epoch, GatewayId, NodeId, Time, VolumeSet};
+use ballast_wire::control::{Boot, ToNode};
+use postcard::experimental::serialized_size;
+
+use super::liveness::Liveness;
+use super::marks::Marks;
+use super::twins::{Applicant, Twins};
+use crate::leader::World;
+use crate::leader::feed::transfers::Transfers;
+use crate::state::{Command, State};
+
+/// In a cold start boots are gathered until they pause for this long, so that each group begins one
+/// interval instead of three; but not once the leader is this old.
+const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(30));
+/// Several times as long as a node waits for writers after its start.
+const LATELY: Duration = Duration::from_secs(30);
+/// A welcome names every open volume. One of so many bytes waits its turn as a whole map does, and is
+/// not repeated while it may still be on its way.
+const LARGE_WELCOME: usize = 16_000;
+const ON_ITS_WAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Boots {
+    challenges: BTreeMap<NodeId, u64>,
+    believed: BTreeMap<NodeId, Boot>,
+    /// Those that are to be welcomed, if the state has them by then.
+    proposed: Vec<(NodeId, u64)>,
+    /// When each was last sent a large welcome.
+    welcomed: BTreeMap<NodeId, Time>,
+    /// When this leader last proposed each node's boot.
+    started: BTreeMap<NodeId, Time>,
+    /// Found once for all the welcomes of an epoch, since it takes a look at every open volume.
+    writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
+    writers_bytes: usize,
+    /// When a node last booted.
+    pub latest: Time,
+    pub twins: Twins,
+}
+
+impl Boots {
+    pub fn hear(&mut self, world: &mut World, liveness: &mut Liveness, node: NodeId, boot: Boot) {
+        let nonce = boot.nonce;
+        let is_waiting = self.believed.get(&node).is_some_and(|known| known.nonce == nonce);
+        if is_waiting {
+            return liveness.hear_boot_again(world.now, node);
+        }
+        let has_booted = world.state.nodes.get(&node).is_some_and(|it| it.nonce == nonce);
+        if has_booted && self.is_welcome_large(world) {
+            let is_on_its_way =
+                self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
+            if !is_on_its_way && !self.proposed.contains(&(node, nonce)) {
+                self.proposed.push((node, nonce));
+            }
+            return liveness.hear_boot_again(world.now, node);
+        }
+        if self.proposed.contains(&(node, nonce)) || self.welcome_one(world, node, nonce) {
+            return;
+        }
+        if let Some(reason) = world.state.objection_to(node, &boot) {
+            return world.tell_node(node, ToNode::Rejected { nonce, reason });
+        }
+        let applicant = Applicant { nonce, address: boot.address, lineage: Some(boot.lineage) };
+        if !self.twins.admit(world, liveness, node, applicant) {
+            return;
+        }
+        let inquiry = *self.challenges.entry(node).or_insert_with(|| liveness.next_inquiry());
+        if boot.inquiry == inquiry {
+            self.challenges.remove(&node);
+            self.believed.insert(node, boot);
+            self.latest = world.now;
+            liveness.hear_boot(world.now, node);
+        } else {
+            world.tell_node(node, ToNode::Inquire { inquiry });
+        }
+    }
+
+    /// The last mark of the incarnation before goes in first, so that the disk is judged by it.
+    pub fn decide(
+        &mut self,
+        world: &World,
+        liveness: &Liveness,
+        marks: &Marks,
+        commands: &mut Vec<Command>,
+    ) {
+        let more_are_coming = world.now - self.latest < GATHER.0 && world.now - Time(0) < GATHER.1;
+        // Nobody may be dropped in favour of a node whose disk has yet to be judged.
+        let may_wait = more_are_coming && commands.is_empty();
+        if self.believed.is_empty() || may_wait && liveness.awaits_many(world) {
+            return;
+        }
+        let waiting = self.arrivals_that_wait(world, liveness);
+        for (node, mut boot) in self.believed.extract_if(.., |node, _| !waiting.contains(node)) {
+            // A whole cluster that has been restored from a copy is behind its markers, and must come up.
+            boot.behind_marker &=
+                !world.consensus.was_behind_marker() || marks.has_heard(world.state, node);
+            self.proposed.push((node, boot.nonce));
+            self.started.insert(node, world.now);
+            commands.extend(marks.unsaved(world.state, node));
+            commands.push(Command::Boot(node, Box::new(boot)));
+        }
+    }
+
+    /// A node that arrives at a live node's address is taken to be on that one's machine. So it waits
+    /// while a holder is alive only in the map, until that has been heard or declared down.
+    fn arrivals_that_wait(&self, world: &World, liveness: &Liveness) -> BTreeSet<NodeId> {
+        let state = world.state;
+        let all =
+            self.believed.iter().map(|(id, it)| (*id, state.holders_of_new_addresses(*id, it)));
+        let mut arrivals: Vec<_> = all.filter(|(_, holders)| !holders.is_empty()).collect();
+        let mut waiting = BTreeSet::new();
+        // A holder that waits itself has left that address, though the map does not say so yet.
+        while let Some(at) = arrivals.iter().position(|(_, holders)| {
+            let is_there =
+                |it: &NodeId| liveness.is_heard_lately(world.now, *it) && !waiting.contains(it);
+            let mut alive = holders.iter().filter(|it| state.map.is_alive(**it)).peekable();
+            alive.peek().is_some() && !alive.any(is_there)
+        }) {
+            waiting.insert(arrivals.swap_remove(at).0);
+        }
+        waiting
+    }
+
+    /// Whether the node may still be waiting for writers. Any may have started just before the election.
+    pub fn may_have_just_started(&self, now: Time, node: NodeId) -> bool {
+        now - self.started.get(&node).copied().unwrap_or_default() < LATELY
+    }
+
+    pub fn welcome(
+        &mut self,
+        world: &mut World,
+        liveness: &mut Liveness,
+        transfers: &mut Transfers,
+    ) {
+        for (node, nonce) in std::mem::take(&mut self.proposed) {
+            let is_large = self.is_welcome_large(world);
+            if is_large && !transfers.has_room() {
+                self.proposed.push((node, nonce));
+            } else if self.welcome_one(world, node, nonce) {
+                liveness.hear_boot(world.now, node);
+                if is_large {
+                    transfers.note_sent(self.writers_bytes);
+                    self.welcomed.insert(node, world.now);
+                }
+            }
+        }
+    }
+
+    fn is_welcome_large(&mut self, world: &World) -> bool {
+        self.find_writers(world.state);
+        self.writers_bytes >= LARGE_WELCOME
+    }
+
+    fn find_writers(&mut self, state: &State) {
+        if self.writers.0 != state.map.epoch {
+            self.writers = (state.map.epoch, state.writers());
+            self.writers_bytes = serialized_size(&self.writers.1).expect("messages serialize");
+        }
+    }
+
+    /// Says whether this boot is the one that began the node's present incarnation.
+    fn welcome_one(&mut self, world: &mut World, node: NodeId, nonce: u64) -> bool {
+        let state = world.state;
+        let Some(record) = state.nodes.get(&node).filter(|record| record.nonce == nonce) else {
+            return false;
+        };
+        let incarnation = state.map.nodes[&node].incarnation;
+        let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
+        let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
+        self.find_writers(state);
+        world.tell_node(
+            node,
+            ToNode::Welcome {
+                nonce,
+                incarnation,
+                epoch,
+                disk,
+                unbroken_since,
+                scrubbed: record.progress.scrubbed,
+                key,
+                checksum_key,
+                writers: self.writers.1.clone(),
+                proofs: state.deposits_for(node),
+            },
+        );
+        true
+    }
+}
