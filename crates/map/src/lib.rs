@@ -5,6 +5,7 @@
 mod cautions;
 mod chunk;
 mod delta;
+mod format10;
 mod id;
 mod index;
 mod layers;
@@ -23,6 +24,7 @@ pub use chunk::{
     Span, mix,
 };
 pub use delta::{Change, Delta, DeltaError};
+pub use format10::MapTen;
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
     VolumeId,

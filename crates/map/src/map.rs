@@ -55,6 +55,9 @@ pub struct Map {
     /// It is encoded after the rest, from format 9 on.
     #[serde(skip)]
     pub cautions: Cautions,
+    /// It is encoded after those, from format 10 on.
+    #[serde(skip)]
+    pub ten: crate::MapTen,
     /// See [`Map::groups_of`].
     #[serde(skip)]
     pub index: Index,

@@ -25,8 +25,10 @@ impl Format {
     pub const OLDEST: Self = Self(8);
     /// That of release 0.4. Its rules, messages and records are used only from this format on.
     pub const NINE: Self = Self(9);
+    /// That of release 0.5. What it stores, and its rules, are used only from this format on.
+    pub const TEN: Self = Self(10);
     /// The newest that this program reads and writes. A new cluster begins with this one.
-    pub const NEWEST: Self = Self::NINE;
+    pub const NEWEST: Self = Self::TEN;
 
     /// Whether this program can read and write it.
     pub fn is_known(self) -> bool {

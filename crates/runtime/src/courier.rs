@@ -60,6 +60,7 @@ struct Desk {
 
 enum Arrival {
     Message(Peer, Message),
+    Hello(Peer, Format),
     Disconnect(Peer),
     /// The reactor keeps the links.
     ForLink(Peer, Message),
@@ -126,6 +127,7 @@ impl Courier {
         for arrival in self.arrivals.drain(..) {
             match arrival {
                 Arrival::Message(from, message) => machine.handle_message(now, from, message),
+                Arrival::Hello(peer, newest) => machine.handle_hello(peer, newest),
                 Arrival::Disconnect(peer) => machine.handle_disconnect(now, peer),
                 Arrival::ForLink(to, message) => links.queue(to, machine.format(), message),
             }
@@ -230,6 +232,10 @@ impl Proxy {
 impl Machine for Proxy {
     fn handle_message(&mut self, _: Time, from: Peer, message: Message) {
         self.arrive(Arrival::Message(from, message));
+    }
+
+    fn handle_hello(&mut self, peer: Peer, newest: Format) {
+        self.arrive(Arrival::Hello(peer, newest));
     }
 
     fn handle_disconnect(&mut self, _: Time, peer: Peer) {

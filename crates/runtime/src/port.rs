@@ -50,6 +50,7 @@ impl Port {
             LinkInput::Message(from, message) => {
                 self.endpoint.handle_link_message(now, from, message, machine)
             }
+            LinkInput::Hello(peer, newest) => machine.handle_hello(peer, newest),
             LinkInput::Lost(peer) => self.endpoint.handle_link_loss(now, peer, machine),
         }
     }

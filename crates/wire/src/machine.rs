@@ -47,6 +47,12 @@ pub trait Machine {
     /// peer causes this only after seconds, if ever. The next message for `peer` dials again.
     fn handle_disconnect(&mut self, now: Time, peer: Peer);
 
+    /// A link to `peer` has opened, and its program knows the formats up to `newest`. It may be sent
+    /// their messages at once, if they change nothing that is stored. This comes before the link's first
+    /// message, and holds until the next hello. Only monitors have links: nodes and gateways learn
+    /// no more of each other than the map's format.
+    fn handle_hello(&mut self, _peer: Peer, _newest: Format) {}
+
     /// The path to `peer` silently drops long packets. Messages get through all the same.
     fn handle_narrow_path(&mut self, _peer: Peer) {}
 

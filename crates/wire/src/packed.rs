@@ -17,12 +17,18 @@ impl Encoded for Map {
         if format >= Format::NINE {
             serialize(&self.cautions, out);
         }
+        if format >= Format::TEN {
+            serialize(&self.ten, out);
+        }
     }
 
     fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
         let (mut map, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if format >= Format::NINE {
             (map.cautions, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if format >= Format::TEN {
+            (map.ten, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok((map, rest))
     }

@@ -76,7 +76,7 @@ def _translated(method):
 class BallastDriver(driver.VolumeDriver):
     """Volumes in a Ballast cluster."""
 
-    VERSION = "0.4.0"
+    VERSION = "0.5.0"
     SUPPORTS_ACTIVE_ACTIVE = True
 
     def __init__(self, *args, **kwargs):

@@ -30,7 +30,7 @@ pub fn run(command: &str) -> io::Result<Outcome> {
     let script = Path::new(FOLDER).join(words.next().unwrap_or_default());
     // A script that is not there is a mistake in the table, however seldom its bug shows.
     let script = script.canonicalize()?;
-    let earlier = ["0.2", "0.3"].into_iter().find(|it| command.contains(&format!("-{it}-")));
+    let earlier = ["0.2", "0.3", "0.4"].into_iter().find(|it| command.contains(&format!("-{it}-")));
     let output = Command::new("setpriv")
         .args(["--pdeathsig", "KILL", "unshare"])
         .args(NAMESPACES)

@@ -158,7 +158,7 @@ fn a_cluster_is_upgraded_downgraded_and_upgraded_for_good_under_load() {
 
 #[test]
 fn so_is_a_cluster_of_the_last_release() {
-    roll_forward_back_and_forward(earlier::release("0.3"), PROGRAM.into(), Format::OLDEST);
+    roll_forward_back_and_forward(earlier::release("0.4"), PROGRAM.into(), Format::NINE);
 }
 
 fn roll_forward_back_and_forward(this: PathBuf, next: PathBuf, Format(old): Format) {

@@ -36,10 +36,13 @@ impl State {
 
     /// The one way in which the format rises, by an order or in a restore.
     pub(super) fn raise_format(&mut self, format: Format) {
-        let had_format_9 = self.has_format_9();
+        let (had_format_9, had_format_10) = (self.has_format_9(), self.has_format_10());
         self.change_settings(|settings| settings.format = settings.format.max(format));
         if self.has_format_9() && !had_format_9 {
             self.enter_format_9();
+        }
+        if self.has_format_10() && !had_format_10 {
+            self.enter_format_10();
         }
     }
 
@@ -61,6 +64,7 @@ impl Encoded for State {
         if format >= Format::NINE {
             frame::serialize(&(&self.tail, &self.map.cautions), out);
         }
+        self.write_ten(format, out);
     }
 
     fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
@@ -69,6 +73,7 @@ impl Encoded for State {
             ((state.tail, Arc::make_mut(&mut state.map).cautions), rest) =
                 postcard::take_from_bytes(rest)?;
         }
+        rest = state.read_ten(format, rest)?;
         Ok((state, rest))
     }
 }

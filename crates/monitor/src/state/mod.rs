@@ -7,6 +7,7 @@
 mod access;
 mod command;
 mod convert;
+mod format10;
 mod formats;
 mod members;
 mod orders;
@@ -95,6 +96,9 @@ pub struct State {
     /// It is stored after the rest, from format 9 on.
     #[serde(skip)]
     pub tail: formats::Tail,
+    /// It is stored after that, from format 10 on.
+    #[serde(skip)]
+    pub ten: format10::Ten,
     #[serde(skip)]
     step: Step,
     /// Both follow from the rest, and are kept so that an entry costs only what it touches.

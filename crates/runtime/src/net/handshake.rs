@@ -94,6 +94,7 @@ pub struct Handshake {
 pub struct Greeting {
     peer: Peer,
     identity: Identity,
+    newest: Format,
 }
 
 impl Handshake {
@@ -131,8 +132,8 @@ impl Handshake {
                 if is_refused {
                     return Err(HandshakeError::ShutOut(self.own.name.clone()));
                 }
-                let peer = member(&identity, Hello::decode(&self.hello, keyring.format())?.lane)?;
-                return Ok(Some(Greeting { peer, identity }));
+                let Hello { newest, lane, .. } = Hello::decode(&self.hello, keyring.format())?;
+                return Ok(Some(Greeting { peer: member(&identity, lane)?, identity, newest }));
             }
             match self.tls.read_tls(&mut self.stream) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
@@ -150,12 +151,12 @@ impl Handshake {
         }
     }
 
-    pub fn into_link(self, Greeting { peer, identity }: Greeting) -> Link {
+    pub fn into_link(self, Greeting { peer, identity, newest }: Greeting) -> Link {
         let direction = match self.tls {
             Connection::Client(_) => Direction::Dialled,
             Connection::Server(_) => Direction::Accepted,
         };
-        Link::new(peer, identity, direction, self.stream, self.tls)
+        Link::new(peer, identity, newest, direction, self.stream, self.tls)
     }
 
     fn exchange_hellos(&mut self, keyring: &Keyring) -> Result<(), HandshakeError> {

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
-use ballast_map::Peer;
+use ballast_map::{Format, Peer};
 use ballast_transport::Assembler;
 use ballast_wire::Message;
 use ballast_wire::control::{FromGateway, FromNode};
@@ -38,6 +38,8 @@ pub enum Direction {
 pub struct Link {
     pub peer: Peer,
     pub identity: Identity,
+    /// The newest format that the peer knows.
+    pub newest: Format,
     pub direction: Direction,
     pub stream: TcpStream,
     tls: Box<Connection>,
@@ -50,6 +52,7 @@ impl Link {
     pub fn new(
         peer: Peer,
         identity: Identity,
+        newest: Format,
         direction: Direction,
         stream: TcpStream,
         mut tls: Connection,
@@ -57,7 +60,7 @@ impl Link {
         // All links share one limit instead.
         tls.set_buffer_limit(None);
         let (tls, assembler) = (Box::new(tls), Assembler::new(peer));
-        Self { peer, identity, direction, stream, tls, assembler, backlog: 0 }
+        Self { peer, identity, newest, direction, stream, tls, assembler, backlog: 0 }
     }
 
     /// Reads once, into `scratch`, and says how many bytes came.

@@ -144,6 +144,10 @@ impl Machine for PreviousMonitor {
         self.monitor.handle_message(old::map::Time(now.0), recode(&from), message);
     }
 
+    fn handle_hello(&mut self, peer: Peer, newest: Format) {
+        self.monitor.handle_hello(recode(&peer), recode(&newest));
+    }
+
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
         self.monitor.handle_disconnect(old::map::Time(now.0), recode(&peer));
     }
@@ -153,6 +157,7 @@ impl Machine for PreviousMonitor {
         if self.monitor.map().epoch.0 != self.map.epoch.0 {
             self.map = recode(self.monitor.map());
             self.map.cautions = recode(&self.monitor.map().cautions);
+            self.map.ten = recode(&self.monitor.map().ten);
         }
     }
 

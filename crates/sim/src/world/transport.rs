@@ -177,7 +177,19 @@ impl Cluster {
         self.traffic.count_received(to, kind, bytes);
         self.trace.message(self.now, from, to, &parcel.message, true);
         self.network.accept(from, to);
+        self.greet(from, to);
         self.give(to, Input::Message(from, parcel.message));
+    }
+
+    /// A link has no beginning here, so its hello comes before each of its messages.
+    fn greet(&mut self, from: Peer, to: Peer) {
+        let is_previous = self.program_of(from) == Program::Previous;
+        let newest = if is_previous { previous::PREVIOUS_FORMAT } else { Format::NEWEST };
+        if !Endpoint::uses_datagrams(from, to)
+            && let Some(machine) = self.process(to).role.machine()
+        {
+            machine.handle_hello(from, newest);
+        }
     }
 
     fn lose(&mut self, parcel: &Parcel) {

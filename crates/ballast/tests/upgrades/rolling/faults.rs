@@ -90,7 +90,7 @@ fn read(disk: &mut Connection<()>) -> [u8; 512] {
 
 #[test]
 fn the_last_release_is_upgraded_downgraded_and_upgraded_for_good_among_faults() {
-    let (old, new) = (earlier::release("0.3"), Path::new(PROGRAM));
+    let (old, new) = (earlier::release("0.4"), Path::new(PROGRAM));
     let cluster = start(&old);
     let hosts = hosts_of(&cluster);
     let clients = Clients::start(&cluster, &cluster.gateways(), "", false, 2).unwrap();

@@ -48,6 +48,8 @@ const BRIEF: Duration = Duration::from_secs(3);
 pub enum LinkInput {
     /// With its sender, and the serial of the certificate that the sender showed.
     Message((Peer, u64), Message),
+    /// A link has opened to this peer, which knows the formats up to this one.
+    Hello(Peer, Format),
     /// The link to this peer was closed, or could not be made.
     Lost(Peer),
 }
@@ -59,6 +61,8 @@ struct Open {
     link: Link,
     since: Time,
     is_unread: bool,
+    /// Its hello has been passed on.
+    is_announced: bool,
     /// The end of the stream follows its bytes, and will cause no further event.
     is_ending: bool,
     /// How many sends there have been since the last read, and when the last was.
@@ -213,6 +217,9 @@ impl Links {
         if self.ration.as_mut().is_some_and(|ration| ration.hold(now, peer, key)) {
             return;
         }
+        if !mem::replace(&mut open.is_announced, true) && !Endpoint::uses_datagrams(self.me, peer) {
+            handle(LinkInput::Hello(peer, open.link.newest));
+        }
         open.unanswered.0 = 0;
         let sender = (peer, open.link.identity.serial);
         let deliver = |message| handle(LinkInput::Message(sender, message));
@@ -363,6 +370,7 @@ impl Links {
             link,
             since: now,
             is_unread: true,
+            is_announced: false,
             is_ending: false,
             unanswered: (0, now),
         });

@@ -1,0 +1,68 @@
+//! What format 10 adds to the state, and the step into it.
+//!
+//! Monitors of release 0.4 apply the same log until that step, so in format 9 every entry must lead
+//! to just the state that they make of it.
+
+use std::sync::Arc;
+
+use ballast_map::{Format, MapTen};
+use ballast_wire::frame;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// One named part for each subject. It keeps its default in format 9, which has no place for it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ten {}
+
+impl State {
+    /// Whether the rules of format 10 hold.
+    pub fn has_format_10(&self) -> bool {
+        self.map.has_format_10()
+    }
+
+    /// Brings what format 9 has left into line with the new rules, at `upgrade finish` or in a restore.
+    pub(super) fn enter_format_10(&mut self) {}
+
+    pub(super) fn write_ten(&self, format: Format, out: &mut Vec<u8>) {
+        let parts = (&self.ten, &self.map.ten);
+        if format >= Format::TEN {
+            return frame::serialize(&parts, out);
+        }
+        let nothing = (Ten::default(), MapTen::default());
+        assert!(
+            postcard::to_stdvec(&parts) == postcard::to_stdvec(&nothing),
+            "format {format} cannot store {parts:?}"
+        );
+    }
+
+    pub(super) fn read_ten<'a>(
+        &mut self,
+        format: Format,
+        mut bytes: &'a [u8],
+    ) -> postcard::Result<&'a [u8]> {
+        if format >= Format::TEN {
+            ((self.ten, Arc::make_mut(&mut self.map).ten), bytes) =
+                postcard::take_from_bytes(bytes)?;
+        }
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct Parts {
+        state: Ten,
+        map: MapTen,
+    }
+
+    impl frame::Encoded for Parts {}
+
+    #[test]
+    fn what_format_10_adds_is_pinned() {
+        crate::pinned::pin_record::<Parts>("ten");
+    }
+}
