@@ -61,6 +61,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-75](k-75-writes-were-held-after-a-keepers-death.md) | a domain's writes were held after its keeper had been killed | **partly** | `a_domain_whose_keeper_was_killed_writes_unaided_though_its_volume_has_been_changed` | The wait remains where a source could outlive its migration. |
 | [record-3b](record-3b-an-owed-write-without-its-trail.md) | a vhost guest's owed write can still take effect twice | **partly** | `nor_if_its_guest_migrates_while_its_gateway_is_dead` | Two cases are narrowed. Four fixes for the migration were weighed, and none was built. |
 | [k-60](k-60-a-shut-down-source-freed-its-target.md) | a failed migration's target wrote once its source was shut down | **partly** | `an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save` | What is left [cannot be told from rightful use](../source-lets-go.md#a-close-is-no-proof). |
+| [k-61b](k-61b-a-paused-client-wrote-beside-its-successor.md) | a paused client wrote beside its successor | mended | `a_paused_client_never_writes_again_once_another_machine_has_even_with_no_monitor` | |
 | [k-61](k-61-a-replaced-client-on-tcp.md) | a replaced client on TCP overwrote its successor | **partly** | `and_a_client_on_the_same_machine_as_its_successor` | What is left looks like a guest that has outlived two restarts. |
 | [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md) | sharers that fail over replace each other | **open** | `leads/sharers-that-fail-over-replace-each-other.py` | A fix would let a replaced client write. |
 | [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md) | a lost reader still stopped a migrated sharer | **partly** | `a_replaced_reader_stops_no_migration_of_an_instance_that_its_gateway_cannot_name` | mends15-4b is left, where a gateway cannot see processes. Nothing was tried for it. |

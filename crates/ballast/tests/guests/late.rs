@@ -291,10 +291,10 @@ fn a_local_client_with_two_connections_overwrites_through_the_first_what_it_wrot
 #[test]
 fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors() {
     let cluster = start();
-    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
-    for (open, is_reloaded) in
-        [(Raw::open_from_afar as fn(&str) -> _, false), (Raw::open, false), (Raw::open, true)]
-    {
+    let successors = [Raw::open_from_afar as fn(&str) -> _, Raw::open];
+    let cases = successors.into_iter().flat_map(|open| [(open, false), (open, true)]);
+    for (number, (open, is_reloaded)) in cases.enumerate() {
+        let uri = cluster.create_volume(&format!("disk{number}"), 64 * MIB).unwrap();
         // This is the proxy's end. It has yet to pass on the last write of a client that has died.
         let mut proxy = Raw::open_from_afar(&uri).unwrap();
         let mut new = open(&uri).unwrap();
@@ -302,7 +302,7 @@ fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successor
         if is_reloaded {
             reload(&cluster);
         }
-        proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+        _ = proxy.0.write_all(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
         let is_closed = proxy.receive(16).is_err();
         new.assert_holds(0, b"new");
         assert!(is_closed);
@@ -325,14 +325,23 @@ fn nor_on_that_of_a_successor_on_another_gateway() {
 fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
     let cluster = start();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
-    let (mut proxy, mut new) = (Raw::open_from_afar(&uri).unwrap(), Raw::open(&uri).unwrap());
-    assert_eq!(proxy.write(32 * MIB, b"the probe is over"), 0);
-    // The zeroes are written a part at a time, and the last part comes long after the first.
-    proxy.send(&header(raw::WRITE_ZEROES, NO_HOLE, 0, 24 << 20));
-    assert_eq!(proxy.ask(raw::READ, 0, 0, 0), 0);
-    assert_eq!(new.write(23 * MIB, b"new"), 0);
-    assert_eq!(proxy.reply(), 0);
-    new.assert_holds(23 * MIB, b"new");
+    for is_same_machine in [true, false] {
+        let open = if is_same_machine { Raw::open_from_afar } else { Raw::open };
+        let (mut proxy, mut new) = (Raw::open_from_afar(&uri).unwrap(), open(&uri).unwrap());
+        assert_eq!(proxy.write(32 * MIB, b"the probe is over"), 0);
+        // The zeroes are written a part at a time, and the last part comes long after the first.
+        proxy.send(&header(raw::WRITE_ZEROES, NO_HOLE, 0, 24 << 20));
+        assert_eq!(proxy.ask(raw::READ, 0, 0, 0), 0);
+        assert_eq!(new.write(23 * MIB, b"new"), 0);
+        if is_same_machine {
+            assert_eq!(proxy.reply(), 0);
+        } else {
+            proxy.assert_closed();
+            // A snapshot waits for the writes that are under way.
+            cluster.run("snapshot create disk@after").unwrap();
+        }
+        new.assert_holds(23 * MIB, b"new");
+    }
 }
 
 #[test]
@@ -384,18 +393,52 @@ fn a_tunnel_on_loopback_lands_no_dead_clients_write_on_that_of_a_successor_from_
     let from_afar = || assert_eq!(Raw::open_from_afar(&uri).unwrap().write(0, b"NNN"), 0);
     let write = format!("setpriv --reuid 65534 qemu-io -f raw -c 'write -P 78 0 4k' {uri}");
     let as_another_user = || _ = sh(&cluster, &write);
-    let successors: [&dyn Fn(); 2] = [&as_another_user, &from_afar];
+    let successors: [(&dyn Fn(), bool); 2] = [(&as_another_user, true), (&from_afar, false)];
     let has_one_user = sh(&cluster, "setpriv --reuid 65534 true || echo no").contains("no");
-    for successor in &successors[usize::from(has_one_user)..] {
+    for &(successor, is_on_this_machine) in &successors[usize::from(has_one_user)..] {
         let [mut first, mut second] = [(); 2].map(|()| Raw::open(&uri).unwrap());
         successor();
-        // One program's connections still overwrite each other.
-        assert_eq!((second.write(MIB, b"one"), first.write(MIB, b"two")), (0, 0));
+        if is_on_this_machine {
+            // One program's connections still overwrite each other.
+            assert_eq!((second.write(MIB, b"one"), first.write(MIB, b"two")), (0, 0));
+        }
         for mut tunnel in [first, second] {
-            tunnel.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+            _ = tunnel.0.write_all(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
             assert!(tunnel.receive(16).is_err());
             reload(&cluster);
         }
-        Raw::open(&uri).unwrap().assert_holds(0, b"NNN");
+        // The monitors may refuse this process by now, as a client that has been replaced.
+        sh(&cluster, &format!("qemu-io -f raw -r -c 'read -P 78 0 3' {uri}"));
     }
+}
+
+#[test]
+fn a_paused_client_never_writes_again_once_another_machine_has_even_with_no_monitor() {
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
+    let mut old = Raw::open_from_afar(&uri).unwrap();
+    assert_eq!(old.write(4096, b"kept"), 0);
+    let mut new = Raw::open_from("192.0.2.2", &uri).unwrap();
+    new.assert_holds(4096, b"kept");
+    assert_eq!(old.write(8192, b"a look closes nobody"), 0);
+
+    let monitors = cluster.names("monitor");
+    monitors.iter().for_each(|it| cluster.kill(it).unwrap());
+    assert_eq!(new.write(0, b"new"), 0);
+    _ = old.0.write_all(&[&header(raw::WRITE, 0, 4096, 4), &b"lost"[..]].concat());
+    assert!(old.receive(16).is_err(), "the old client's write was answered");
+    thread::scope(|scope| {
+        let back = scope.spawn(|| Raw::open_from_afar(&uri));
+        monitors.iter().for_each(|it| cluster.restart(it).unwrap());
+        assert!(back.join().unwrap().is_err(), "the old client has reconnected");
+    });
+    new.assert_holds(4096, b"kept");
+
+    // It stays out when the gateway has forgotten it, though its successor has written only once.
+    eventually("the monitors", || Raw::open_from("192.0.2.2", &uri).ok());
+    assert!(Raw::open_from_afar(&uri).is_err());
+    cluster.restart("gateway-0").unwrap();
+    eventually("the gateway", || cluster.run("vhost list").ok());
+    assert!(Raw::open_from_afar(&uri).is_err());
+    eventually("the volume", || Raw::open_from("192.0.2.2", &uri).ok()).assert_holds(0, b"new");
 }

@@ -54,12 +54,16 @@ impl Raw {
 
     /// The same from an address that is not loopback's, though it is in the test's own namespace.
     pub fn open_from_afar(uri: &str) -> io::Result<Self> {
+        Self::open_from(AFAR, uri)
+    }
+
+    pub fn open_from(address: &str, uri: &str) -> io::Result<Self> {
         ballast_verify::cluster::output_of(
-            Command::new("ip").args(["address", "replace", AFAR, "dev", "lo"]),
+            Command::new("ip").args(["address", "replace", address, "dev", "lo"]),
         )
         .unwrap();
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-        socket.bind(&SocketAddr::new(AFAR.parse().unwrap(), 0).into())?;
+        socket.bind(&SocketAddr::new(address.parse().unwrap(), 0).into())?;
         socket.connect(&uri.split('/').nth(2).unwrap().parse::<SocketAddr>().unwrap().into())?;
         socket.set_read_timeout(Some(LIMIT))?;
         Self(socket.into()).negotiate(uri)

@@ -139,6 +139,7 @@ impl Gateway {
         token: u64,
         result: Result<Grant, AttachError>,
     ) {
+        self.handle_ousted(now, token, &result);
         let announced = self.lane.volumes.all.iter().find(|(_, it)| it.arrivals.awaits(token));
         if let Some((slot, _)) = announced {
             return self.handle_announced(now, VolumeSlot(slot), token, result);
@@ -227,6 +228,7 @@ impl Gateway {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
                 self.report_clients(now, incarnation, slot);
+                self.report_ousting(now, incarnation, slot);
                 self.serve_clients(incarnation, slot);
                 if !self.lane.volumes[slot].is_deserted {
                     self.announce(now, incarnation, slot);

@@ -6,6 +6,7 @@ pub(super) mod desertion;
 pub(super) mod domains;
 pub(super) mod doors;
 pub(super) mod drain;
+pub(super) mod machines;
 pub(super) mod precedence;
 pub(super) mod presence;
 pub(super) mod session;

@@ -83,6 +83,12 @@ impl Precedence {
         self.ranks.get(&client).is_some_and(|(_, yields)| *yields != Yields::Never)
     }
 
+    /// One that is still in its handshake has no rank.
+    pub fn is_older(&self, one: ClientId, other: ClientId) -> bool {
+        let number = |client| self.ranks.get(&client).map(|(rank, _)| rank.number);
+        number(one).zip(number(other)).map_or(one < other, |(one, other)| one < other)
+    }
+
     pub fn remove(&mut self, client: ClientId) {
         self.tokens.remove(&client);
         self.readers.remove(&client);
@@ -284,11 +290,15 @@ impl Gateway {
             return;
         }
         let Some(slot) = self.lane.volumes.clients.get(&client).map(|it| it.volume) else { return };
-        let (volume, range) = (&mut self.lane.volumes[slot], command.range());
+        let range = command.range();
         if range.is_empty() {
             return;
         }
-        for closed in volume.precedence.judge(client, range) {
+        let closed = self.lane.volumes[slot].precedence.judge(client, range);
+        if !closed.contains(&client) {
+            self.oust_other_machines(now, slot, client);
+        }
+        for closed in closed {
             let volume = &self.lane.volumes[slot].name;
             tracing::warn!(volume, "closing a connection whose writes could undo a newer one's");
             self.close(now, closed);

@@ -12,6 +12,7 @@ use ballast_map::{Format, Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, FromGateway, Grant, split_token};
 use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins, Registered};
 
+use super::machines::Ousted;
 use crate::Gateway;
 use crate::catalogue::Topic;
 use crate::guest::{ClientId, Event, Opener, Ticket};
@@ -36,6 +37,7 @@ pub struct Presence {
     /// What the gateway's register had when the last client came.
     earlier: Vec<Registered>,
     under_way: Option<UnderWay>,
+    pub ousted: Option<Ousted>,
 }
 
 struct UnderWay {
@@ -48,6 +50,19 @@ impl Presence {
     /// When the report that is under way is to be repeated.
     pub fn due_mut(&mut self) -> Option<&mut Time> {
         self.under_way.as_mut().map(|it| &mut it.due)
+    }
+
+    pub fn origin_of(&self, client: ClientId) -> Option<Origin> {
+        self.origins.get(&client).copied()
+    }
+
+    fn is_ousted(&self, origin: &Origin) -> bool {
+        self.ousted.as_ref().is_some_and(|it| it.origins.contains(origin))
+    }
+
+    /// Whether the monitors have heard of every loss.
+    pub fn is_settled(&self) -> bool {
+        self.lost.is_empty() && self.under_way.is_none()
     }
 
     /// Whether the monitors would count this client as lost if the lane died, or need not.
@@ -86,7 +101,7 @@ impl Presence {
 
     /// Whether the monitors know that no client is here.
     pub fn is_clear(&self) -> bool {
-        self.known.is_empty() && self.under_way.is_none()
+        self.known.is_empty() && self.under_way.is_none() && self.ousted.is_none()
     }
 
     /// What is left when the hold on the volume is over, and the monitors have drawn their conclusions.
@@ -138,7 +153,7 @@ impl Presence {
     fn next_report(&mut self, has_door: bool, early: &[ClientId]) -> Option<ClientReport> {
         let due =
             self.origins.iter().filter(|it| self.known.contains(it.1) || !early.contains(it.0));
-        let mut present: Origins = due.map(|it| *it.1).collect();
+        let mut present: Origins = due.map(|it| *it.1).filter(|it| !self.is_ousted(it)).collect();
         if !has_door {
             mem::take(&mut present).into_iter().for_each(|origin| self.lose(origin));
         }
@@ -159,6 +174,7 @@ impl Volume {
             && self.offered.as_ref().is_some_and(|it| !is_open(it));
         let is_shut = |it: &Grant| self.presence.own_door(client, &it.doors).is_some();
         self.presence.covers(client)
+            && !self.presence.origin_of(client).is_some_and(|it| self.presence.is_ousted(&it))
             && (self.grant().is_some_and(is_shut) || !self.offered.as_ref().is_some_and(is_shut))
             && !(is_shutting && self.presence.origins.contains_key(&client))
     }
