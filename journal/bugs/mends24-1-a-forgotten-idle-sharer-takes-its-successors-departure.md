@@ -16,7 +16,7 @@ When the old instance connects, `connect_sharer` holds it, but leaves that targe
 
 **Test.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` is expected to fail.
 
-**Script.** This shows it on real processes, and is not in CI. It belongs beside `leads/rig.py`.
+**Script.** This shows it on real processes, and is not in CI. It belongs in `leads/`.
 
 ```python
 """The replaced instance should not write. With `control` nothing is restored. With `unwritten` the successor writes only once it has moved."""

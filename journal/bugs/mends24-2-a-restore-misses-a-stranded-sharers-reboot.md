@@ -17,7 +17,7 @@ Run the script with `during` or `before` to see the wait, and with `after` or `d
 
 **Test.** `a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration` is expected to fail.
 
-**Script.** This shows it on real processes, and is not in CI. It belongs beside `leads/rig.py`.
+**Script.** This shows it on real processes, and is not in CI. It belongs in `leads/`.
 
 ```python
 import select, signal, socket, struct, sys, shutil

@@ -19,7 +19,7 @@ Nearly all other seconds were put down to repair. Repair did go on throughout, s
 
 The script prints each second's cause, and gives no verdict. With `control` there is no repair.
 
-**Script.** No test runs it yet. It belongs beside `leads/rig.py`.
+**Script.** No test runs it yet. It belongs in `leads/`.
 
 ```python
 from rig import *

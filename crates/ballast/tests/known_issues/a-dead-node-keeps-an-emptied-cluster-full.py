@@ -11,7 +11,7 @@ from contextlib import suppress
 import nbd
 from rig import Cluster, until, verdict
 
-cluster = Cluster("--nodes", 3)
+cluster = Cluster(1, 1, 3, "--faults")
 cluster.run("volume", "create", "big", "new", "--size", "2G")
 data = os.urandom(4096)
 

@@ -7,7 +7,7 @@ import sys
 
 from rig import Cluster, verdict
 
-cluster = Cluster("--nodes", 3)
+cluster = Cluster(1, 1, 3, "--faults")
 token = cluster.run("token", "node").split()[0]
 if len(sys.argv) == 1:
     cluster.run("credential", "withdraw-tokens")

@@ -7,16 +7,13 @@ import subprocess
 import sys
 import time
 
-import rig
-from rig import Cluster, until, verdict
+from rig import BALLAST, OLD_BALLAST, Cluster, until, verdict
 
-new, rig.BALLAST = rig.BALLAST, os.environ["OLD_BALLAST"]
-cluster = Cluster("--nodes", 3)
-rig.BALLAST = new
+cluster = Cluster(1, 1, 3, "--faults", program=OLD_BALLAST)
+cluster.program = BALLAST
 cluster.run("volume", "create", "vm", "--size", "4M")
 for name in cluster.monitors if "control" in sys.argv else []:
-    cluster.stop(name, signal.SIGTERM)
-    cluster.processes[name]["argv"][0] = new
+    cluster.stop(name, number=signal.SIGTERM)
     cluster.start(name)
     assert until(lambda: cluster.attempt("health").returncode == 0, 60)
 cluster.run("monitor", "add", "gateway-0", "127.1.0.9", "--state-dir", os.path.abspath("states"))

@@ -11,17 +11,17 @@ from pathlib import Path
 import nbd
 from rig import Cluster, until, verdict
 
-cluster = Cluster("--nodes", 3)
+cluster = Cluster(1, 1, 3, "--faults")
 cluster.run("monitor", "backup", "backup")
 cluster.run("volume", "create", "lost", "--size", "1M", "--count", 64 if "control" in sys.argv else 65)
 for name in cluster.gateways + cluster.nodes + cluster.monitors:
-    cluster.stop(name, signal.SIGTERM)
+    cluster.stop(name, number=signal.SIGTERM)
 for name in cluster.monitors:
-    shutil.rmtree(cluster.processes[name]["state"])
+    shutil.rmtree(cluster.all[name]["state"])
 for name in cluster.nodes:
-    Path(name).write_text(cluster.run("node", "inventory", f"cluster/config/{name}.toml"))
-advice = cluster.run("monitor", "restore", "cluster/config/monitor-0.toml", "backup", *cluster.nodes)
-for name in cluster.processes:
+    Path(name).write_text(cluster.run("node", "inventory", f"c/config/{name}.toml"))
+advice = cluster.run("monitor", "restore", "c/config/monitor-0.toml", "backup", *cluster.nodes)
+for name in cluster.all:
     cluster.start(name)
 assert until(lambda: cluster.attempt("volume", "create", "probe", "--size", "1M").returncode == 0, 60)
 assert until(lambda: cluster.status()["gateways"][0]["up"], 60)

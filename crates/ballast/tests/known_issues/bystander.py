@@ -8,7 +8,7 @@ SECONDS = 3
 IMAGE = "256M"
 CLONES = 100
 
-cluster = Cluster("--nodes", 6)
+cluster = Cluster(1, 1, 6, "--faults")
 bystander = cluster.volumes("bystander", 1, "32M")
 cluster.volumes("image", 1, IMAGE)
 cluster.run("snapshot", "create", "image-0@base")

@@ -8,7 +8,7 @@ import sys
 
 from rig import Cluster, verdict
 
-cluster = Cluster("--nodes", 3)
+cluster = Cluster(1, 1, 3, "--faults")
 with open("old.img", "wb") as disk:
     disk.truncate(256 << 20)
     if "control" in sys.argv:

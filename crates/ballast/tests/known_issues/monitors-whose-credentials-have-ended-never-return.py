@@ -11,14 +11,14 @@ import sys
 
 from rig import Cluster, until, verdict
 
-cluster = Cluster("--nodes", 3)
+cluster = Cluster(1, 1, 3, "--faults")
 cluster.run("volume", "create", "vm", "--size", "4M")
 
 
 def restart():
-    for name in cluster.processes:
-        cluster.stop(name, signal.SIGTERM)
-    for name in cluster.processes:
+    for name in cluster.all:
+        cluster.stop(name, number=signal.SIGTERM)
+    for name in cluster.all:
         if "plain" not in sys.argv:
             os.environ["BALLAST_RENEWED_CREDENTIAL"] = os.path.abspath(f"{name}.renewed.pem")
         cluster.start(name)

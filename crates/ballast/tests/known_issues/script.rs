@@ -41,7 +41,7 @@ pub fn run(command: &str) -> io::Result<Outcome> {
         .args(words)
         .env("BALLAST", env!("CARGO_BIN_EXE_ballast"))
         .envs(earlier.map(|it| ("OLD_BALLAST", crate::earlier::release(it))))
-        .env("FAULTDISK_SRC", Path::new(FOLDER).join("faultdisk.c"))
+        .env("PYTHONPATH", FOLDER)
         .env("REPOSITORY", REPOSITORY)
         .env("TMPDIR", scratch.path())
         .env("PATH", env::var("PATH").unwrap_or_default() + ":/usr/sbin")

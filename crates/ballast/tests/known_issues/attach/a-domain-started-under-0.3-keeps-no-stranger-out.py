@@ -5,25 +5,23 @@ private volume's bare name. That must be refused. With `control`, the domain sta
 import os
 import signal
 
-import rig
 from rig import BALLAST, CONTROL, DIR, Cluster, call, peek, say, sleep, until, verdict, words_of
 from virt import VHOST, disk, hypervisors, write
 
 
 def install(program):
     (DIR / "bin/ballast").unlink(), (DIR / "bin/ballast").symlink_to(program)
-    rig.BALLAST = program
 
 
 install(os.environ["OLD_BALLAST"])
-cluster = Cluster(1)
+cluster = Cluster(1, program=os.environ["OLD_BALLAST"])
 cluster.run("volume", "create", "vm1", "--size", "64M")
 (host,) = hypervisors(cluster, 1)
 guest = None if CONTROL else host.boot(disk(VHOST, "vm1"))
 install(BALLAST)
-for name, it in cluster.all.items():
-    it["argv"][0] = BALLAST
-    cluster.stop(name, signal.SIGTERM), cluster.start(name), sleep(1)
+cluster.program = BALLAST
+for name in cluster.all:
+    cluster.stop(name, number=signal.SIGTERM), cluster.start(name), sleep(1)
 assert until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 60)
 sleep(2)
 (guest or host.boot(disk(VHOST, "vm1"))).run(write("guest"))

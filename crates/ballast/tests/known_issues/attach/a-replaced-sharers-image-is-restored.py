@@ -13,7 +13,7 @@ if not CONTROL:
     cluster.run("volume", "share", "vm1")
 first, second = hypervisors(cluster, 2)
 first.boot(disk(VHOST, "vm1")).run(write("old"))
-cluster.stop("gateway-0", signal.SIGTERM), sleep(8)
+cluster.stop("gateway-0", number=signal.SIGTERM), sleep(8)
 second.boot(disk(VHOST, "vm1")).run(write("new"))
 cluster.start("gateway-0"), sleep(5)
 if not until(lambda: first.virsh(f"save vm1 {DIR}/image").returncode == 0, 5):

@@ -21,7 +21,7 @@ def is_served():
 
 def restart_gateway(*argv):
     cluster.all["gateway-0"]["argv"] = argv
-    cluster.stop("gateway-0", signal.SIGTERM), cluster.start("gateway-0")
+    cluster.stop("gateway-0", number=signal.SIGTERM), cluster.start("gateway-0")
     assert until(is_served, 30)
 
 
@@ -38,7 +38,7 @@ guest.run(write("before"))
 say("before the restore:", cluster.attachments("vm1"))
 
 for name in reversed(cluster.all):
-    cluster.stop(name, signal.SIGTERM)
+    cluster.stop(name, number=signal.SIGTERM)
 assert call("sh", "-ec", RESTORE, BALLAST).returncode == 0
 for name in cluster.all:
     cluster.start(name)

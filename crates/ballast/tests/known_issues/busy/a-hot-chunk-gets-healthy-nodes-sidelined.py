@@ -2,7 +2,8 @@
 """P60. Nine equal disks carry half of their peak. One more tenant writes 3,000 blocks a second into one chunk, as a busy database's log
 does. No fault is caused. The control spreads the same writes over 64 chunks."""
 
-from rig import CHUNK, CONTROL, MIB, Tenants, busy, env, now, play, say, show, verdicts
+from rig import CONTROL, MIB, now, say
+from tenants import CHUNK, Tenants, busy, env, play, show, verdicts
 
 
 def run(c):

@@ -2,16 +2,17 @@
 """P8. The baseline is taken at 20% of the peak. The load rises to 70% for 16 s, a node dies meanwhile, and the load falls back to 20%
 while its copies are rebuilt. The control stays at 20% throughout."""
 
-from rig import CONTROL, MIB, Tenants, busy, now, play, sleep
+from rig import CONTROL, MIB, now, sleep
+from tenants import Tenants, busy, play
 
 
 def run(c):
     tenants = Tenants(c, 24, 96 * MIB)
-    c.ask("config", "set", "rebuild-after", "1s")
+    c.run("config", "set", "rebuild-after", "1s")
     peak = busy(c, tenants, 0.2)
     before = c.follow(tenants, 15)
     tenants("rate", peak * (0.2 if CONTROL else 0.7)), sleep(12)
-    c.nodes[5].kill(), sleep(4)
+    c.kill(c.nodes[5]), sleep(4)
     tenants("rate", peak * 0.2), sleep(5)
     start = now()
     whole = c.follow(tenants, 80, stop=c.is_clean)

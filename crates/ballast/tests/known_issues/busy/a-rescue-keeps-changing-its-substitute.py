@@ -7,7 +7,8 @@ The control sets `isolation off`, so that no node is made to lag."""
 import sys
 
 from last_copy import apart
-from rig import CHUNK, CONTROL, GIB, MIB, Tenants, busy, env, now, play, say, show, sleep, until
+from rig import CONTROL, GIB, MIB, eventually, now, say, sleep
+from tenants import CHUNK, Tenants, busy, env, play, show
 
 SIZE = int(env("COLD", 1024)) * MIB
 
@@ -19,15 +20,15 @@ def run(c):
     small = c.cold([group], CHUNK, "small")
     small("rate", 2)
     if CONTROL:
-        c.ask("config", "set", "isolation", "off")
+        c.run("config", "set", "isolation", "off")
     busy(c, tenants, 0.6) if "busy" in sys.argv else sleep(12)
-    until(c.is_clean, 30)
-    one, other, survivor = until(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
-    one.kill(), sleep(2), other.kill(), other.alive(5)
+    eventually(c.is_clean, 30)
+    one, other, survivor = eventually(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
+    c.kill(one), sleep(2), c.kill(other)
     start, copied, since, given_up, told = now(), c.last["bytes_copied"], {}, [], now()
 
     def written():
-        return {n.name[5:]: n.counters()["write_bytes"] // MIB for n in c.nodes}
+        return {n.name[5:]: c.counters(n)["write_bytes"] // MIB for n in c.nodes}
 
     before = written()
     while has_ended := now() < start + float(env("FOR", 170)):
@@ -50,7 +51,7 @@ def run(c):
         since = {node: since.get(node, now()) for node in where["learners"]}
         sleep(0.25)
     copied = c.last["bytes_copied"] - copied
-    print(c.ask("status"))
+    print(c.run("status"))
     return not has_ended or copied > 1.5 * SIZE, (
         f"The group {'had a second copy' if has_ended else 'STILL took no write'} after {now() - start:.0f} s, in which "
         f"{copied // MIB} MiB were copied for its {SIZE // MIB}. "

@@ -4,7 +4,8 @@ only
 once it is the last group on one copy. In the control the same two nodes die, but the group is empty."""
 
 from last_copy import apart
-from rig import CHUNK, CONTROL, MIB, Tenants, busy, play, sleep, until
+from rig import CONTROL, MIB, eventually, sleep
+from tenants import CHUNK, Tenants, busy, play
 
 
 def run(c):
@@ -13,11 +14,11 @@ def run(c):
     c.cold([group], CHUNK if CONTROL else 768 * MIB)
     busy(c, tenants, 0.5)
     before = c.follow(tenants, 10)
-    one, other, _ = until(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
-    one.kill(), sleep(2), other.kill(), sleep(2)
-    until(lambda: c.last["groups"]["one_copy"] <= 1, 60), sleep(3)
+    one, other, _ = eventually(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
+    c.kill(one), sleep(2), c.kill(other), sleep(2)
+    eventually(lambda: c.last["groups"]["one_copy"] <= 1, 60), sleep(3)
     during = c.follow(tenants, 20, 2, stop=lambda: not CONTROL and not c.last["groups"]["one_copy"])
-    until(lambda: not c.last["groups"]["one_copy"], 90), sleep(4)
+    eventually(lambda: not c.last["groups"]["one_copy"], 90), sleep(4)
     after = c.follow(tenants, 10)
     baseline = max(before["p99"], after["p99"])
     return during["p99"] > 2 * baseline, (

@@ -3,7 +3,8 @@
 for 30 s.
 The control has no such guests."""
 
-from rig import CONTROL, MIB, Tenants, busy, now, play, say, show
+from rig import CONTROL, MIB, now, say
+from tenants import Tenants, busy, play, show
 
 
 def run(c):
@@ -13,18 +14,18 @@ def run(c):
     before = c.follow(tenants, 15)
     slow, start = c.acting("v3")[0], now()
     lags = c.about(slow)["times_lagging"]
-    slow.delay(50)
+    c.delay(slow, 50)
     during = c.follow(tenants, 30, stop=lambda: c.about(slow)["state"] == "sidelined")
     say("the floods:", show(floods("stats", start - 15, start)), "| then", show(floods("stats", start, now())))
     states = [n["state"] for at, s in c.timeline if at > start for n in s["nodes"] if n["name"] == slow.name]
     if "sidelined" in states or states.count("up") < len(states) / 2:
         return False, f"The slow disk was isolated within {now() - start:.0f} s."
-    print(c.ask("node", "explain", slow.name))
+    print(c.run("node", "explain", slow.name))
     return True, (
         f"A disk that was 50 ms slow for 30 s was never sidelined, lagged {c.about(slow)['times_lagging'] - lags} times, and was "
         f"up in {states.count('up')} "
         f"of {len(states)} statuses. Quiet tenants' median went from {before['p50']} to {during['p50']} ms. Status says: "
-        f"{c.ask('status').splitlines()[0]}"
+        f"{c.run('status').splitlines()[0]}"
     )
 
 

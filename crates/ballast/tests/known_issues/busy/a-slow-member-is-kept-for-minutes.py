@@ -5,7 +5,8 @@ A small tenant that lives in that group is timed beside the rest. In the control
 import sys
 
 from last_copy import apart
-from rig import CHUNK, CONTROL, MIB, Tenants, busy, now, play, sleep, until
+from rig import CONTROL, MIB, eventually, now, sleep
+from tenants import CHUNK, Tenants, busy, play
 
 
 def run(c):
@@ -18,13 +19,13 @@ def run(c):
     busy(c, tenants, 0.6)
     before = c.follow(tenants, 10)
     small_before = small("stats", now() - 10, now() - 0.2)
-    one, other, _ = until(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
-    (one.kill(), sleep(2)) if "dead" in sys.argv else one.delay(50)
-    other.delay(50)
+    one, other, _ = eventually(lambda: len(members := c.acting("finder", at)) == 3 and members, 30)
+    (c.kill(one), sleep(2)) if "dead" in sys.argv else c.delay(one, 50)
+    c.delay(other, 50)
     c.follow(tenants, 60, 10)
     copied, start = c.last["bytes_copied"], now()
     late = c.follow(tenants, 30, 10)
-    small_late, status = small("stats", start, now() - 1), c.ask("status")
+    small_late, status = small("stats", start, now() - 1), c.run("status")
     rate = (c.last["bytes_copied"] - copied) / MIB / (now() - start)
     kept = [node for node in c.acting("finder", at) if node in (one, other)]
     print(status)

@@ -2,16 +2,17 @@
 """P8 and P49. At 70% of the peak one node dies. Nothing else is harmed, and `rebuild-after` does not pass, so nothing needs copying.
 The control has the same load and the same death with `isolation off`, so that no healthy node is made to lag."""
 
-from rig import CONTROL, MIB, Tenants, busy, env, now, play
+from rig import CONTROL, MIB, now
+from tenants import Tenants, busy, env, play
 
 
 def run(c):
     tenants = Tenants(c, 24, 96 * MIB)
     if CONTROL:
-        c.ask("config", "set", "isolation", "off")
+        c.run("config", "set", "isolation", "off")
     busy(c, tenants, float(env("PART", 0.7)))
     before, copied, start = c.follow(tenants, 15), c.last["bytes_copied"], now()
-    c.nodes[5].kill()
+    c.kill(c.nodes[5])
 
     def storms():
         """Each 10 s in which over 30 MiB were copied, with their p99."""

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """P60. Twelve equal disks carry the usual skewed traffic at 65% of its peak, and no fault is caused. The control has 30%."""
 
-from rig import CONTROL, MIB, Tenants, busy, env, now, play, verdicts
+from rig import CONTROL, MIB, now
+from tenants import Tenants, busy, env, play, verdicts
 
 
 def run(c):

@@ -9,11 +9,11 @@ import signal
 import subprocess
 import time
 
-from rig import BALLAST, IS_CONTROL, MIB, Cluster, finish, isolate
+from machines import Cluster
+from rig import BALLAST, CONTROL, MIB, verdict
 
-isolate()
 cluster = Cluster({f"h{it}": "r" for it in range(3)})
-cluster.do("volume", "create", "v", "--size", "32M")
+cluster.run("volume", "create", "v", "--size", "32M")
 export = [BALLAST, "--cluster", cluster.dir, "volume", "export", "v", "-", "--gateway", "nbd+unix://?socket=hv/nbd.sock"]
 said = b""
 for number in (signal.SIGINT, signal.SIGTERM, None):
@@ -22,16 +22,16 @@ for number in (signal.SIGINT, signal.SIGTERM, None):
         export, stdout=subprocess.PIPE, stderr=subprocess.PIPE, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)
     )
     assert job.stdout.read(MIB)
-    if number and not IS_CONTROL:
+    if number and not CONTROL:
         job.send_signal(number)
         time.sleep(1)
     said += job.communicate()[1]
 time.sleep(15)
 cluster.show("volume usage v")
-left = [it["name"] for it in cluster.get("snapshot", "list", "v")]
-untold = [it for it in left if it not in said.decode() + cluster.do("status")]
-finish(
+left = [it["name"] for it in cluster.json("snapshot", "list", "v")]
+untold = [it for it in left if it not in said.decode() + cluster.run("status")]
+verdict(
     untold,
     f"{len(untold)} snapshots were left with no word, and the volume of 32 MiB takes "
-    f"{cluster.get('volume', 'usage', 'v')['total'] // MIB} MiB",
+    f"{cluster.json('volume', 'usage', 'v')['total'] // MIB} MiB",
 )

@@ -4,13 +4,13 @@ nothing for it, and succeeds: not even the orders `node drain h3` and `node remo
 
 The control drains the host and does not remove it."""
 
-from rig import IS_CONTROL, Cluster, finish, isolate
+from machines import Cluster
+from rig import CONTROL, verdict
 
-isolate()
 cluster = Cluster({f"h{it}": f"r{it}" for it in range(4)}, disks="ab")
 cluster.show("node drain h3 --wait").check_returncode()
-before = len(cluster.get("events", "h3"))
-if not IS_CONTROL:
+before = len(cluster.json("events", "h3"))
+if not CONTROL:
     cluster.show("node remove h3").check_returncode()
-host, rack = (len(cluster.get("events", it)) for it in ("h3", "r3"))
-finish(min(host, rack) == 0, f"`events h3` listed {before} events after the drain; now it lists {host}, and `events r3` lists {rack}")
+host, rack = (len(cluster.json("events", it)) for it in ("h3", "r3"))
+verdict(min(host, rack) == 0, f"`events h3` listed {before} events after the drain; now it lists {host}, and `events r3` lists {rack}")

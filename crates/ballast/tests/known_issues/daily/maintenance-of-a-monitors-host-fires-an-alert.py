@@ -11,11 +11,11 @@ import subprocess
 import time
 import urllib.request
 
-from rig import IS_CONTROL, Cluster, finish, isolate, wait_for
+from machines import Cluster
+from rig import CONTROL, until, verdict
 
-isolate()
 cluster = Cluster({f"h{it}": f"r{it}" for it in range(4)}, disks="ab", monitors=("h0", "h1", "h2"))
-cluster.do("credential", "issue", "read-only", "prometheus", "-o", "prometheus.pem")
+cluster.run("credential", "issue", "read-only", "prometheus", "-o", "prometheus.pem")
 shipped = os.path.join(os.environ["REPOSITORY"], "packaging/prometheus")
 shutil.copy(f"{shipped}/alerts.yml", ".")
 text = open(f"{shipped}/prometheus.yml").read().replace("hypervisor1", cluster.addresses["hv"])
@@ -36,11 +36,11 @@ def ask(query):
         return []
 
 
-assert wait_for(lambda: len(ask("ballast_daemon_info")) == 12, 90, 1), "Prometheus did not find every daemon"
-host = "h3" if IS_CONTROL else "h2"
+assert until(lambda: len(ask("ballast_daemon_info")) == 12, 90, 1), "Prometheus did not find every daemon"
+host = "h3" if CONTROL else "h2"
 cluster.show(f"maintenance begin {host}").check_returncode()
-cluster.stop(*[name for name, (where, _) in cluster.daemons.items() if where == host])
+cluster.terminate(*[name for name, (where, _) in cluster.daemons.items() if where == host])
 time.sleep(45)
 assert ask("ballast_findings%7Bkind=%22maintenance%22%7D%3E0"), "Prometheus did not see the maintenance"
 alerts = [it["alertname"] for it in ask("ALERTS")]
-finish(alerts, f"45 s after {host} was put in maintenance and stopped, the alerts that are pending or firing are {alerts}")
+verdict(alerts, f"45 s after {host} was put in maintenance and stopped, the alerts that are pending or firing are {alerts}")

@@ -8,7 +8,7 @@ Both should arrive with no operator, and host 0 should be cut off. With `control
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 own, other = attach(volume, 0, instance), attach(volume, 0, neighbour)
@@ -22,9 +22,9 @@ reserved = API.attachment_create(ADMIN, volume, instance)
 try:
     detach(volume, own)
 except Exception as error:
-    finish(True, f"the cold migration's detach was refused: {str(error).splitlines()[0]}")
+    verdict(True, f"the cold migration's detach was refused: {str(error).splitlines()[0]}")
 connect(attach(volume, 2, reserved=reserved), 2).write("after the cold migration")
 if not CONTROL:
     detach(volume, other)
 moved.write("after the live migration", 1)
-finish(disk.can_write("late"), f"both have migrated, and the holders are {holders(volume)}")
+verdict(disk.can_write("late"), f"both have migrated, and the holders are {holders(volume)}")

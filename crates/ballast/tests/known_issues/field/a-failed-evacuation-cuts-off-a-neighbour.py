@@ -8,7 +8,7 @@ import sys
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 first = attach(volume, 0, instance)
@@ -22,4 +22,4 @@ else:
     attach(volume, 1, instance)
 detach(volume, first)
 has_written = neighbour.can_write("after")
-finish(not has_written, f"the neighbour's write was {'taken' if has_written else 'refused'}, and the holders are {holders(volume)}")
+verdict(not has_written, f"the neighbour's write was {'taken' if has_written else 'refused'}, and the holders are {holders(volume)}")

@@ -6,11 +6,11 @@ import signal
 import time
 
 from openstack import ADMIN, API, admin_action, attach, cluster, connect, create, detach, make_type, settled
-from rig import CONTROL, finish, sh, wait_for
+from rig import CONTROL, sh, until, verdict
 
 
 def outcome(thing, *ends):
-    wait_for(lambda: thing.refresh() or thing.status in ends or "error" in thing.status, 70)
+    until(lambda: thing.refresh() or thing.status in ends or "error" in thing.status, 70)
     return thing.status
 
 
@@ -19,10 +19,10 @@ attachment = attach(volume, 0)
 connect(attachment, 0).write("at first")
 disk = connect(attachment, 0)
 if not CONTROL:
-    cluster.signal("gateway-0", signal.SIGSTOP)
+    cluster.send("gateway-0", signal.SIGSTOP)
 API.extend_attached_volume(ADMIN, settled(volume, "in-use"), 2)
 extension = outcome(volume, "in-use")
-cluster.signal("gateway-0", signal.SIGCONT)
+cluster.send("gateway-0", signal.SIGCONT)
 admin_action(volume, "os-reset_status", {"status": "in-use"})
 time.sleep(3)
 disk = connect(attachment, 0)
@@ -38,7 +38,7 @@ API.revert_to_snapshot(ADMIN, settled(volume), snapshot)
 reverted = outcome(volume, "available")
 found = sh(f"/usr/bin/python3 -m nbd -u {cluster.uri(volume.name)} -c 'print(h.pread(4096, 0).rstrip(bytes(1)).decode())'")
 print(sh("grep -o 'volume-[^ ]* has [0-9]* bytes, and a volume can only grow' cinder.log | sort -u || true"))
-finish(
+verdict(
     {clone, restored, reverted} != {"available"},
     f"after an extension that ended as {extension}, a clone is {clone}, a volume from a snapshot is {restored}, and a revert is "
     f"{reverted} and leaves {found}",

@@ -8,7 +8,7 @@ import sys
 import uuid
 
 from openstack import attach, connect, create, holders, make_type
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=not CONTROL))
 if "several" in sys.argv and "later" not in sys.argv:
@@ -18,4 +18,4 @@ if "later" in sys.argv:
     attach(volume, 2)
 source.write("source")
 target.can_write("target")
-finish(source.read() != "source", f"the source reads {source.read()!r}, and the holders are {holders(volume)}")
+verdict(source.read() != "source", f"the source reads {source.read()!r}, and the holders are {holders(volume)}")

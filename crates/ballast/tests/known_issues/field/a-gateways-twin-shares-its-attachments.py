@@ -6,9 +6,8 @@ import signal
 import time
 
 import nbd
-from rig import CONTROL, Cluster, finish, isolate, sh
+from rig import CONTROL, Cluster, sh, verdict
 
-isolate()
 cluster = Cluster(gateways=2)
 cluster.do("volume create vm --size 64M")
 export = cluster.do("volume attach vm --holder vm@first")
@@ -28,7 +27,7 @@ def write(gateway):
 
 write(0)
 assert writes[0] == 1
-cluster.signal("gateway-1", signal.SIGTERM)
+cluster.send("gateway-1", signal.SIGTERM)
 time.sleep(2)
 if not CONTROL:
     sh("cp c/credentials/gateway-0.pem c/credentials/gateway-1.pem")
@@ -39,8 +38,8 @@ time.sleep(2)
 end = time.monotonic() + 30
 while time.monotonic() < end:
     write(0), write(1), time.sleep(0.05)
-health = cluster.do("status", False)[1].splitlines()[0]
-finish(
+health = cluster.do("status", check=False)[1].splitlines()[0]
+verdict(
     writes[1] > 0 and writes[0] > 1 or drops[0] > 5 and health.startswith("Healthy"),
     f"in 30 s one attachment took {writes[0]} writes through its gateway and {writes[1]} through the other, "
     f"its client was disconnected {drops[0]} times, and status says: {health}",

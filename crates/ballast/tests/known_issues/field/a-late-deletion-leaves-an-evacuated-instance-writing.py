@@ -11,7 +11,7 @@ import uuid
 from contextlib import suppress
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 own, other = attach(volume, 0, instance), attach(volume, 0)
@@ -27,9 +27,9 @@ new = is_late and attach(volume, 2, reserved=reserved)
 try:
     detach(volume, own)
 except Exception as error:
-    finish(False, f"the deletion was refused: {error}")
+    verdict(False, f"the deletion was refused: {error}")
 connect(new or attach(volume, 2, reserved=reserved), 2).write("the evacuated instance's write")
 # The driver goes on watching a departure for 15 s.
 time.sleep(0 if CONTROL else 20)
 can_write = disk.can_write("the late write")
-finish(can_write, f"the old instance's write was {'confirmed' if can_write else 'refused'}, and the holders are {holders(volume)}")
+verdict(can_write, f"the old instance's write was {'confirmed' if can_write else 'refused'}, and the holders are {holders(volume)}")

@@ -9,7 +9,7 @@ import uuid
 from contextlib import suppress
 
 from openstack import ADMIN, admin_action, attach, cluster, confirm, connect, connector, create, detach, holders, make_type
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 attachment = attach(volume, 0, instance)
@@ -27,7 +27,7 @@ for host in (1, 0):
     attachment, disk = arriving, next_disk
 detach(volume, visitor)
 
-cluster.signal("gateway-0", signal.SIGSTOP)
+cluster.send("gateway-0", signal.SIGSTOP)
 # Cinder wants a service's token for the detach of an instance's volume.
 ADMIN.service_roles = ["service"]
 try:
@@ -35,16 +35,16 @@ try:
     rebuilt = attach(volume, 2, instance)
 except Exception as error:
     assert not CONTROL, error
-    finish(0, f"the forced detach or the next attachment was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the forced detach or the next attachment was refused: {str(error).splitlines()[0]}")
 new = connect(rebuilt, 2)
 new.write("the evacuated instance's write")
 # The driver goes on watching a departure for 15 s.
 time.sleep(20)
-cluster.signal("gateway-0", signal.SIGCONT)
+cluster.send("gateway-0", signal.SIGCONT)
 time.sleep(3)
 if not disk.can_write("the late write"):
     # Linux would connect again under the same name.
     with suppress(Refused, OSError):
         connect(attachment, 0).can_write("the late write")
 found = new.read()
-finish("late" in found, f"after the evacuation the holders are {holders(volume)}, and the block holds {found}")
+verdict("late" in found, f"after the evacuation the holders are {holders(volume)}, and the block holds {found}")

@@ -7,7 +7,7 @@ import time
 import uuid
 
 from openstack import ADMIN, API, attach, cluster, confirm, connect, create, detach, holders, make_type
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 attachment = attach(volume, 0, instance)
@@ -26,19 +26,19 @@ for host in (1, 0):
     attachment, disk = arriving, next_disk
 detach(volume, visitor)
 
-cluster.signal("gateway-0", signal.SIGSTOP)
+cluster.send("gateway-0", signal.SIGSTOP)
 reserved = API.attachment_create(ADMIN, volume, instance)
 try:
     detach(volume, attachment)
     rebuilt = attach(volume, 2, reserved=reserved)
 except Exception as error:
     assert not CONTROL, error
-    finish(0, f"the evacuation was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the evacuation was refused: {str(error).splitlines()[0]}")
 new = connect(rebuilt, 2)
 new.write("the evacuated instance's write")
 # The driver goes on watching a departure for 15 s.
 time.sleep(20)
-cluster.signal("gateway-0", signal.SIGCONT)
+cluster.send("gateway-0", signal.SIGCONT)
 time.sleep(3)
 if not disk.can_write("the old host's late write"):
     # Linux would connect again under the same name.
@@ -47,4 +47,4 @@ if not disk.can_write("the old host's late write"):
     except (Refused, OSError):
         pass
 found = new.read()
-finish("late" in found, f"after the evacuation Ballast lists {len(holders(volume))} of the hosts, and the block holds {found}")
+verdict("late" in found, f"after the evacuation Ballast lists {len(holders(volume))} of the hosts, and the block holds {found}")

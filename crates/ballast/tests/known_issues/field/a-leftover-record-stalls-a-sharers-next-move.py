@@ -8,7 +8,7 @@ import sys
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 start_nova()
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -25,13 +25,13 @@ try:
     arrived = attach(volume, 2, reserved=reserved)
 except Exception as error:
     assert "left over" in str(error), error
-    finish(("1", "writer") in holders(volume), f"the migration was refused, and the holders are {holders(volume)}")
+    verdict(("1", "writer") in holders(volume), f"the migration was refused, and the holders are {holders(volume)}")
 link = connect(arrived, 2, patience=30)
 if "cold" not in sys.argv:
     detach(volume, source)
 has_written = link.can_write("moved")
 is_taken = stranded.can_write("stale")
-finish(
+verdict(
     is_taken or not has_written,
     f"the guest's write {'has ended' if has_written else 'still waits'}, the failed target's was {'taken' if is_taken else 'not taken'}, "
     f"and the holders are {holders(volume)}",

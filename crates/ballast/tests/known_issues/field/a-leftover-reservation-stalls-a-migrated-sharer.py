@@ -7,7 +7,7 @@ The guest should write on its target. With `control`, the reservation is deleted
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 attach(volume, 2)
@@ -18,4 +18,4 @@ if CONTROL:
 link = connect(attach(volume, 1, instance), 1, patience=20)
 detach(volume, source)
 has_written = link.can_write("moved")
-finish(not has_written, f"the guest's write {'has ended' if has_written else 'still waits'}, and the holders are {holders(volume)}")
+verdict(not has_written, f"the guest's write {'has ended' if has_written else 'still waits'}, and the holders are {holders(volume)}")

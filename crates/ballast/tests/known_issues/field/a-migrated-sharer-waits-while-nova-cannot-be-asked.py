@@ -7,7 +7,7 @@ The guest should write there. With `control`, Nova can be asked."""
 import uuid
 
 from openstack import attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 if CONTROL:
@@ -20,4 +20,4 @@ try:
 except Exception as error:
     assert "[nova]" in str(error), error
 has_written = link.can_write("moved")
-finish(not has_written, f"the guest's write {'has ended' if has_written else 'still waits'}, and the holders are {holders(volume)}")
+verdict(not has_written, f"the guest's write {'has ended' if has_written else 'still waits'}, and the holders are {holders(volume)}")

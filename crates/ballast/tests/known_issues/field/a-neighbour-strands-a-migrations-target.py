@@ -8,7 +8,7 @@ import sys
 import uuid
 
 from openstack import attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 start_nova()
 host = 1 if "abort" in sys.argv else 2 if "third" in sys.argv else 0
@@ -21,4 +21,4 @@ CONTROL or attach(volume, host)
 detach(volume, target if "abort" in sys.argv else source)
 CONTROL and attach(volume, host)
 has_written = new.can_write("after")
-finish(not has_written, f"host 1's write was {'taken' if has_written else 'not taken'}, and the holders are {holders(volume)}")
+verdict(not has_written, f"host 1's write was {'taken' if has_written else 'not taken'}, and the holders are {holders(volume)}")

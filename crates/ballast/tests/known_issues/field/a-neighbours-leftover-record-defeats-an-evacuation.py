@@ -10,7 +10,7 @@ import uuid
 from contextlib import suppress
 
 from openstack import ADMIN, API, attach, cluster, confirm, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 instance, neighbour, volume = str(uuid.uuid4()), str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 attachment, left = attach(volume, 0, instance), attach(volume, 0, neighbour)
@@ -23,7 +23,7 @@ if "stays" not in sys.argv:
 if CONTROL:
     detach(volume, left)
 
-cluster.signal("gateway-0", signal.SIGSTOP)
+cluster.send("gateway-0", signal.SIGSTOP)
 if "nova" in sys.argv:
     start_nova((instance, "evacuation", "pre-migrating"))
 reserved = API.attachment_create(ADMIN, volume, instance)
@@ -37,11 +37,11 @@ new = connect(attach(volume, 2, reserved=reserved), 2)
 new.write("the evacuated instance's write")
 # The driver goes on watching a departure for 15 s.
 time.sleep(0 if "nova" in sys.argv else 20)
-cluster.signal("gateway-0", signal.SIGCONT)
+cluster.send("gateway-0", signal.SIGCONT)
 time.sleep(3)
 if not disk.can_write("the late write"):
     # Linux would connect again under the same name.
     with suppress(Refused, OSError):
         connect(attachment, 0).can_write("the late write")
 found = new.read()
-finish("late" in found, f"after the evacuation the holders are {holders(volume)}, and the block holds {found}")
+verdict("late" in found, f"after the evacuation the holders are {holders(volume)}, and the block holds {found}")

@@ -9,7 +9,7 @@ import signal
 import threading
 
 from openstack import admin_action, attach, cluster, connect, create, holders, make_type
-from rig import CONTROL, Refused, finish, wait_for
+from rig import CONTROL, Refused, until, verdict
 
 
 def reconnects_and_writes():
@@ -22,24 +22,24 @@ def reconnects_and_writes():
 volume = create(make_type("disks"))
 old = connect(former := attach(volume, 0), 0)
 old.write("at first")
-cluster.signal("gateway-0", signal.SIGSTOP)
+cluster.send("gateway-0", signal.SIGSTOP)
 admin_action(volume, "os-reset_status", {"status": "available", **({"attach_status": "detached"} if CONTROL else {})})
 try:
     attachment = attach(volume, 1)
 except Exception as error:
     assert not CONTROL, error
-    finish(0, f"the attachment was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the attachment was refused: {str(error).splitlines()[0]}")
 new, wrote = connect(attachment, 1, patience=30), []
 assert new.read() == "at first"
 writing = threading.Thread(target=lambda: wrote.append(new.can_write("the successor's")))
 writing.start()
 writing.join(10)
 print("after 10 s the new instance's write", "has ended" if wrote else "still waits", "and the holders are", holders(volume))
-cluster.signal("gateway-0", signal.SIGCONT)
-late = old.can_write("stale") or wait_for(reconnects_and_writes, 8)
+cluster.send("gateway-0", signal.SIGCONT)
+late = old.can_write("stale") or until(reconnects_and_writes, 8)
 writing.join()
 print("the holders are now", holders(volume))
-finish(
+verdict(
     late or wrote != [True],
     f"the old host's late write was {'taken' if late else 'refused'}, and the new instance's {'was taken' if wrote[0] else 'failed'}",
 )

@@ -3,9 +3,8 @@
 
 That write should succeed. With `control`, nobody has read."""
 
-from rig import CONTROL, Cluster, NvmeHost, finish, isolate
+from rig import CONTROL, Cluster, NvmeHost, verdict
 
-isolate()
 cluster, prefix = Cluster(), "nqn.2027-01.local.ballast:"
 HOLDER, READER, NEXT = (f"nqn.2027-01.example:{it}" for it in ("holder", "reader", "next"))
 cluster.do("volume create db --size 4M")
@@ -18,4 +17,4 @@ if not CONTROL:
 holder.disconnect()
 cluster.do(f"volume detach db --holder {HOLDER}")
 has_written = NvmeHost(cluster, 0, NEXT, prefix + "db").can_write("new")
-finish(not has_written, f"the new host's write was {'taken' if has_written else 'refused'}")
+verdict(not has_written, f"the new host's write was {'taken' if has_written else 'refused'}")

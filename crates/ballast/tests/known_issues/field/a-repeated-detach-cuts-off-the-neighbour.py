@@ -7,7 +7,7 @@ import time
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, make_type, settled
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 from cinder import objects
 
@@ -34,5 +34,5 @@ if not disk.can_write("after"):
     try:
         connect(staying, 0).write("after")
     except Refused:
-        finish(1, "the instance that stays lost its disk, and cannot connect again, though Cinder lists it as attached")
-finish(0, "the instance that stays kept its disk")
+        verdict(True, "the instance that stays lost its disk, and cannot connect again, though Cinder lists it as attached")
+verdict(False, "the instance that stays kept its disk")

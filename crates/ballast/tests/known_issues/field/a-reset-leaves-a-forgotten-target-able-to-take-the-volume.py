@@ -10,14 +10,14 @@ import time
 import uuid
 
 from openstack import admin_action, attach, cluster, connect, create, holders, make_type
-from rig import CONTROL, finish, sh
+from rig import CONTROL, sh, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks"))
 source = connect(attach(volume, 0, instance), 0)
 source.write("at first")
 target = connect(attach(volume, 1, instance), 1, patience=15)
 source.disconnect()
-cluster.signal("gateway-1", signal.SIGSTOP)
+cluster.send("gateway-1", signal.SIGSTOP)
 admin_action(volume, "os-reset_status", {"status": "available", "attach_status": "detached"})
 host = 2 if CONTROL else 0
 successor = connect(attach(volume, host, instance), host)
@@ -25,11 +25,12 @@ successor.write("the successor's")
 assert successor.read() == "the successor's"
 print("Ballast's holders:", holders(volume))
 time.sleep(8)
-cluster.signal("gateway-1", signal.SIGCONT)
+cluster.send("gateway-1", signal.SIGCONT)
 if not target.can_write("stale"):
-    finish(successor.read() != "the successor's", "the forgotten host was refused")
+    verdict(successor.read() != "the successor's", "the forgotten host was refused")
 found = sh(
     f"/usr/bin/python3 -m nbd -u {cluster.uri(cluster.get(f'volume info {volume.name}')['attachments'][0]['export'], 1)} "
     "-c 'print(h.pread(4096, 0).rstrip(bytes(1)).decode())'"
 )
-finish(1, f"the forgotten host wrote, the block holds {found!r}, and the successor can{'' if successor.can_write('x') else 'not'} write")
+can = "can" if successor.can_write("x") else "cannot"
+verdict(True, f"the forgotten host wrote, the block holds {found!r}, and the successor {can} write")

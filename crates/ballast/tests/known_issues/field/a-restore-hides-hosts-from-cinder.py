@@ -12,7 +12,7 @@ import uuid
 from contextlib import suppress
 
 from openstack import admin_action, attach, cluster, connect, create, make_type
-from rig import CONTROL, Refused, finish, wait_for
+from rig import CONTROL, Refused, until, verdict
 
 instance, private, shared = str(uuid.uuid4()), create(make_type("private")), create(make_type("shared", multiattach=True))
 cluster.do("monitor backup backup")
@@ -23,17 +23,17 @@ if CONTROL:
     cluster.do("monitor backup backup")
 ends = [os.pidfd_open(it["pid"]) for it in cluster.all.values()]
 for name in cluster.all:
-    cluster.signal(name, signal.SIGTERM)
+    cluster.send(name, signal.SIGTERM)
 assert all(select.select([it], [], [], 60)[0] for it in ends)
 for name, daemon in cluster.all.items():
     if daemon["role"] == "monitor":
         shutil.rmtree(daemon["state"])
     if daemon["role"] == "node":
-        assert wait_for(lambda: cluster.do(f"node inventory c/config/{name}.toml >{name}.json", check=False)[0] == 0)
+        assert until(lambda: cluster.do(f"node inventory c/config/{name}.toml >{name}.json", check=False)[0] == 0)
 cluster.do("monitor restore c/config/monitor-0.toml backup node-*.json")
 for name in cluster.all:
     cluster.start(name)
-assert wait_for(lambda: cluster.do("health", check=False)[0] == 0 and sum(it["up"] for it in cluster.get("status")["gateways"]) == 3)
+assert until(lambda: cluster.do("health", check=False)[0] == 0 and sum(it["up"] for it in cluster.get("status")["gateways"]) == 3)
 
 migration = "was refused"
 with suppress(Exception):
@@ -42,4 +42,4 @@ admin_action(shared, "os-reset_status", {"status": "available", "attach_status":
 (new := connect(attach(shared, 2), 2)).write("new")
 with suppress(Refused):
     connect(forgotten[0], 0).write("stale")
-finish(new.read() != "new" or migration != "began", f"the migration {migration}, and the forgotten host's successor reads {new.read()!r}")
+verdict(new.read() != "new" or migration != "began", f"the migration {migration}, and the forgotten host's successor reads {new.read()!r}")

@@ -8,9 +8,9 @@ import signal
 import time
 from pathlib import Path
 
-from rig import CONTROL, Cluster, NvmeHost, Refused, finish, isolate, wait_for
+from rig import CONTROL, Cluster, NvmeHost, Refused, allow, until, verdict
 
-isolate(seconds=110)
+allow(110)
 c = Cluster()
 OLD, NEW = "nqn.2027-01.example:old", "nqn.2027-01.example:new"
 
@@ -41,13 +41,13 @@ for link in old.queues:
 time.sleep(2)
 successor.write("new")
 if (old := connect(OLD)) and old.can_write("old"):
-    finish(1, "the replaced host was let in even before the restore")
+    verdict(True, "the replaced host was let in even before the restore")
 if CONTROL:
     c.do("monitor backup backup")
 
 for name in c.all:
-    c.signal(name, signal.SIGTERM)
-assert wait_for(lambda: all(map(has_ended, c.all.values())), 40)
+    c.send(name, signal.SIGTERM)
+assert until(lambda: all(map(has_ended, c.all.values())), 40)
 time.sleep(1)
 for name, daemon in c.all.items():
     if daemon["role"] == "monitor":
@@ -57,12 +57,12 @@ for name, daemon in c.all.items():
 c.do("monitor restore c/config/monitor-0.toml backup node-*.json")
 for name in c.all:
     c.start(name)
-assert wait_for(is_ready)
+assert until(is_ready)
 got_in = (old := connect(OLD)) and old.can_write("old")
 c.do("snapshot create db@now")
 word = NvmeHost(c, 0, NEW, "nqn.2027-01.local.ballast:db@now").read()
 goes_on = (successor := connect(NEW)) and successor.can_write("new")
-finish(
+verdict(
     word != "new",
     f"the replaced host was {'let in' if got_in else 'refused'}, the block reads {word!r}, "
     f"and the successor is {'served' if goes_on else 'refused'}",

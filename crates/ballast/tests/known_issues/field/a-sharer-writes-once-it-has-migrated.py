@@ -7,7 +7,7 @@ After each, the host that has the instance should be able to write."""
 import uuid
 
 from openstack import attach, connect, create, detach, holders, make_type, start_nova
-from rig import finish
+from rig import verdict
 
 start_nova()
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
@@ -23,4 +23,4 @@ detach(volume, neighbour)
 is_held = ("2", "migrating") in holders(volume)
 detach(volume, second)
 outcomes += [is_held, link.can_write("alone")]
-finish(not all(outcomes), f"the outcomes are {outcomes}, and the holders are {holders(volume)}")
+verdict(not all(outcomes), f"the outcomes are {outcomes}, and the holders are {holders(volume)}")

@@ -7,7 +7,7 @@ With `control`, the old evacuation is listed as `error`."""
 import uuid
 
 from openstack import ADMIN, API, attach, connect, create, detach, holders, make_type, start_nova
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 own, other = attach(volume, 0, instance), attach(volume, 0)
@@ -18,4 +18,4 @@ start_nova(*[(instance, *it) for it in newest_first])
 API.attachment_create(ADMIN, volume, instance)
 detach(volume, own)
 can_write = disk.can_write("the neighbour's write")
-finish(not can_write, f"the neighbour's write was {'confirmed' if can_write else 'refused'}, and the holders are {holders(volume)}")
+verdict(not can_write, f"the neighbour's write was {'confirmed' if can_write else 'refused'}, and the holders are {holders(volume)}")

@@ -5,7 +5,7 @@ which record no connector. With `control` that user is on another host."""
 import uuid
 
 from openstack import ADMIN, API, attach, connect, connector, create, make_type, settled
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 from cinder import objects
 
@@ -26,5 +26,5 @@ if not disk.can_write("after"):
     try:
         connect(staying, 0).write("after")
     except Refused:
-        finish(1, "the instance lost its disk, and cannot connect again, though Cinder lists it as attached")
-finish(0, "the instance kept its disk")
+        verdict(True, "the instance lost its disk, and cannot connect again, though Cinder lists it as attached")
+verdict(False, "the instance kept its disk")

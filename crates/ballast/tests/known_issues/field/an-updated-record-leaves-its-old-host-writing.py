@@ -7,7 +7,7 @@ The update should be refused, and harm nothing. The attachment is then deleted a
 import sys
 
 from openstack import attach, connect, create, detach, holders, make_type
-from rig import CONTROL, finish
+from rig import CONTROL, verdict
 
 volume = create(make_type("disks", multiattach="single" not in sys.argv))
 record = attach(volume, 0)
@@ -23,7 +23,7 @@ if not updated:
     detach(volume, record)
 record = updated or attach(volume, 1)
 has_written, is_taken = connect(record, 1, patience=10).can_write("new"), old.can_write("stale")
-finish(
+verdict(
     is_taken or not has_written,
     f"the new host's write {'ended' if has_written else 'waits'}, the old one's was {'taken' if is_taken else 'refused'}, "
     f"and Cinder's one record stands for {holders(volume)}",

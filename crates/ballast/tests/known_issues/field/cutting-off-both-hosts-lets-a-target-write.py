@@ -8,7 +8,7 @@ import threading
 import uuid
 
 from openstack import admin_action, attach, cluster, connect, create, make_type
-from rig import CONTROL, finish, wait_for
+from rig import CONTROL, until, verdict
 
 kind, found = make_type("disks"), []
 for here, there in [(0, 1), (1, 0)] * 3:
@@ -17,7 +17,7 @@ for here, there in [(0, 1), (1, 0)] * 3:
     source.write("source")
     if not CONTROL:
         threading.Thread(target=target.can_write, args=["target"]).start()
-        assert wait_for(lambda: f"{volume.name} waits at a migration's target" in cluster.do("status --json"))
+        assert until(lambda: f"{volume.name} waits at a migration's target" in cluster.do("status --json"))
     admin_action(volume, "os-reset_status", {"status": "available", "attach_status": "detached"})
     found.append(connect(attach(volume, 2, instance), 2).read())
-finish("target" in found, f"the successors read {found}")
+verdict("target" in found, f"the successors read {found}")

@@ -8,7 +8,7 @@ import time
 import uuid
 
 from openstack import attach, connect, create, detach, holders, make_type
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=CONTROL))
 attachment = attach(volume, 0, instance)
@@ -23,5 +23,6 @@ if not disk.can_write("afterwards"):
         connect(attachment, 0).write("afterwards")
     except Refused:
         records = len(volume.volume_attachment)
-        finish(1, f"the instance cannot write or connect; Cinder says {volume.status} with {records} record, and Ballast {holders(volume)}")
-finish(0, "the instance wrote")
+        said = f"Cinder says {volume.status} with {records} record, and Ballast {holders(volume)}"
+        verdict(True, f"the instance cannot write or connect; {said}")
+verdict(False, "the instance wrote")

@@ -3,7 +3,7 @@
 With `control` the connector also has the host's NQN."""
 
 from openstack import admin_action, attach, cluster, connect, connector, create, holders, make_type, settled
-from rig import CONTROL, finish, sh
+from rig import CONTROL, sh, verdict
 
 volume = create(make_type("disks"))
 attachment = attach(volume, 0)
@@ -14,11 +14,11 @@ try:
     admin_action(volume, "os-force_detach", {"attachment_id": attachment.id, "connector": named})
 except Exception as error:
     assert not CONTROL, error
-    finish(0, f"the forced detach was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the forced detach was refused: {str(error).splitlines()[0]}")
 settled(volume)
 host.can_write("what was written after the detach")
 found = sh(f"/usr/bin/python3 -m nbd -u {cluster.uri(volume.name)} -c 'print(h.pread(4096, 0).rstrip(bytes(1)).decode())'")
-finish(
+verdict(
     "before" not in found,
     f"the forced detach succeeded, the volume is {volume.status} with {len(holders(volume))} holders, and it holds {found}",
 )

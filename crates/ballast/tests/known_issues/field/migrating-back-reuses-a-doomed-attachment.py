@@ -6,7 +6,7 @@ import time
 import uuid
 
 from openstack import attach, connect, create, detach, holders, make_type
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 instance, volume = str(uuid.uuid4()), create(make_type("disks"))
 first = attach(volume, 0, instance)
@@ -23,7 +23,7 @@ try:
     third = attach(volume, 0, instance)
 except Exception as error:
     assert not CONTROL, error
-    finish(0, f"the migration was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the migration was refused: {str(error).splitlines()[0]}")
 back = connect(third, 0)
 away.write("on the way back")
 away.disconnect()
@@ -32,9 +32,9 @@ if not back.can_write("back again"):
     try:
         connect(third, 0).write("back again")
     except Refused:
-        finish(
+        verdict(
             1,
             f"the migrated instance cannot write or connect again, though Cinder lists it as attached; the volume has "
             f"{len(holders(volume))} holders",
         )
-finish(0, "the migrated instance wrote")
+verdict(False, "the migrated instance wrote")

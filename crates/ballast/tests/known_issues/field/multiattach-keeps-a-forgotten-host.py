@@ -6,7 +6,7 @@ import signal
 import time
 
 from openstack import ADMIN, admin_action, attach, cluster, connect, create, holders, make_type, settled
-from rig import CONTROL, Refused, finish
+from rig import CONTROL, Refused, verdict
 
 from cinder import objects
 
@@ -14,18 +14,18 @@ volume = create(make_type("disks", multiattach=not CONTROL))
 first = attach(volume, 0)
 old = connect(first, 0)
 old.write("the old host's first write")
-cluster.signal("gateway-0", signal.SIGSTOP)
+cluster.send("gateway-0", signal.SIGSTOP)
 time.sleep(8)
 admin_action(volume, "os-reset_status", {"status": "available", "attach_status": "detached"})
 assert not objects.VolumeAttachmentList.get_all_by_volume_id(ADMIN, volume.id), "Cinder still lists an attachment"
 try:
     second = attach(settled(volume), 1)
 except Exception as error:
-    finish(0, f"the next attachment was refused: {str(error).splitlines()[0]}")
+    verdict(False, f"the next attachment was refused: {str(error).splitlines()[0]}")
 new = connect(second, 1)
 new.write("the new host's write")
 assert new.read() == "the new host's write"
-cluster.signal("gateway-0", signal.SIGCONT)
+cluster.send("gateway-0", signal.SIGCONT)
 time.sleep(3)
 if not old.can_write("the old host's late write"):
     # Linux would connect again under the same name.
@@ -34,6 +34,6 @@ if not old.can_write("the old host's late write"):
     except (Refused, OSError):
         pass
 found = new.read()
-finish(
+verdict(
     found != "the new host's write", f"Cinder lists only the new host, Ballast lists {len(holders(volume))}, and the block holds {found}"
 )

@@ -3,9 +3,8 @@
 With `control` it looks for `base:allocation` instead."""
 
 import nbd
-from rig import CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, verdict
 
-isolate()
 cluster, wanted = Cluster(), "base:allocation" if CONTROL else "ballast:changed:monday"
 for line in ["volume create vm --size 64M", "snapshot create vm@monday", "snapshot create vm@tuesday"]:
     cluster.do(line)
@@ -16,4 +15,4 @@ handle.opt_list_meta_context(listed.append)
 handle.add_meta_context(wanted)
 handle.opt_go()
 assert handle.can_meta_context(wanted)
-finish(not any(wanted.startswith(it.rstrip("*")) for it in listed), f"{wanted} can be chosen, and the list has {', '.join(listed)}")
+verdict(not any(wanted.startswith(it.rstrip("*")) for it in listed), f"{wanted} can be chosen, and the list has {', '.join(listed)}")

@@ -1,21 +1,22 @@
 """Cinder's own API layer, scheduler and volume manager, with the driver of $REPOSITORY, on a cluster with three gateways.
 
-Only the message bus and Nova are stand-ins. Run scripts/fetch-cinder in $REPOSITORY first, or name a Python that has Cinder in
+Only the message bus and Nova are stand-ins. Run scripts/install-test-tools first, or name a Python that has Cinder in
 $CINDER_PYTHON."""
 
 import os
 import sys
 
+PYTHON = os.path.abspath(os.environ.get("CINDER_PYTHON", os.environ["REPOSITORY"] + "/target/cinder/venv/bin/python"))
+if sys.executable != PYTHON:
+    os.execv(PYTHON, [PYTHON, "-B", *sys.argv])
 if "RIG_DIR" in os.environ:
     from cinder import monkey_patch
 
     monkey_patch.patch()
-import os
 
-from rig import Cluster, NvmeHost, give_up, isolate, wait_for
+from rig import Cluster, NvmeHost, give_up, until
 
-REPOSITORY = os.environ["REPOSITORY"] = os.path.abspath(os.environ["REPOSITORY"])
-isolate(os.environ.get("CINDER_PYTHON", f"{REPOSITORY}/target/cinder/venv/bin/python"))
+REPOSITORY = os.environ["REPOSITORY"]
 sys.path.append(f"{REPOSITORY}/packaging/cinder")
 cluster = Cluster(gateways=3)
 
@@ -67,12 +68,12 @@ scheduler = service.Service.create(binary="cinder-scheduler")
 scheduler.start()
 backend = service.Service.create(host="controller@ballast", service_name="ballast", binary="cinder-volume", coordination=True)
 backend.start()
-assert wait_for(lambda: scheduler.manager.driver.host_manager.service_states, 60), "the scheduler has not heard of the backend"
+assert until(lambda: scheduler.manager.driver.host_manager.service_states, 60), "the scheduler has not heard of the backend"
 ADMIN, API = context.RequestContext(str(uuid.uuid4()), str(uuid.uuid4()), is_admin=True), api.API()
 
 
 def settled(thing, status="available", seconds=60):
-    assert wait_for(lambda: thing.refresh() or thing.status == status, seconds), f"it is {thing.status}, and not {status}"
+    assert until(lambda: thing.refresh() or thing.status == status, seconds), f"it is {thing.status}, and not {status}"
     return thing
 
 

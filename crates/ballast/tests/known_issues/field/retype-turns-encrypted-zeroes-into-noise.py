@@ -3,7 +3,7 @@
 With `control` the backend does not tell Cinder that it may skip zeroes.
 
 A Linux guest has the block devices. It runs the `dd` that Cinder composes, and stands in for os-brick with `nvme` and `cryptsetup`.
-Its mappings cover only the first 32 MiB, since emulation is slow. Run scripts/fetch-guest in $REPOSITORY first."""
+Its mappings cover only the first 32 MiB, since emulation is slow. Run scripts/install-test-tools first."""
 
 import os
 import re
@@ -13,7 +13,7 @@ import subprocess
 from unittest import mock
 
 from openstack import ADMIN, API, REPOSITORY, attach, cluster, connector, create, detach, make_type, settled
-from rig import CONTROL, finish, sh, wait_for
+from rig import CONTROL, sh, undecided, until, verdict
 
 from cinder.db import api as db
 from cinder.volume import volume_utils
@@ -29,7 +29,7 @@ subprocess.Popen(
     shell=True,
     stdin=subprocess.DEVNULL,
 )
-assert wait_for(lambda: os.path.exists("console")), "QEMU did not start"
+assert until(lambda: os.path.exists("console")), "QEMU did not start"
 (console := socket.socket(socket.AF_UNIX)).connect("console")
 lines = console.makefile(errors="replace")
 
@@ -111,10 +111,10 @@ guest("")
 guest("(yes head | head -c 1048576; head -c 4194304 /dev/zero; yes tail | head -c 1048576) >/file")
 use(volume, 256, "/sbin/dd if=/file of=DISK bs=1M oflag=direct")
 API.retype(ADMIN, settled(volume), kinds[512].id, "on-demand")
-assert wait_for(lambda: volume.refresh() or volume.status != "retyping", 200), "the retyping has not ended"
+assert until(lambda: volume.refresh() or volume.status != "retyping", 200), "the retyping has not ended"
 if volume.volume_type_id != kinds[512].id:
     print(sh("grep ERROR cinder.log | tail -n 5 || true"))
-    finish(2 if CONTROL else 0, "the retyping failed")
+    undecided("the retyping failed") if CONTROL else verdict(False, "the retyping failed")
 wrong = (
     int(
         use(
@@ -127,4 +127,4 @@ wrong = (
     )
     // 2
 )
-finish(wrong > 0, f"the retyping succeeded, and {wrong} of the 6 MiB that had been written read differently; 4 of them were zeroes")
+verdict(wrong > 0, f"the retyping succeeded, and {wrong} of the 6 MiB that had been written read differently; 4 of them were zeroes")

@@ -9,11 +9,12 @@ import signal
 import socket
 from contextlib import suppress
 
-from rig import CONTROL, Cluster, until, verdict
+from deployed import Cluster
+from rig import CONTROL, until, verdict
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
-cluster.stop("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", 'lanes = 1\nnvme = "127.0.0.1:4420"'), cluster.start("gateway-0")
+cluster.terminate("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", 'lanes = 1\nnvme = "127.0.0.1:4420"'), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
 host, gateway = socket.create_connection(("127.0.0.1", 4420), timeout=60), cluster.running["gateway-0"]
 host.sendall(bytes([0, 0, 128, 0, 128]) + bytes(123))

@@ -5,8 +5,9 @@ The monitors are restored. The runbook says that credentials issued after the ba
 With `control` she has never been revoked.
 """
 
+from deployed import Cluster
 from restoring import restore
-from rig import CONTROL, Cluster, verdict, words_of
+from rig import CONTROL, verdict, words_of
 
 cluster = Cluster()
 cluster.run("credential", "issue", "admin", "alice", "-o", "alice.pem")

@@ -4,15 +4,16 @@ should not let the admin back in. With `control` the nodes stay up."""
 
 import sys
 
+from deployed import Cluster
 from restoring import restore
-from rig import CONTROL, Cluster, verdict, words_of
+from rig import CONTROL, verdict, words_of
 
 cluster = Cluster()
 cluster.run("credential", "issue", "admin", "alice", "-o", "alice.pem")
 serial = next(it["serial"] for it in cluster.json("credential", "list") if it["name"] == "alice")
 cluster.run("monitor", "backup", "backup")
 if not CONTROL:
-    cluster.stop(*cluster.nodes)
+    cluster.terminate(*cluster.nodes)
 revoked = cluster.attempt("credential", "revoke", *(["--serial", serial] if "serial" in sys.argv else ["alice"]))
 assert cluster.as_holder("alice.pem", "volume", "list").returncode != 0, words_of(revoked)
 restore(cluster, "backup")

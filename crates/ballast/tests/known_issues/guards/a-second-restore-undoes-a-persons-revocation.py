@@ -5,8 +5,9 @@ The runbook says that a restore keeps revocations.
 With `control` he is revoked by serial number.
 """
 
+from deployed import Cluster
 from restoring import restore
-from rig import CONTROL, Cluster, verdict, words_of
+from rig import CONTROL, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")

@@ -6,7 +6,8 @@ A credential of the old key should open nothing then, or else some command shoul
 With `control` it is the last monitor that misses the file.
 """
 
-from rig import CONTROL, DIR, Cluster, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
@@ -15,7 +16,7 @@ cluster.replace("begin")
 cluster.run("credential", "renew", "former.pem")
 cluster.replace("switch")
 cluster.run("credential", "replace-authority", "finish")
-cluster.stop(stale := cluster.monitors[-1 if CONTROL else 0])
+cluster.terminate(stale := cluster.monitors[-1 if CONTROL else 0])
 cluster.hand_out("finish", [name for name in cluster.monitors if name != stale])
 cluster.start(stale), cluster.settle()
 for words in ("renew", cluster.admin), ("renew-daemons",):

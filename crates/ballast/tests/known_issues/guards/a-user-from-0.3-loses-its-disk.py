@@ -7,8 +7,8 @@ import os
 import signal
 import subprocess
 
-import rig
-from rig import DIR, Cluster, call, until, verdict
+from deployed import Cluster
+from rig import BALLAST, DIR, call, until, verdict
 
 
 def install(program):
@@ -23,21 +23,20 @@ def reads(user):
     return "tenant" in call(*qemu_io(user), "-c", "read -v 0 512").stdout
 
 
-new, rig.BALLAST = rig.BALLAST, DIR / "ballast"
 install(os.environ["OLD_BALLAST"])
-cluster = Cluster()
+cluster = Cluster(program=DIR / "ballast")
 cluster.make_volume("vm1", "tenant")
-cluster.stop("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", 'lanes = 1\nnbd = "127.0.0.1:10809"'), cluster.start("gateway-0")
+cluster.terminate("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", 'lanes = 1\nnbd = "127.0.0.1:10809"'), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
 guest = subprocess.Popen(qemu_io(4711), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 assert guest.stdout.read(7) == b"qemu-io"
 
-install(new)
+install(BALLAST)
 for name in cluster.monitors + cluster.nodes:
-    cluster.stop(name), cluster.start(name), cluster.settle()
+    cluster.terminate(name), cluster.start(name), cluster.settle()
 cluster.running["gateway-0"].send_signal(signal.SIGUSR2)
 assert until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 60), cluster.attempt("upgrade", "finish", "--yes")
-cluster.stop("gateway-0"), cluster.start("gateway-0")
+cluster.terminate("gateway-0"), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
 served = [user for user in (4711, 4712) if reads(user)]
 verdict(served != [4711], f"the users that are served after the upgrade are {served}")

@@ -5,8 +5,9 @@ node-0 has every write, yet every group waits for a salvage. With `control` no n
 import os
 import time
 
+from deployed import Cluster
 from restoring import attempt_restore
-from rig import CONTROL, DIR, Cluster, verdict
+from rig import CONTROL, DIR, verdict
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
@@ -14,9 +15,9 @@ cluster.run("monitor", "backup", "backup")
 if not CONTROL:
     assert cluster.join(cluster.token("node"), "node-3").returncode == 0
     cluster.nodes.append("node-3")
-cluster.stop("node-2")
+cluster.terminate("node-2")
 time.sleep(3)
-cluster.stop("node-1", "node-0")
+cluster.terminate("node-1", "node-0")
 for size in (0, 256 << 20):
     os.truncate(DIR / "node-1/disk", size)
 cluster.start("node-1")

@@ -8,7 +8,8 @@ With `control` the right file is copied.
 import re
 import shutil
 
-from rig import BALLAST, CONTROL, DIR, Cluster, call, say, sleep, verdict, words_of
+from deployed import Cluster
+from rig import BALLAST, CONTROL, DIR, call, say, sleep, verdict, words_of
 
 cluster = Cluster()
 assert call(BALLAST, "init", "--dir", "second", "--failure-domain", "host", "--monitor", "127.1.0.9").returncode == 0

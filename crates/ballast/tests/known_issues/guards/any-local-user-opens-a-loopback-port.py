@@ -8,7 +8,8 @@ With `member`, that user should not read a volume even then, since it has not be
 import sys
 from pathlib import Path
 
-from rig import Cluster, call, until, verdict
+from deployed import Cluster
+from rig import call, until, verdict
 
 GREET = "import socket; s = socket.create_connection(('127.1', 4420)); s.send(bytes([0, 0, 128, 0, 128]) + bytes(123)); assert s.recv(1)"
 STRANGER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -24,7 +25,7 @@ call("mount", "--bind", "group", "/etc/group").check_returncode()
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
 ports = 'lanes = 1\nnbd = "127.0.0.1:10809"\nnvme = "127.0.0.1:4420"'
-cluster.stop("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", ports), cluster.start("gateway-0")
+cluster.terminate("gateway-0"), cluster.edit("gateway-0", "^lanes = 1", ports), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
 outside = served()
 Path("group").write_text("root:x:0:\nballast-guests:x:4711:nobody\n")

@@ -6,7 +6,8 @@ The backup holds the cluster's secret, so that user should not be able to read i
 With `control` there is no such file.
 """
 
-from rig import CONTROL, DIR, Cluster, call, say, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, call, say, verdict, words_of
 
 cluster = Cluster(nodes=0, gateways=0)
 (DIR / "tmp").mkdir()

@@ -11,7 +11,8 @@ import re
 import signal
 import sys
 
-from rig import BALLAST, CONTROL, Cluster, block, meanwhile, say, sleep, spawn, until, verdict, words_of
+from deployed import Cluster, meanwhile
+from rig import BALLAST, CONTROL, block, say, sleep, spawn, until, verdict, words_of
 
 cluster = Cluster(gateways=100 if "many" in sys.argv else 1)
 if "many" not in sys.argv:
@@ -52,7 +53,7 @@ finished = cluster.attempt("credential", "replace-authority", "finish")
 say("finish:", words_of(finished)[:200] if finished.returncode else "accepted")
 say("health:", words_of(cluster.attempt("health"))[:400])
 for name in cluster.monitors:
-    cluster.stop(name), cluster.start(name), sleep(4)
+    cluster.terminate(name), cluster.start(name), sleep(4)
     say(f"health after a restart of {name}:", words_of(cluster.attempt("health"))[:300])
 has_quorum = until(lambda: cluster.attempt("credential", "withdraw-tokens").returncode == 0, 30)
 verdict(

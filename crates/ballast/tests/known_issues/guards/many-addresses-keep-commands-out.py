@@ -5,7 +5,8 @@ served. With `control` there are none.
 
 import socket
 
-from rig import CONTROL, Cluster, sleep, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, sleep, verdict, words_of
 
 cluster = Cluster(nodes=0, gateways=0)
 held = []

@@ -12,7 +12,8 @@ import re
 import shutil
 import threading
 
-from rig import CONTROL, DIR, Cluster, meanwhile, now, sleep, verdict
+from deployed import Cluster, meanwhile
+from rig import CONTROL, DIR, now, sleep, verdict
 
 cluster = Cluster(nodes=0, gateways=0)
 cluster.run("credential", "issue", "admin", "former", "-o", "former.pem")

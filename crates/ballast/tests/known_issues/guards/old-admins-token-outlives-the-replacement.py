@@ -10,7 +10,8 @@ just before the copy.
 import json
 import sys
 
-from rig import CONTROL, DIR, Cluster, say, sleep, until, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, say, sleep, until, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
@@ -29,7 +30,8 @@ def ask():
 
 is_keyless = "keyless" in sys.argv and not CONTROL
 if is_keyless:
-    cluster.stop("monitor-0"), cluster.edit("monitor-0", "^authority", "#authority"), cluster.start("monitor-0"), sleep(1), cluster.settle()
+    cluster.terminate("monitor-0"), cluster.edit("monitor-0", "^authority", "#authority")
+    cluster.start("monitor-0"), sleep(1), cluster.settle()
 cluster.run("credential", "replace-authority", "finish")
 if CONTROL or is_keyless:
     asked = ask()
@@ -39,7 +41,8 @@ else:
         copy.write(cluster.key.read_text())
 say("the old admin's `token gateway`:", words_of(asked) if asked.returncode else "accepted")
 if is_keyless:
-    cluster.stop("monitor-0"), cluster.edit("monitor-0", "^#authority", "authority"), cluster.start("monitor-0"), sleep(1), cluster.settle()
+    cluster.terminate("monitor-0"), cluster.edit("monitor-0", "^#authority", "authority")
+    cluster.start("monitor-0"), sleep(1), cluster.settle()
 cluster.hand_out("finish")
 assert (renewed := cluster.renew_all()).returncode == 0, renewed.stderr
 cluster.restart_each()

@@ -6,7 +6,8 @@ A credential of the old key should open nothing then, or else some command shoul
 With `control` the monitor is given the last file before it returns.
 """
 
-from rig import CONTROL, DIR, Cluster, say, sleep, until, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, say, sleep, until, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
@@ -14,7 +15,7 @@ cluster.run("credential", "issue", "admin", "former", "-o", "former.pem")
 cluster.replace("begin")
 cluster.run("credential", "renew", "former.pem")
 cluster.replace("switch")
-cluster.stop("monitor-0")
+cluster.terminate("monitor-0")
 assert until(lambda: (it := cluster.status()) and it["monitors"][0]["state"] not in ("leader", "follower"), 30)
 if (finished := cluster.attempt("credential", "replace-authority", "finish")).returncode:
     verdict(False, f"`finish` is refused: {words_of(finished)}")

@@ -8,7 +8,8 @@ With `control` no second credential is issued.
 
 import shutil
 
-from rig import CONTROL, DIR, Cluster, say, sleep, until, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, say, sleep, until, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")

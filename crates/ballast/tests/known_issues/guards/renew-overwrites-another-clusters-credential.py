@@ -9,7 +9,8 @@ import os
 import shutil
 import sys
 
-from rig import BALLAST, CONTROL, DIR, Cluster, call, say, sleep, until, verdict, words_of
+from deployed import Cluster
+from rig import BALLAST, CONTROL, DIR, call, say, sleep, until, verdict, words_of
 
 cluster = Cluster(nodes=0, gateways=0)
 assert call(BALLAST, "init", "--dir", "second", "--failure-domain", "host", "--monitor", "127.1.0.9").returncode == 0

@@ -1,4 +1,4 @@
-"""The runbook's "Lost quorum", for the rig beside this file."""
+"""The runbook's "Lost quorum", for the cluster of deployed.py."""
 
 import shutil
 
@@ -6,7 +6,7 @@ from rig import DIR
 
 
 def attempt_restore(cluster, backup):
-    cluster.stop(*cluster.running)
+    cluster.terminate(*cluster.running)
     for name in cluster.monitors:
         shutil.rmtree(DIR / name / "state")
     for name in cluster.nodes:

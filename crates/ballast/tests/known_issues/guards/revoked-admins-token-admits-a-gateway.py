@@ -7,7 +7,8 @@ With `control` it is revoked by name alone.
 
 import json
 
-from rig import CONTROL, Cluster, say, until, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, say, until, verdict, words_of
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")

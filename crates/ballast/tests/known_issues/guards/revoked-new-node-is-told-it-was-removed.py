@@ -5,7 +5,8 @@ It should then serve.
 With `control` it has run once before it is revoked.
 """
 
-from rig import CONTROL, DIR, Cluster, say, sleep, until, verdict, words_of
+from deployed import Cluster
+from rig import CONTROL, DIR, say, sleep, until, verdict, words_of
 
 cluster = Cluster(gateways=0)
 assert cluster.join(cluster.token("node"), "node-3").returncode == 0
@@ -18,7 +19,7 @@ def is_up():
 if CONTROL:
     cluster.start("node-3")
     assert until(is_up, 30)
-    cluster.stop("node-3")
+    cluster.terminate("node-3")
 cluster.run("credential", "revoke", "node-3")
 sleep(1)
 cluster.start("node-3")

@@ -8,13 +8,14 @@ import http.client
 import ssl
 from contextlib import suppress
 
-from rig import CONTROL, Cluster, until, verdict
+from deployed import Cluster
+from rig import CONTROL, until, verdict
 
 cluster = Cluster()
 cluster.make_volume("vm1", "tenant")
 cluster.run("credential", "issue", "read-only", "former", "-o", "former.pem")
 cluster.run("credential", "revoke", "former")
-cluster.stop("gateway-0"), cluster.stop(*[] if CONTROL else cluster.monitors)
+cluster.terminate("gateway-0"), cluster.terminate(*[] if CONTROL else cluster.monitors)
 cluster.edit("gateway-0", "^metrics = .*", 'metrics = "0.0.0.0:9999"'), cluster.start("gateway-0")
 assert not CONTROL or until(lambda: cluster.peek("vm1"), 60)
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

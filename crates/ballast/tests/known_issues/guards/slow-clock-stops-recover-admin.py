@@ -5,7 +5,8 @@ recover-admin` should work, or blame the clock.
 It needs faketime. With `control` the clock is 20 s behind.
 """
 
-from rig import BALLAST, CONTROL, DIR, Cluster, call, verdict, words_of
+from deployed import Cluster
+from rig import BALLAST, CONTROL, DIR, call, verdict, words_of
 
 cluster = Cluster(nodes=0, gateways=0)
 

@@ -10,7 +10,8 @@ import socket
 import threading
 from contextlib import suppress
 
-from rig import CONTROL, Cluster, meanwhile, now, say, until, verdict, words_of
+from deployed import Cluster, meanwhile
+from rig import CONTROL, now, say, until, verdict, words_of
 
 COUNT = 100 if CONTROL else 4200
 assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 13000, "this needs 13,000 descriptors"
@@ -34,7 +35,7 @@ for _ in range(COUNT):
             link.send(b"\x16\x03\x01\x02\x00")  # The head of a TLS record of 512 bytes.
         held.append(link)
 say(len(held), "connections are open")
-cluster.stop("gateway-0"), cluster.start("gateway-0")
+cluster.terminate("gateway-0"), cluster.start("gateway-0")
 began = now()
 if until(lambda: cluster.peek("vm1"), 30, 0.5):
     verdict(False, f"the restarted gateway serves after {now() - began:.1f} s")

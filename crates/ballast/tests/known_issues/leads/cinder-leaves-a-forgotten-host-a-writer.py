@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Cinder forgets a host of a multiattach volume with no word to the driver, as when the volume's state is reset. The instance is then
 attached on another host, and writes.
-NBD clients of the two exports play the hosts. It needs scripts/fetch-cinder to have been run in $REPOSITORY.
+NBD clients of the two exports play the hosts. It needs scripts/install-test-tools to have been run in $REPOSITORY.
 
 The forgotten host should be cut off. With `control`, the volume's type has no multiattach.
 """

@@ -29,7 +29,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from rig import Failed, M, Probe, now, paused, show, sleep, until
+from probe import Probe
+from rig import MIB, Cluster, Failed, blank_disks, eventually, now, paused, sleep, verdict
 
 
 def block(version):
@@ -37,41 +38,42 @@ def block(version):
 
 
 def main(c):
-    c.ask("volume", "create", "v", "--size", f"{CHUNKS * 4}M", "--shared")
+    c.run("volume", "create", "v", "--size", f"{CHUNKS * 4}M", "--shared")
     gateway, (honest, *rest) = c.gateways[0], c.nodes
     disk = Probe(f"{gateway.nbd}/v")
 
     def write(version, chunks):
-        if not all(done(10) is True for done in [disk.write(i * 4 * M, block(version)) for i in chunks]):
+        if not all(done(10) is True for done in [disk.write(i * 4 * MIB, block(version)) for i in chunks]):
             raise Failed("a write was not acknowledged")
 
     write(1, range(CHUNKS))
-    held = [i for i in range(CHUNKS) if honest in c.acting("v", i * 4 * M)]
+    held = [i for i in range(CHUNKS) if honest in c.acting("v", i * 4 * MIB)]
     sleep(1 + random.random())
 
     # What the other disks will hold after the power cut.
     began = now()
     with paused(*rest):
-        [p.wait() for p in [subprocess.Popen(["cp", "--sparse=always", n.backing, f"{n.backing}.old"]) for n in rest]]
+        [p.wait() for p in [subprocess.Popen(["cp", "--sparse=always", n.disk, f"{n.disk}.old"]) for n in rest]]
     write(2, held)
-    if not all(honest in c.acting("v", i * 4 * M) for i in held[:2]):
+    if not all(honest in c.acting("v", i * 4 * MIB) for i in held[:2]):
         raise Failed("the node lagged")
-    c.ask("node", "sideline" if CONTROL else "drain", honest.name), sleep(0.1)
-    [p.kill(wait=0) for p in c.all]
+    c.run("node", "sideline" if CONTROL else "drain", honest.name), sleep(0.1)
+    c.stop(*c.all, seconds=0)
     window = now() - began
-    [p.alive(10) for p in c.all]
-    [os.rename(f"{node.backing}.old", node.backing) for node in rest]
+    c.stop(*c.all, seconds=10)
+    [os.rename(f"{node.disk}.old", node.disk) for node in rest]
     [file.unlink() for file in Path("/dev/shm").rglob("*") if file.is_file()]
 
-    [p.start() for p in c.all]
-    disk = until(lambda: connect(gateway), 10)
-    reads = [disk.read(i * 4 * M) for i in held]
+    c.start(*c.all)
+    disk = eventually(lambda: connect(gateway), 10)
+    reads = [disk.read(i * 4 * MIB) for i in held]
     disk.collect(2.5)
     answers = [got for done in reads if (got := done(-1)) is not None]
     old = sum(isinstance(got, bytes) and got != block(2) for got in answers)
+    state = next(it["state"] for it in c.status()["nodes"] if it["name"] == honest)
     return old > 0, (
         f"{old} of the {len(held)} blocks that {honest.name} had acknowledged read as old, and {len(held) - len(answers)} wait; "
-        f"the other disks went back by {window:.2f} s, and {honest.name} is {c.state(honest)['state']} on its own disk"
+        f"the other disks went back by {window:.2f} s, and {honest.name} is {state} on its own disk"
     )
 
 
@@ -80,4 +82,4 @@ def connect(gateway):
         return Probe(f"{gateway.nbd}/v")
 
 
-show(main, nodes=4, size=128 * M)
+verdict(*main(Cluster(1, 1, 4, "--faults", disks=blank_disks(4, 128 * MIB))))

@@ -6,9 +6,9 @@ those, reports success, and leaves the gateway shut out. The control leaves the 
 import os
 import time
 
-from rig import IS_CONTROL, Cluster, finish, isolate, together
+from admin import Cluster, together
+from rig import CONTROL, verdict
 
-isolate()
 c = Cluster()
 disks = [c.give_fault_disk(name) for name in c.names("monitor")]
 
@@ -18,7 +18,7 @@ def tell_disks(line):
 
 
 def on_record():
-    return [it for it in c.get("credential", "list") if it["name"] == "gateway-0"]
+    return [it for it in c.json("credential", "list") if it["name"] == "gateway-0"]
 
 
 def is_up(it):
@@ -26,23 +26,23 @@ def is_up(it):
 
 
 extra = 0
-for attempt in range(1, 3 if IS_CONTROL else 9):
+for attempt in range(1, 3 if CONTROL else 9):
     before = len(on_record())
-    if not IS_CONTROL:
+    if not CONTROL:
         tell_disks("stall")
-    together(lambda: c.do("credential", "issue", "gateway", "gateway-0", "-o", "new.pem"), lambda: (time.sleep(0.5), tell_disks("heal")))
+    together(lambda: c.run("credential", "issue", "gateway", "gateway-0", "-o", "new.pem"), lambda: (time.sleep(0.5), tell_disks("heal")))
     os.rename("new.pem", f"{c.dir}/credentials/gateway-0.pem")
     time.sleep(4)
     made = len(on_record()) - before
     extra += made - 1
-    c.do("credential", "revoke", "gateway-0")
-    c.stop("gateway-0")
+    c.run("credential", "revoke", "gateway-0")
+    c.terminate("gateway-0")
     assert c.until(lambda it: not is_up(it)), "the gateway stayed up"
-    said = c.do("credential", "reinstate", "gateway-0").strip()
+    said = c.run("credential", "reinstate", "gateway-0").strip()
     c.start("gateway-0")
     is_back = c.until(is_up, 20)
     print(attempt, "certificates made:", made, "back:", bool(is_back))
     if not is_back:
         print(c.log("gateway-0")[-400:])
-        finish(True, f'one `credential issue` made {made} certificates; `reinstate` then said "{said}", and the gateway is still shut out')
-finish(extra, f"{attempt} commands made {attempt + extra} certificates, and the gateway came back each time")
+        verdict(True, f'one `credential issue` made {made} certificates; `reinstate` then said "{said}", and the gateway is still shut out')
+verdict(extra, f"{attempt} commands made {attempt + extra} certificates, and the gateway came back each time")

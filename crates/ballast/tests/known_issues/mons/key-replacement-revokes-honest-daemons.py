@@ -10,24 +10,24 @@ import signal
 import sys
 import time
 
-from rig import IS_CONTROL, Cluster, finish, isolate, together
+from admin import Cluster, together
+from rig import CONTROL, verdict
 
-isolate()
 c = Cluster()
 disks = [] if "pause" in sys.argv else [c.give_fault_disk(name) for name in c.names("monitor")]
-c.stop(*c.all)
+c.terminate(*c.all)
 c.start(*c.all)  # They now all look at their credentials at the same moments, 2 s apart.
 assert c.until_all_vote()
 
 
 def step(name):
-    done = c.run("credential", "replace-authority", name)
+    done = c.attempt("credential", "replace-authority", name)
     print(f"{name}:", done.returncode, done.stderr.strip())
-    return done.returncode == 0 and c.do("credential", "renew", f"{c.dir}/credentials/admin.pem")
+    return done.returncode == 0 and c.run("credential", "renew", f"{c.dir}/credentials/admin.pem")
 
 
 def renew():
-    done = c.run("credential", "renew-daemons")
+    done = c.attempt("credential", "renew-daemons")
     print("renew-daemons:", said := (done.stdout + done.stderr).splitlines()[0])
     return said
 
@@ -43,7 +43,7 @@ time.sleep(turn - 1 - time.time())
 
 def fault():
     time.sleep(max(turn - (0.5 if disks else 0.05) - time.time(), 0))
-    if IS_CONTROL:
+    if CONTROL:
         pass
     elif disks:
         [disk("slow 0 20 1") for disk in disks]
@@ -57,21 +57,21 @@ def fault():
 
 said, _ = together(renew, fault)
 time.sleep(2)
-accused = sorted({it["subject"] for it in c.get("events") if "twice" in it["detail"]})
-health = c.do("status").split(":")[0]
+accused = sorted({it["subject"] for it in c.json("events") if "twice" in it["detail"]})
+health = c.run("status").split(":")[0]
 if step("finish"):
     renew()
 for name in c.all:
-    c.stop(name)
+    c.terminate(name)
     c.start(name)
     time.sleep(0.5)
 status = c.until(lambda it: it["groups"]["clean"] == it["groups"]["total"], 20) or c.status()
 if status:
     outcome = f"{status['groups']['stalled']} of {status['groups']['total']} groups are stalled, and {status['groups']['clean']} clean"
 else:
-    print(c.log("monitor-1").splitlines()[-1], c.run("credential", "issue", "monitor", "monitor-1", "-o", "new.pem").stderr, sep="\n")
+    print(c.log("monitor-1").splitlines()[-1], c.attempt("credential", "issue", "monitor", "monitor-1", "-o", "new.pem").stderr, sep="\n")
     outcome = "the monitors have no quorum"
-finish(
+verdict(
     accused or not status,
     f'`renew-daemons` said "{said}", and `status` "{health}"; {len(accused)} of {len(c.all)} daemons were '
     f"taken for thieves; after the restart {outcome}",

@@ -4,16 +4,16 @@ control leaves the disk sound."""
 
 import time
 
-from rig import IS_CONTROL, Cluster, finish, isolate
+from admin import Cluster
+from rig import CONTROL, verdict
 
-isolate()
 c = Cluster()
 disk = c.give_fault_disk("monitor-2")
-if not IS_CONTROL:
+if not CONTROL:
     disk("eio 1")
-c.do("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
 # Long enough for it to meet the errors again as it starts.
 time.sleep(4)
 disk("heal")
 is_back = c.until_all_vote() and c.is_alive("monitor-2")
-finish(not is_back, "monitor-2 " + ("votes again" if is_back else "has ended by itself"))
+verdict(not is_back, "monitor-2 " + ("votes again" if is_back else "has ended by itself"))

@@ -6,12 +6,12 @@ The control leaves `--force` out."""
 import re
 
 import nbd
-from rig import IS_CONTROL, Cluster, finish, isolate
+from admin import Cluster
+from rig import CONTROL, verdict
 
-isolate()
 c = Cluster()
-c.do("volume", "create", "db", "--size", "4M")
-c.do("snapshot", "create", "db@night")
+c.run("volume", "create", "db", "--size", "4M")
+c.run("snapshot", "create", "db@night")
 
 
 def connect(export):
@@ -21,18 +21,18 @@ def connect(export):
     return handle
 
 
-guest, backup = connect(c.get("volume", "attach", "db", "--holder", "vm")["export"]), connect("db@night")
+guest, backup = connect(c.json("volume", "attach", "db", "--holder", "vm")["export"]), connect("db@night")
 guest.pwrite(b"a" * 4096, 0)
-done = c.run("volume", "delete", "db", "--yes", *["--force"] * (not IS_CONTROL))
+done = c.attempt("volume", "delete", "db", "--yes", *["--force"] * (not CONTROL))
 if done.returncode == 0:
-    finish(False, "the volume was deleted")
+    verdict(False, "the volume was deleted")
 try:
     guest.pwrite(b"b" * 4096, 0)
     can_write = True
 except nbd.Error:
     can_write = False
-finish(
+verdict(
     not can_write and not re.search("attach|detach", done.stderr),
     f'the command said "{done.stderr.strip()}"; the volume has '
-    f"{len(c.get('volume', 'info', 'db')['attachments'])} attachments, and the VM {'can' if can_write else 'cannot'} write",
+    f"{len(c.json('volume', 'info', 'db')['attachments'])} attachments, and the VM {'can' if can_write else 'cannot'} write",
 )

@@ -9,10 +9,10 @@ import shutil
 import threading
 import time
 
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate, together
+from admin import Cluster, together
+from rig import CONTROL, MIB, verdict
 
-isolate()
-for attempt in range(1, 3 if IS_CONTROL else 31):
+for attempt in range(1, 3 if CONTROL else 31):
     c = Cluster()
     for name in c.names("monitor"):
         c.give_fault_disk(name)("slow 0 3 1")
@@ -27,26 +27,26 @@ for attempt in range(1, 3 if IS_CONTROL else 31):
     time.sleep(0.3)
 
     def remove():
-        return (time.sleep(random.uniform(0, 0.015)), c.run("monitor", "remove", "monitor-2"))[1]
+        return (time.sleep(random.uniform(0, 0.015)), c.attempt("monitor", "remove", "monitor-2"))[1]
 
     def revoke():
-        return c.run("credential", "revoke", "monitor-1")
+        return c.attempt("credential", "revoke", "monitor-1")
 
-    outcomes = (remove(), revoke()) if IS_CONTROL else together(revoke, remove)[::-1]
+    outcomes = (remove(), revoke()) if CONTROL else together(revoke, remove)[::-1]
     is_over.set()
     said = [(it.returncode, (it.stdout + it.stderr).splitlines()[0][:70]) for it in outcomes]
     print(attempt, said)
     time.sleep(1.5)
     if not c.until(lambda it: True, 10):
-        c.stop(*c.names("monitor"))
+        c.terminate(*c.names("monitor"))
         c.start(*c.names("monitor"))
         if not c.until(lambda it: True, 20):
             assert all(map(c.is_alive, c.names("monitor"))), "a monitor did not start again"
-            print(c.run("status").stderr)
-            finish(
+            print(c.attempt("status").stderr)
+            verdict(
                 True,
                 f"at attempt {attempt}, remove and revoke said {said}; all three monitors run, and have no quorum even after a restart",
             )
-    c.up.kill(), c.up.wait(), c.kill(*c.all)
+    c.parent.kill(), c.parent.wait(), c.kill(*c.all)
     shutil.rmtree(c.dir)
-finish(False, f"the quorum stood in {attempt} attempts")
+verdict(False, f"the quorum stood in {attempt} attempts")

@@ -9,11 +9,11 @@ import threading
 from contextlib import suppress
 
 import nbd
-from rig import B, Cluster, sleep
+from rig import BLOCK, Cluster, sleep
 
 try:
-    c = Cluster(nodes=3, gateways=1)
-    c.ask("volume", "create", "v", "--size", "16M")
+    c = Cluster(1, 1, 3, "--faults", size="512M")
+    c.run("volume", "create", "v", "--size", "16M")
     listener, flowing = socket.create_server(("127.0.0.1", 20809)), threading.Event()
 
     def pump(source, sink, gate):
@@ -29,13 +29,13 @@ try:
     old = nbd.NBD()
     old.connect_uri("nbd://127.0.0.1:20809/v")
     sys.argv[1:] == ["control"] or flowing.clear()
-    old.aio_pwrite(b"O" * B, 0), sleep(0.3)
+    old.aio_pwrite(b"O" * BLOCK, 0), sleep(0.3)
     del old
     new = nbd.NBD()
-    new.connect_uri(c.gateways[0].nbd + "/v"), new.pwrite(b"N" * B, 0), flowing.set(), sleep(2)
-    seen = bytes(new.pread(B, 0))
+    new.connect_uri(c.gateways[0].nbd + "/v"), new.pwrite(b"N" * BLOCK, 0), flowing.set(), sleep(2)
+    seen = bytes(new.pread(BLOCK, 0))
 except Exception as failure:
     print("could not set up:", failure, flush=True)
     os._exit(2)
 print(f"the new client wrote N, and reads {seen[:4]}", flush=True)
-os._exit(seen != b"N" * B)
+os._exit(seen != b"N" * BLOCK)

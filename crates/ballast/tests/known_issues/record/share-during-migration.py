@@ -8,45 +8,45 @@ import sys
 import traceback
 
 import nbd
-from rig import B, Cluster, M, connect, cut, now, say, sleep, until
+from rig import BLOCK, MIB, Cluster, cut, eventually, now, say, sleep
 
 control, plain = "control" in sys.argv, "plain" in sys.argv
 try:
-    c = Cluster(nodes=4)
-    c.ask("volume", "create", "image", "--size", "64M")
-    h = connect(c.gateways[0], "image")
-    h.pwrite(b"O" * B, 0), h.shutdown()
-    c.ask("snapshot", "create", "image@base")
+    c = Cluster(2, 1, 4, "--faults", size="512M")
+    c.run("volume", "create", "image", "--size", "64M")
+    h = c.open("image", 0)
+    h.pwrite(b"O" * BLOCK, 0), h.shutdown()
+    c.run("snapshot", "create", "image@base")
     stale = 0
     for attempt in range(3):
         name = f"vm{attempt}"
-        c.ask("volume", "create", name, "--size", "64M") if plain else c.ask("volume", "clone", "image@base", name)
-        source = connect(c.gateways[0], c.json("volume", "attach", name, "--holder", "source")["export"])
-        source.pwrite(b"O" * B, 0 if plain else 8 * M), until(c.clean, 30)
+        c.run("volume", "create", name, "--size", "64M") if plain else c.run("volume", "clone", "image@base", name)
+        source = c.open(c.json("volume", "attach", name, "--holder", "source")["export"], 0)
+        source.pwrite(b"O" * BLOCK, 0 if plain else 8 * MIB), eventually(c.is_settled, 30)
         if not control:
-            target = connect(c.gateways[1], c.json("volume", "attach", name, "--holder", "target", "--migrating")["export"])
+            target = c.open(c.json("volume", "attach", name, "--holder", "target", "--migrating")["export"], 1)
         sleep(0.5)
-        assert source.pread(B, 0) == b"O" * B
+        assert source.pread(BLOCK, 0) == b"O" * BLOCK
         side = [c.gateways[0], *c.acting(name, 0)[2:] * plain]
         with cut(side, c.others(*side) if plain else c.monitors):
             start = now()
-            c.ask("volume", "share", name)
+            c.run("volume", "share", name)
             say(f"share returned after {now() - start:.2f} s")
             is_written = False
             try:
                 if control:
-                    target = connect(c.gateways[1], c.json("volume", "attach", name, "--holder", "target")["export"])
-                data = nbd.Buffer.from_bytearray(bytearray(b"N" * B))
+                    target = c.open(c.json("volume", "attach", name, "--holder", "target")["export"], 1)
+                data = nbd.Buffer.from_bytearray(bytearray(b"N" * BLOCK))
                 sent = target.aio_pwrite(data, 0)
-                if not until(lambda: target.poll(100) * 0 or target.aio_command_completed(sent), 15, 0):
+                if not eventually(lambda: target.poll(100) * 0 or target.aio_command_completed(sent), 15, 0):
                     print("the write of N still waits after 15 s", flush=True)
                     os._exit(1)
                 say(f"the write of N was acknowledged after {now() - start:.2f} s")
-                is_written, buffer = True, nbd.Buffer(B)
+                is_written, buffer = True, nbd.Buffer(BLOCK)
                 cookie = source.aio_pread(buffer, 0)
-                if until(lambda: source.poll(100) * 0 or source.aio_command_completed(cookie), 5, 0):
+                if eventually(lambda: source.poll(100) * 0 or source.aio_command_completed(cookie), 5, 0):
                     say("the source then reads", bytes(buffer.to_bytearray()[:4]))
-                    stale += buffer.to_bytearray() != b"N" * B
+                    stale += buffer.to_bytearray() != b"N" * BLOCK
             except nbd.Error as error:
                 assert is_written, error
                 say("the source was disconnected:", error.string)

@@ -7,14 +7,14 @@ import os
 import time
 
 from damage import BLOCK, spoil_checksums, try_read
-from rig import IS_CONTROL, KIB, MIB, Cluster, finish, isolate
+from rig import CONTROL, KIB, MIB, Cluster, allow, verdict
 
-isolate(118)
+allow(118)
 c = Cluster(size="256M")
 assert c.status()["nodes"][0]["capacity_bytes"] == 815 * 256 * KIB, "the disk's layout has changed"
-data = os.urandom((4 if IS_CONTROL else 32) * MIB)
+data = os.urandom((4 if CONTROL else 32) * MIB)
 chunks = range(0, len(data), 4 * MIB)
-c.do("volume", "create", "db", "--size", len(data))
+c.run("volume", "create", "db", "--size", len(data))
 c.write("db", 0, data)
 time.sleep(3)
 assert c.until_clean()
@@ -28,8 +28,8 @@ for name in ("node-0", "node-1"):
 c.start(*c.names("node"))
 time.sleep(12)
 for at in chunks:
-    done = c.run("volume", "accept-old", "db", at, "--length", "4M", "--yes")
+    done = c.attempt("volume", "accept-old", "db", at, "--length", "4M", "--yes")
     print((done.stdout + done.stderr).strip())
 guest, blocks = c.open("db"), range(0, len(data), BLOCK)
 lost = sum(try_read(guest, at) != data[at:at + BLOCK] for at in blocks)
-finish(lost, f"node-2 came back with all {len(blocks)} blocks, and after accept-old {lost} of them are still lost")
+verdict(lost, f"node-2 came back with all {len(blocks)} blocks, and after accept-old {lost} of them are still lost")

@@ -12,7 +12,7 @@ import time
 
 import nbd
 from damage import BLOCK, outcome, try_read
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate
+from rig import CONTROL, MIB, Cluster, verdict
 
 HEADER, SECTOR, JOURNAL_END = 56, 512, 5 * MIB
 
@@ -54,11 +54,10 @@ def falsify(node: str):
         os.pwrite(file.fileno(), old, data)
 
 
-isolate()
 c, old, new = Cluster(size="256M"), os.urandom(BLOCK), os.urandom(BLOCK)
-c.do("volume", "create", "vm", "--size", "4M")
+c.run("volume", "create", "vm", "--size", "4M")
 assert c.until_clean()
-sound, edited, third = c.get("volume", "locate", "vm", 0)["acting"]
+sound, edited, third = c.json("volume", "locate", "vm", 0)["acting"]
 guest = c.open("vm")
 time.sleep(2)
 for block in (old, new, old, new):
@@ -73,10 +72,10 @@ time.sleep(2)
 
 c.kill(third)
 assert c.until(lambda it: not it["groups"]["clean"])
-if not IS_CONTROL:
+if not CONTROL:
     for _ in range(100 if "busy" in sys.argv else 1):
         guest.pwrite(b"y" * MIB, 2 * MIB)
-c.do("scrub")
+c.run("scrub")
 time.sleep(5)
 if "busy" not in sys.argv:
     c.kill(sound, edited)
@@ -87,9 +86,9 @@ assert outcome(guest, read, 8) == "waits", "the block is not in dispute"
 c.start(third)
 answer = outcome(guest, read, 40)
 time.sleep(5)
-scrub, again = c.run("--json", "scrub", "--wait").stdout, try_read(guest, 0)
+scrub, again = c.attempt("--json", "scrub", "--wait").stdout, try_read(guest, 0)
 print("the scrub:", *scrub.split())
-finish(
+verdict(
     buffer.to_bytearray() != new or again != new,
     f"two copies are right, and the read gave: {answer}; after a scrub: {'the right bytes' if again == new else again[:20]}",
 )

@@ -8,7 +8,7 @@ import sys
 import time
 
 from damage import BLOCK, blocks_of, stored_ranges, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate, wait_for, within
+from rig import CONTROL, Cluster, allow, until, verdict, within
 
 
 def places(block):
@@ -17,11 +17,11 @@ def places(block):
         return [start + at for start, end in ranges if (at := os.pread(disk.fileno(), end - start, start).find(block)) >= 0]
 
 
-isolate(110)
+allow(110)
 c = Cluster(size="256M")
 old, new, unrelated = os.urandom(8 * BLOCK), os.urandom(8 * BLOCK), os.urandom(BLOCK)
-c.do("volume", "create", "db", "--size", "4M")
-c.do("volume", "create", "other", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "other", "--size", "4M")
 guest, neighbour = c.open("db"), c.open("other")
 guest.pwrite(old, 0)
 dead = ["node-0"] if "pair" in sys.argv else []
@@ -37,20 +37,20 @@ c.kill(*c.all)
 c.forget_markers()
 for name in forgetful:
     c.put_disk(name, f"{name}.image")
-if not IS_CONTROL:
+if not CONTROL:
     with open(c.all["node-2"]["disk"], "r+b") as file:
         os.pwrite(file.fileno(), bytes([unrelated[0] ^ 1]), places(unrelated)[0])
 assert all(map(places, blocks_of(new))), "node-2 lacks some write"
 c.start(*[name for name in c.all if name not in dead])
 for name in dead:
     # After a power cut the monitors admit no gateway until they have heard that node, or it has been given up.
-    assert wait_for(lambda name=name: c.run("node", "declare-lost", name, "--yes").returncode == 0, 40, 1)
+    assert until(lambda name=name: c.attempt("node", "declare-lost", name, "--yes").returncode == 0, 40, 1)
 assert c.until(lambda it: all(gateway["up"] for gateway in it["gateways"]))
-guest = wait_for(lambda: not isinstance(handle := within(10, lambda: c.open("db")), Exception) and handle)
+guest = until(lambda: not isinstance(handle := within(10, lambda: c.open("db")), Exception) and handle)
 got = try_read(guest, 0, len(new), 25)
 if got in (new, "waits"):
-    finish(False, "the read gave the acknowledged bytes" if got == new else "the read waits")
+    verdict(False, "the read gave the acknowledged bytes" if got == new else "the read waits")
 c.start(*dead)
 c.until_clean()
 seen = "the overwritten bytes" if got == old else repr(got[:8])
-finish(True, f"node-2's disk had all 8 writes, yet the read gave {seen}, and `health` exits {c.run('health').returncode}")
+verdict(True, f"node-2's disk had all 8 writes, yet the read gave {seen}, and `health` exits {c.attempt('health').returncode}")

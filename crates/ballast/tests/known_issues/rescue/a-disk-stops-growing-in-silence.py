@@ -3,10 +3,10 @@
 
 import os
 
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate
+from rig import CONTROL, MIB, Cluster, allow, verdict
 
-isolate(110)
-c = Cluster()
+allow(110)
+c = Cluster(size="512M")
 disk = c.all["node-0"]["disk"]
 
 
@@ -16,16 +16,16 @@ def capacity(status):
 
 def enlarge():
     before = capacity(c.status())
-    c.stop("node-0")
+    c.terminate("node-0")
     os.truncate(disk, os.path.getsize(disk) + 256 * MIB)
     c.start("node-0")
     return c.until(lambda it: capacity(it) > before, 15)
 
 
-for count in range(1, 16 if IS_CONTROL else 17):
+for count in range(1, 16 if CONTROL else 17):
     seen = len(c.log("node-0"))
     if not enlarge():
-        said = (c.log("node-0")[seen:] + c.do("status")).lower()
+        said = (c.log("node-0")[seen:] + c.run("status")).lower()
         is_silent = "grow" not in said and "enlarge" not in said
-        finish(is_silent, f"enlargement {count} gave no room, and {'nothing' if is_silent else 'the node'} said so")
-finish(False, "every enlargement gave room")
+        verdict(is_silent, f"enlargement {count} gave no room, and {'nothing' if is_silent else 'the node'} said so")
+verdict(False, "every enlargement gave room")

@@ -6,15 +6,15 @@ import os
 import time
 
 from damage import BLOCK, spoil, try_read, try_write
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
-isolate(118)
+allow(118)
 c = Cluster(nodes=5, size="256M")
-c.do("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
 c.write("db", 0, data := os.urandom(64 * BLOCK))
 time.sleep(3)
-members, guest = c.get("volume", "locate", "db", 0)["home"], c.open("db")
-if not IS_CONTROL:
+members, guest = c.json("volume", "locate", "db", 0)["home"], c.open("db")
+if not CONTROL:
     assert all(spoil(c, name, [data[:BLOCK]]) for name in members)
     assert try_read(guest, 0) == "EIO"
     assert c.until(lambda it: it["lost_blocks"], 5)
@@ -22,5 +22,5 @@ if not IS_CONTROL:
 assert c.until_clean(45)
 c.kill(*members[1:])
 result = try_write(guest, 8 * BLOCK, os.urandom(BLOCK), 50)
-print(c.do("status"))
-finish(result != "done", f"with three live nodes, a write to a sound block of the group: {result}")
+print(c.run("status"))
+verdict(result != "done", f"with three live nodes, a write to a sound block of the group: {result}")

@@ -10,14 +10,14 @@ import sys
 import time
 
 from damage import BLOCK, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate, wait_for, within
+from rig import CONTROL, Cluster, allow, until, verdict, within
 
-isolate(110)
-how = "control" if IS_CONTROL else sys.argv[-1] if sys.argv[-1] in ("monitors", "twice") else "one"
+allow(110)
+how = "control" if CONTROL else sys.argv[-1] if sys.argv[-1] in ("monitors", "twice") else "one"
 c = Cluster(size="256M")
 nodes, monitors = c.names("node"), c.names("monitor")
 old, new = os.urandom(BLOCK), os.urandom(BLOCK)
-c.do("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
 guest = c.open("db")
 guest.pwrite(old, 0)
 time.sleep(2)
@@ -43,8 +43,8 @@ if how == "twice":
         c.kill(name)
 c.start(*stopped)
 assert c.until(lambda it: all(gateway["up"] for gateway in it["gateways"]))
-guest = wait_for(lambda: not isinstance(handle := within(10, lambda: c.open("db")), Exception) and handle)
+guest = until(lambda: not isinstance(handle := within(10, lambda: c.open("db")), Exception) and handle)
 got = try_read(guest, 0, seconds=25)
 convicted = [name for name in nodes if "must be caught up before they are used" in c.log(name)]
 seen = "gave the overwritten bytes" if got == old else "gave the acknowledged bytes" if got == new else got
-finish(got not in (new, "waits"), f"{len(convicted)} of 3 disks were called old, and the read {seen}")
+verdict(got not in (new, "waits"), f"{len(convicted)} of 3 disks were called old, and the read {seen}")

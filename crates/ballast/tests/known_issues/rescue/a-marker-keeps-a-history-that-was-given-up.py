@@ -8,35 +8,35 @@ import os
 import time
 
 from damage import BLOCK, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
 
 def pass_epoch(epoch):
     """Any changes of the map would do."""
     while c.status()["epoch"] <= epoch:
-        c.do("volume", "create", "scratch", "--size", "4M")
-        c.do("volume", "delete", "scratch", "--yes")
+        c.run("volume", "create", "scratch", "--size", "4M")
+        c.run("volume", "delete", "scratch", "--yes")
 
 
-isolate(118)
+allow(118)
 c = Cluster(size="256M")
 everyone, nodes, block = list(c.all), c.names("node"), os.urandom(BLOCK)
-c.do("volume", "create", "v", "--size", "4M")
+c.run("volume", "create", "v", "--size", "4M")
 groups = c.status()["groups"]["total"]
-c.stop(*everyone)
+c.terminate(*everyone)
 c.save_monitors("copy")
 for name in nodes:
     c.save_disk(name, f"{name}.copy")
 c.start(*everyone)
 assert c.until_clean()
 pass_epoch(60)
-if not IS_CONTROL:
+if not CONTROL:
     for _ in range(2):
-        c.do("node", "add")
+        c.run("node", "add")
     c.refresh()
     assert c.until(lambda it: it["groups"]["clean"] == it["groups"]["total"] > groups), "no group has split"
 last_epoch = c.status()["epoch"]
-c.stop(*c.all)
+c.terminate(*c.all)
 c.put_monitors("copy")
 for name in nodes:
     c.put_disk(name, f"{name}.copy")
@@ -44,7 +44,7 @@ c.start(*everyone)
 assert c.until_clean(), "the copy does not serve"
 pass_epoch(last_epoch)
 c.write("v", 0, block)
-c.stop(*c.names("gateway", "monitor"))
+c.terminate(*c.names("gateway", "monitor"))
 c.kill(*nodes)
 c.blank_disk("node-0")
 for path in glob.glob("/dev/shm/*/*-node-[12]*"):
@@ -52,8 +52,8 @@ for path in glob.glob("/dev/shm/*/*-node-[12]*"):
 c.start(*everyone)
 time.sleep(5)
 status = c.until_clean(15) or c.status()
-print(c.run("status").stdout)
+print(c.attempt("status").stdout)
 got = try_read(c.open("v"), 0)
 seen = "is right" if got == block else got[:8]
 stale = status["salvageable"]
-finish(got != block or stale, f"one disk was replaced, `status` offers to salvage {stale}, and a read {seen}")
+verdict(got != block or stale, f"one disk was replaced, `status` offers to salvage {stale}, and a read {seen}")

@@ -6,12 +6,11 @@ Otherwise the restart that ends the procedure shuts the gateway out."""
 import os
 import time
 
-from rig import BALLAST, IS_CONTROL, Cluster, finish, isolate, within
+from rig import BALLAST, CONTROL, Cluster, verdict, within
 
-isolate()
-c, name = Cluster(), "hypervisor" if IS_CONTROL else "monitor-0"
-c.do("join", c.do("token", "gateway").strip(), "--name", name, "--config-dir", os.path.abspath("etc"), "--address", "127.3.0.9")
-c.do("volume", "create", "vm", "--size", "8M")
+c, name = Cluster(size="512M"), "hypervisor" if CONTROL else "monitor-0"
+c.run("join", c.run("token", "gateway").strip(), "--name", name, "--config-dir", os.path.abspath("etc"), "--address", "127.3.0.9")
+c.run("volume", "create", "vm", "--size", "8M")
 os.symlink(os.path.abspath("etc/nbd.sock"), f"{c.dir}/gateway-9.sock")
 c.all["joined"] = {"role": "joined", "argv": [BALLAST, "daemon", "gateway", os.path.abspath(f"etc/{name}.toml")]}
 c.start("joined")
@@ -23,10 +22,10 @@ guest.pwrite(b"1" * 4096, 0)
 
 def step(which):
     """Returns how the step ended, and then how `renew-daemons` did."""
-    if (done := c.run("credential", "replace-authority", which)).returncode:
+    if (done := c.attempt("credential", "replace-authority", which)).returncode:
         return done, None
-    c.do("credential", "renew", f"{c.dir}/credentials/admin.pem")
-    renewed = c.run("credential", "renew-daemons")
+    c.run("credential", "renew", f"{c.dir}/credentials/admin.pem")
+    renewed = c.attempt("credential", "renew-daemons")
     print(f"{which}:", (renewed.stdout + renewed.stderr).strip())
     return done, renewed
 
@@ -36,11 +35,11 @@ _, renewed = step("switch")
 last, _ = step("finish")
 print(last.stderr.strip())
 guest.shutdown()
-c.stop("joined")
+c.terminate("joined")
 c.start("joined")
 time.sleep(3)
 is_served = within(10, lambda: c.read("vm", 9)[:4096]) == b"1" * 4096
-finish(
+verdict(
     not renewed.returncode or not last.returncode,
     f"with a running gateway that could not renew, `renew-daemons` {'failed' if renewed.returncode else 'passed'} and "
     f"`finish` {'was refused' if last.returncode else 'passed'}; after a restart it {'serves' if is_served else 'is shut out'}",

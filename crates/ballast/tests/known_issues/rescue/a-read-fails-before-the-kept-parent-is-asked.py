@@ -10,21 +10,20 @@ import time
 
 import nbd
 from damage import BLOCK, blocks_of, outcome, spoil, try_read
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate, wait_for
+from rig import CONTROL, MIB, Cluster, until, verdict
 
 AT = 3 * MIB
 
-isolate()
 c, data, own = Cluster(size="256M"), os.urandom(BLOCK), os.urandom(2 * MIB)
-c.do("volume", "create", "image", "--size", "4M")
+c.run("volume", "create", "image", "--size", "4M")
 c.write("image", AT, data)
-c.do("snapshot", "create", "image@base")
-c.do("volume", "clone", "image@base", "vm")
+c.run("snapshot", "create", "image@base")
+c.run("volume", "clone", "image@base", "vm")
 assert c.until_clean()
 time.sleep(2)
 c.kill("node-2")
-if not IS_CONTROL:
-    c.do("volume", "flatten", "vm", "--wait")
+if not CONTROL:
+    c.run("volume", "flatten", "vm", "--wait")
 guest = c.open("vm")
 guest.pwrite(own, 0)
 for _ in range(100):  # So that node-2 cannot resume the log, which has the blocks too.
@@ -37,6 +36,6 @@ read = guest.aio_pread(buffer, AT)
 assert outcome(guest, read, 3) == "waits"
 c.start("node-2")
 answer, answered = outcome(guest, read, 40), time.monotonic()
-is_right = wait_for(lambda: try_read(guest, AT) == data, 30)
+is_right = until(lambda: try_read(guest, AT) == data, 30)
 later = f"it read rightly {time.monotonic() - answered:.1f} s later" if is_right else "it still failed 30 s later"
-finish(buffer.to_bytearray() != data, f"node-2 has a good copy, and the read gave: {answer}; {later}")
+verdict(buffer.to_bytearray() != data, f"node-2 has a good copy, and the read gave: {answer}; {later}")

@@ -6,24 +6,23 @@ is later."""
 import os
 
 from damage import BLOCK, spoil, try_read
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate, wait_for
+from rig import CONTROL, MIB, Cluster, until, verdict
 
-isolate()
 c, data = Cluster(size="256M"), os.urandom(4 * MIB)
-c.do("volume", "create", "image", "--size", "4M")
+c.run("volume", "create", "image", "--size", "4M")
 c.write("image", 0, data)
-c.do("snapshot", "create", "image@base")
-c.do("volume", "clone", "image@base", "vm")
-c.do("monitor", "backup", "before")
+c.run("snapshot", "create", "image@base")
+c.run("volume", "clone", "image@base", "vm")
+c.run("monitor", "backup", "before")
 c.kill("node-2")
-c.do("volume", "flatten", "vm", "--wait")
-c.do("volume", "delete", "image", "--yes")
-c.do("monitor", "backup", "after")
-c.stop("node-0", "node-1")
+c.run("volume", "flatten", "vm", "--wait")
+c.run("volume", "delete", "image", "--yes")
+c.run("monitor", "backup", "after")
+c.terminate("node-0", "node-1")
 assert all(spoil(c, node, [data[:BLOCK]]) for node in ("node-0", "node-1"))
-c.restore("after" if IS_CONTROL else "before").check_returncode()
+c.restore("after" if CONTROL else "before").check_returncode()
 c.start(*c.all)
 assert c.until_clean(60)
 guest = c.open("vm")
-is_mended = wait_for(lambda: try_read(guest, 0) == data[:BLOCK], 30, 0.5)
-finish(not is_mended, "the block is " + ("mended" if is_mended else "lost"))
+is_mended = until(lambda: try_read(guest, 0) == data[:BLOCK], 30, 0.5)
+verdict(not is_mended, "the block is " + ("mended" if is_mended else "lost"))

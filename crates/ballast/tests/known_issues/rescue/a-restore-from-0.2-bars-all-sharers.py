@@ -3,16 +3,13 @@
 during `upgrade finish`. After a restore of a backup from just before that, both should be served.
 The control takes the backup just after it."""
 
-import os
 import time
 
 import nbd
-import rig
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import BALLAST, CONTROL, OLD_BALLAST, Cluster, allow, verdict
 
-isolate(110)
-new, rig.BALLAST = rig.BALLAST, os.environ["OLD_BALLAST"]
-c = Cluster(gateways=2)
+allow(110)
+c = Cluster(gateways=2, size="512M", program=OLD_BALLAST)
 
 
 def is_refused(gateway):
@@ -23,25 +20,23 @@ def is_refused(gateway):
     return False
 
 
-c.do("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
 for gateway in 0, 1:
     c.write("db", 0, b"a" * 512, gateway)
     time.sleep(1)
-c.do("volume", "share", "db")
-c.stop(*c.all)
-rig.BALLAST = new
-for daemon in c.all.values():
-    daemon["argv"][0] = new
+c.run("volume", "share", "db")
+c.terminate(*c.all)
+c.program = BALLAST
 c.start(*c.all)
 assert c.until_clean()
 for sharer in (sharers := [c.open("db", 0), c.open("db", 1)]):
     sharer.pwrite(b"b" * 512, 0)
-c.do("monitor", "backup", "backup")
-c.do("upgrade", "finish", "--yes")
-if IS_CONTROL:
-    c.do("monitor", "backup", "backup")
+c.run("monitor", "backup", "backup")
+c.run("upgrade", "finish", "--yes")
+if CONTROL:
+    c.run("monitor", "backup", "backup")
 assert c.restore("backup").returncode == 0
 c.start(*c.all)
 assert c.until_clean()
 refused = sum(map(is_refused, (0, 1)))
-finish(refused, f"{refused} of {len(sharers)} rightful sharers were refused")
+verdict(refused, f"{refused} of {len(sharers)} rightful sharers were refused")

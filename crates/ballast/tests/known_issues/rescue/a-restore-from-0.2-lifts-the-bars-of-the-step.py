@@ -2,15 +2,12 @@
 """A VM is replaced under release 0.2, which is in $OLD_BALLAST, and is shut out after the step and `upgrade finish`.
 A restore from a backup of 0.2 that is older than the replacement lets it in. The control takes that backup after the replacement."""
 
-import os
 
 import nbd
-import rig
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import BALLAST, CONTROL, OLD_BALLAST, Cluster, allow, verdict
 
-isolate(110)
-new, rig.BALLAST = rig.BALLAST, os.environ["OLD_BALLAST"]
-c = Cluster(gateways=2)
+allow(110)
+c = Cluster(gateways=2, size="512M", program=OLD_BALLAST)
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 
 
@@ -24,21 +21,19 @@ def old_vm_gets_in():
         return False
 
 
-c.do("volume", "create", "db", "--size", "4M")
+c.run("volume", "create", "db", "--size", "4M")
 (old := c.open("db")).pwrite(OLD, 0)
-c.do("monitor", "backup", "backup")
+c.run("monitor", "backup", "backup")
 c.kill("gateway-0")
 (successor := c.open("db", 1)).pwrite(NEW, 0)
-if IS_CONTROL:
-    c.do("monitor", "backup", "backup")
+if CONTROL:
+    c.run("monitor", "backup", "backup")
 
-c.stop(*c.all)
-rig.BALLAST = new
-for daemon in c.all.values():
-    daemon["argv"][0] = new
+c.terminate(*c.all)
+c.program = BALLAST
 c.start(*c.all)
 assert c.until_clean()
-c.do("upgrade", "finish", "--yes")
+c.run("upgrade", "finish", "--yes")
 c.write("db", 0, NEW, 1)
 assert not old_vm_gets_in(), "the replaced VM was let in even before the restore"
 
@@ -46,4 +41,4 @@ assert c.restore("backup").returncode == 0
 c.start(*c.all)
 assert c.until_clean()
 got_in = old_vm_gets_in()
-finish(got_in, "the replaced VM has overwritten its successor's block" if got_in else "the replaced VM was refused")
+verdict(got_in, "the replaced VM has overwritten its successor's block" if got_in else "the replaced VM was refused")

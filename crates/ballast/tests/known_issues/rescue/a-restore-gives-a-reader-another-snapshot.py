@@ -8,20 +8,20 @@ import sys
 from pathlib import Path
 
 import nbd
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate
+from rig import CONTROL, MIB, Cluster, allow, verdict
 
-isolate(100)
-c = Cluster()
-c.do("volume", "create", "db", "--size", "2M")
+allow(100)
+c = Cluster(size="512M")
+c.run("volume", "create", "db", "--size", "2M")
 c.write("db", 0, b"1" * 2 * MIB)
-c.do("monitor", "backup", "backup")
-c.do("snapshot", "create", "db@nightly")
+c.run("monitor", "backup", "backup")
+c.run("snapshot", "create", "db@nightly")
 if "known" in sys.argv:
-    c.do("monitor", "backup", "backup")
+    c.run("monitor", "backup", "backup")
 c.write("db", 0, b"2" * 2 * MIB)
 first = (reader := c.open("db@nightly")).pread(MIB, 0)
-if IS_CONTROL:
-    c.stop(*c.all)
+if CONTROL:
+    c.terminate(*c.all)
 else:
     assert c.restore("backup").returncode == 0
 if "forgetful" in sys.argv:
@@ -29,11 +29,11 @@ if "forgetful" in sys.argv:
         register.unlink()
 c.start(*c.all)
 assert c.until_clean()
-if c.get("snapshot", "list", "db"):
-    c.do("snapshot", "delete", "db@nightly", "--yes")
-c.do("snapshot", "create", "db@nightly")
+if c.json("snapshot", "list", "db"):
+    c.run("snapshot", "delete", "db@nightly", "--yes")
+c.run("snapshot", "create", "db@nightly")
 try:
     second = c.open("db@nightly").pread(MIB, MIB)
 except nbd.Error as error:
-    finish(False, f"the reader was refused: {error}")
-finish(first != second, f"the reader of db@nightly got {first[:4].decode()} before it reconnected, and {second[:4].decode()} after")
+    verdict(False, f"the reader was refused: {error}")
+verdict(first != second, f"the reader of db@nightly got {first[:4].decode()} before it reconnected, and {second[:4].decode()} after")

@@ -9,10 +9,10 @@ import sys
 from pathlib import Path
 
 import nbd
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
-isolate(100)
-c = Cluster()
+allow(100)
+c = Cluster(size="512M")
 c.uses_tcp = "tcp" in sys.argv
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 
@@ -37,8 +37,8 @@ def replace():
     in_another_process(lambda: c.write("db", 0, NEW))
 
 
-c.do("volume", "create", "db", "--size", "4M")
-c.do("monitor", "backup", "backup")
+c.run("volume", "create", "db", "--size", "4M")
+c.run("monitor", "backup", "backup")
 (old := c.open("db")).pwrite(OLD, 0)
 if "later" not in sys.argv:
     c.kill("gateway-0")
@@ -46,8 +46,8 @@ if "later" not in sys.argv:
     assert c.until(lambda it: it["gateways"][0]["up"] and not it["gateways"][0]["open_volumes"])
     replace()
     assert not old_vm_gets_in(), "the replaced VM was let in even before the restore"
-if IS_CONTROL:
-    c.do("monitor", "backup", "backup")
+if CONTROL:
+    c.run("monitor", "backup", "backup")
 assert c.restore("backup").returncode == 0
 if "forgetful" in sys.argv:
     [it.unlink() for it in Path("/dev/shm").glob("ballast-*/*-clients-*")]
@@ -57,4 +57,4 @@ if "later" in sys.argv:
     replace()
 got_in = old_vm_gets_in()
 is_lost = in_another_process(lambda: c.read("db")[:4096] != NEW)
-finish(is_lost, f"the replaced VM was {'let in' if got_in else 'refused'}, and its successor's write is {'lost' if is_lost else 'intact'}")
+verdict(is_lost, f"the replaced VM was {'let in' if got_in else 'refused'}, and its successor's write is {'lost' if is_lost else 'intact'}")

@@ -8,10 +8,10 @@ import sys
 import time
 
 import nbd
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
-isolate(100)
-c = Cluster(gateways=2)
+allow(100)
+c = Cluster(gateways=2, size="512M")
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 
 
@@ -31,8 +31,8 @@ def replace():
     assert os.waitpid(child, 0)[1] == 0, "the successor was not served"
 
 
-c.do("volume", "create", "db", "--size", "4M", "--shared")
-c.do("monitor", "backup", "backup")
+c.run("volume", "create", "db", "--size", "4M", "--shared")
+c.run("monitor", "backup", "backup")
 (old := c.open("db")).pwrite(OLD, 0)
 if "later" not in sys.argv:
     c.kill("gateway-0")
@@ -40,9 +40,9 @@ if "later" not in sys.argv:
     assert c.until(lambda it: it["gateways"][0]["up"] and not it["gateways"][0]["open_volumes"])
     replace()
     if old_vm_gets_in():
-        finish(True, "the replaced VM was let in even before the restore")
-if IS_CONTROL:
-    c.stop(*c.all)
+        verdict(True, "the replaced VM was let in even before the restore")
+if CONTROL:
+    c.terminate(*c.all)
 else:
     assert c.restore("backup").returncode == 0
 c.start(*c.all)
@@ -51,4 +51,4 @@ if "later" in sys.argv:
     replace()
 got_in = old_vm_gets_in()
 is_lost = c.read("db", gateway=1)[:4096] != NEW
-finish(is_lost, f"the replaced VM was {'let in' if got_in else 'refused'}, and its successor's write is {'lost' if is_lost else 'intact'}")
+verdict(is_lost, f"the replaced VM was {'let in' if got_in else 'refused'}, and its successor's write is {'lost' if is_lost else 'intact'}")

@@ -6,16 +6,15 @@ import os
 import subprocess
 import time
 
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate
+from rig import CONTROL, MIB, Cluster, verdict
 
-isolate()
-c = Cluster()
-c.do("volume", "create", "vm", "--size", "16M")
+c = Cluster(size="512M")
+c.run("volume", "create", "vm", "--size", "16M")
 c.write("vm", 0, os.urandom(16 * MIB))
-c.kill(*c.names("node")[: 1 if IS_CONTROL else 2])
+c.kill(*c.names("node")[: 1 if CONTROL else 2])
 time.sleep(3)
 try:
-    done = c.run("scrub", "--wait", timeout=100)
+    done = c.attempt("scrub", "--wait", timeout=100)
 except subprocess.TimeoutExpired:
-    finish(True, f"`scrub --wait` still waits after 100 s, with {c.status()['scrub']}")
-finish(not done.returncode, f"`scrub --wait` said {(done.stdout + done.stderr).strip()!r}")
+    verdict(True, f"`scrub --wait` still waits after 100 s, with {c.status()['scrub']}")
+verdict(not done.returncode, f"`scrub --wait` said {(done.stdout + done.stderr).strip()!r}")

@@ -6,24 +6,24 @@ import os
 import time
 
 import nbd
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
-isolate(100)
-c = Cluster(gateways=2)
+allow(100)
+c = Cluster(gateways=2, size="512M")
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
 
 
 def restart(restores):
-    c.do("monitor", "backup", "backup")
-    c.stop(*c.all)
+    c.run("monitor", "backup", "backup")
+    c.terminate(*c.all)
     assert not restores or c.restore("backup").returncode == 0
     c.start(*c.all)
     assert c.until_clean()
     time.sleep(2)
 
 
-c.do("volume", "create", "db", "--size", "4M", "--shared")
-c.do("monitor", "backup", "early")
+c.run("volume", "create", "db", "--size", "4M", "--shared")
+c.run("monitor", "backup", "early")
 (old := c.open("db")).pwrite(OLD, 0)
 assert c.restore("early").returncode == 0
 c.start(*c.all)
@@ -33,11 +33,11 @@ if not (child := os.fork()):
     c.write("db", 0, NEW, gateway=1)
     os._exit(0)
 assert os.waitpid(child, 0)[1] == 0, "the successor was not served"
-restart(restores=not IS_CONTROL)
+restart(restores=not CONTROL)
 try:
     c.write("db", 0, OLD)
     fate = "let in"
 except nbd.Error:
     fate = "refused"
 is_lost = c.read("db", gateway=1)[:4096] != NEW
-finish(is_lost, f"the replaced VM was {fate}, and its successor's write is {'lost' if is_lost else 'intact'}")
+verdict(is_lost, f"the replaced VM was {fate}, and its successor's write is {'lost' if is_lost else 'intact'}")

@@ -6,16 +6,15 @@ import os
 import time
 
 from damage import BLOCK, spoil, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate, within
+from rig import CONTROL, Cluster, verdict, within
 
-isolate()
 c, old, new = Cluster(size="256M"), os.urandom(BLOCK), os.urandom(BLOCK)
-c.do("volume", "create", "vm", "--size", "4M")
+c.run("volume", "create", "vm", "--size", "4M")
 guest = c.open("vm")
 guest.pwrite(old, 0)
-c.do("snapshot", "create", "vm@monday")
+c.run("snapshot", "create", "vm@monday")
 time.sleep(3)
-if not IS_CONTROL:
+if not CONTROL:
     assert all(spoil(c, node, [old]) for node in c.names("node"))
     assert try_read(guest, 0) != old
 guest.pwrite(new, 0)
@@ -24,4 +23,4 @@ c.kill("node-2")
 time.sleep(1)
 assert all(spoil(c, node, [new]) for node in ("node-0", "node-1"))
 answer = within(10, lambda: guest.pread(BLOCK, 0))
-finish(answer is not None, "the read waits for node-2" if answer is None else f"node-2 has a good copy, and the read gave: {answer}")
+verdict(answer is not None, "the read waits for node-2" if answer is None else f"node-2 has a good copy, and the read gave: {answer}")

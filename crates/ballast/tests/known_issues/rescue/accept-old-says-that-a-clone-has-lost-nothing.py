@@ -7,20 +7,20 @@ import os
 import time
 
 from damage import BLOCK, spoil_checksums, try_read
-from rig import IS_CONTROL, KIB, MIB, Cluster, finish, isolate
+from rig import CONTROL, KIB, MIB, Cluster, allow, verdict
 
-isolate(110)
+allow(110)
 c = Cluster(size="256M")
 assert c.status()["nodes"][0]["capacity_bytes"] == 815 * 256 * KIB, "the disk's layout has changed"
-c.do("volume", "create", "image", "--size", "4M")
+c.run("volume", "create", "image", "--size", "4M")
 c.write("image", 0, data := os.urandom(256 * KIB))
 time.sleep(3)
 c.kill("node-2")
 c.write("image", MIB, os.urandom(BLOCK))
-c.do("snapshot", "create", "image@base")
-c.do("volume", "clone", "image@base", "vm")
-if not IS_CONTROL:
-    c.do("volume", "delete", "image", "--yes")
+c.run("snapshot", "create", "image@base")
+c.run("volume", "clone", "image@base", "vm")
+if not CONTROL:
+    c.run("volume", "delete", "image", "--yes")
 time.sleep(3)
 c.kill("node-0", "node-1")
 for name in ("node-0", "node-1"):
@@ -29,8 +29,9 @@ c.start(*c.names("node"))
 time.sleep(10)
 guest = c.open("vm")
 if try_read(guest, 0, seconds=30) == data[:BLOCK]:
-    finish(False, "the block was mended with no order")
-done = c.run("volume", "accept-old", "image" if IS_CONTROL else "vm", 0, "--yes")
+    verdict(False, "the block was mended with no order")
+done = c.attempt("volume", "accept-old", "image" if CONTROL else "vm", 0, "--yes")
 got = try_read(guest, 0)
 seen = "the right bytes" if got == data[:BLOCK] else repr(got[:8])
-finish(got != data[:BLOCK], f"accept-old exited {done.returncode} with {(done.stdout + done.stderr).strip()!r}, and the clone reads {seen}")
+said = (done.stdout + done.stderr).strip()
+verdict(got != data[:BLOCK], f"accept-old exited {done.returncode} with {said!r}, and the clone reads {seen}")

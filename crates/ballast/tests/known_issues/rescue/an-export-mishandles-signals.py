@@ -9,11 +9,11 @@ import subprocess
 import sys
 import time
 
-from rig import BALLAST, IS_CONTROL, MIB, Cluster, finish, isolate, wait_for
+from rig import BALLAST, CONTROL, MIB, Cluster, allow, until, verdict
 
-isolate(100)
-c = Cluster()
-c.do("volume", "create", "db", "--size", "128M")
+allow(100)
+c = Cluster(size="512M")
+c.run("volume", "create", "db", "--size", "128M")
 c.write("db", 0, os.urandom(128 * MIB))
 (tenant := c.open("db")).pwrite(b"x" * 512, 0)
 os.mkdir("out")
@@ -26,14 +26,14 @@ export = subprocess.Popen([BALLAST, "--cluster", c.dir, "volume", "export", "db"
 if "early" in sys.argv:
     time.sleep(0.5)
 else:
-    assert wait_for(lambda: os.listdir("out"), 20, 0.001)
+    assert until(lambda: os.listdir("out"), 20, 0.001)
     c.send("gateway-0", signal.SIGSTOP)
     time.sleep(0.05)
-if not IS_CONTROL:
+if not CONTROL:
     export.send_signal(number)
 time.sleep(0.5)
 c.send("gateway-0", signal.SIGCONT)
 code = export.wait(60)
 time.sleep(3)
-left = [it["name"] for it in c.get("snapshot", "list", "db")] + [it for it in os.listdir("out") if it != "copy"]
-finish(left or (code and number == signal.SIGINT), f"the export ended with {code}, and left {left or 'nothing'} behind")
+left = [it["name"] for it in c.json("snapshot", "list", "db")] + [it for it in os.listdir("out") if it != "copy"]
+verdict(left or (code and number == signal.SIGINT), f"the export ended with {code}, and left {left or 'nothing'} behind")

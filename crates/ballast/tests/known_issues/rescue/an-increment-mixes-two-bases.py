@@ -13,10 +13,10 @@ import threading
 import time
 
 import nbd
-from rig import BALLAST, GIB, IS_CONTROL, Cluster, finish, isolate
+from rig import BALLAST, CONTROL, GIB, Cluster, allow, verdict
 
-isolate(115)
-c = Cluster()
+allow(115)
+c = Cluster(size="512M")
 PAGES, PAGE = 400, 256 * GIB
 before, after = [page * PAGE for page in range(PAGES)], [page * PAGE + GIB for page in range(PAGES)]
 
@@ -58,20 +58,20 @@ def ask():
         answers.append(str(error).strip())
 
 
-c.do("volume", "create", "db", "--size", PAGES * PAGE)
-c.do("snapshot", "create", "db@last")
+c.run("volume", "create", "db", "--size", PAGES * PAGE)
+c.run("snapshot", "create", "db@last")
 touch(before)
-c.do("snapshot", "create", "db@new")
+c.run("snapshot", "create", "db@new")
 touch(after)
 answers, pids = [], [c.all["gateway-0"]["pid"]]
 (asker := threading.Thread(target=ask)).start()
-asker.join() if IS_CONTROL else time.sleep(0.3)
-os.kill(pids[0] if IS_CONTROL else pids[-1], signal.SIGSTOP)
-if c.run("snapshot", "delete", "db@last", "--yes").returncode == 0:
-    c.do("snapshot", "create", "db@last")
-os.kill(pids[0] if IS_CONTROL else pids[-1], signal.SIGCONT)
+asker.join() if CONTROL else time.sleep(0.3)
+os.kill(pids[0] if CONTROL else pids[-1], signal.SIGSTOP)
+if c.attempt("snapshot", "delete", "db@last", "--yes").returncode == 0:
+    c.run("snapshot", "create", "db@last")
+os.kill(pids[0] if CONTROL else pids[-1], signal.SIGCONT)
 asker.join()
 if isinstance(answers[0], str):
-    finish(False, f"it failed, and said so: {answers[0]}")
+    verdict(False, f"it failed, and said so: {answers[0]}")
 first, second = len(set(before) - answers[0]), len(set(after) - answers[0])
-finish(first and second, f"it succeeded, and of {PAGES} changes left out {first} from the first `last`, or {second} from the second")
+verdict(first and second, f"it succeeded, and of {PAGES} changes left out {first} from the first `last`, or {second} from the second")

@@ -5,20 +5,21 @@ The control tries an ordinary backup of the same state instead."""
 
 import time
 
-from rig import IS_CONTROL, MIB, Cluster, differing, finish, isolate
+from damage import differing
+from rig import CONTROL, MIB, Cluster, allow, verdict
 
-isolate(110)
-c = Cluster()
+allow(110)
+c = Cluster(size="512M")
 monitors = c.names("monitor")
-c.do("volume", "create", "db", "--size", "8M")
+c.run("volume", "create", "db", "--size", "8M")
 c.write("db", 0, b"1" * 8 * MIB)
-c.do("snapshot", "create", "db@sunday")
-c.do("monitor", "backup", "nightly")
+c.run("snapshot", "create", "db@sunday")
+c.run("monitor", "backup", "nightly")
 c.write("db", 0, data := b"2" * 8 * MIB)
-c.do("snapshot", "create", "db@monday")
-c.do("monitor", "backup", "ordinary")
+c.run("snapshot", "create", "db@monday")
+c.run("monitor", "backup", "ordinary")
 c.save_monitors("old")
-c.do("snapshot", "create", "db@tuesday")
+c.run("snapshot", "create", "db@tuesday")
 c.read("db@tuesday")
 time.sleep(1)
 
@@ -27,15 +28,15 @@ c.put_monitors("old")
 c.forget_markers()
 c.start(*monitors)
 assert c.is_outdated(), "the monitors were not found to be outdated"
-c.do("monitor", "backup", "--outdated", "outdated")
+c.run("monitor", "backup", "--outdated", "outdated")
 assert c.restore("nightly").returncode == 0
 c.start(*c.all)
 assert c.until_clean()
 c.write("db", 0, b"3" * 8 * MIB)
 
-if (done := c.restore("ordinary" if IS_CONTROL else "outdated")).returncode:
-    finish(False, f"the second restore was refused: {done.stderr.strip()}")
+if (done := c.restore("ordinary" if CONTROL else "outdated")).returncode:
+    verdict(False, f"the second restore was refused: {done.stderr.strip()}")
 c.start(*c.all)
 assert c.until_clean()
 wrong, _ = differing(c.read("db@monday"), data)
-finish(wrong, f"the second restore was accepted, and {wrong} of db@monday's 2048 blocks read wrong")
+verdict(wrong, f"the second restore was accepted, and {wrong} of db@monday's 2048 blocks read wrong")

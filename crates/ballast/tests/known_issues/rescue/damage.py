@@ -1,4 +1,4 @@
-"""Additions to rig.py: damage to disks, and reads that may fail or wait."""
+"""Damage to disks, and reads that may fail or wait."""
 
 import contextlib
 import os
@@ -72,3 +72,9 @@ def try_write(handle, offset, data, seconds=10):
     if result == "waits":
         UNANSWERED.append((handle, buffer))
     return result
+
+
+def differing(got, expected):
+    """How many blocks of 4 KiB differ, and how many of those read as zeroes."""
+    wrong = [at for at in range(0, len(expected), 4096) if got[at : at + 4096] != expected[at : at + 4096]]
+    return len(wrong), sum(got[at : at + 4096] == bytes(4096) for at in wrong)

@@ -4,12 +4,11 @@ rebuilt all the same, as they are with `control`, which restarts a follower."""
 
 import time
 
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, verdict
 
-isolate()
 c = Cluster(nodes=4, size="256M")
-c.do("config", "set", "rebuild-after", "20s")
-c.do("volume", "create", "vm", "--size", "16M")
+c.run("config", "set", "rebuild-after", "20s")
+c.run("volume", "create", "vm", "--size", "16M")
 c.write("vm", 0, b"x" * (16 << 20))
 c.kill("node-3")
 began = time.monotonic()
@@ -17,9 +16,9 @@ for _ in range(7):
     time.sleep(12)
     status = c.until(lambda it: True)
     if not status["groups"]["degraded"]:
-        finish(False, f"the copies were rebuilt within {time.monotonic() - began:.0f} s")
-    monitor = next(it["name"] for it in status["monitors"] if (it["state"] == "leader") != IS_CONTROL)
-    c.stop(monitor)
+        verdict(False, f"the copies were rebuilt within {time.monotonic() - began:.0f} s")
+    monitor = next(it["name"] for it in status["monitors"] if (it["state"] == "leader") != CONTROL)
+    c.terminate(monitor)
     c.start(monitor)
-print(c.do("status"))
-finish(True, f"after {time.monotonic() - began:.0f} s, {status['groups']['degraded']} groups are still on two copies")
+print(c.run("status"))
+verdict(True, f"after {time.monotonic() - began:.0f} s, {status['groups']['degraded']} groups are still on two copies")

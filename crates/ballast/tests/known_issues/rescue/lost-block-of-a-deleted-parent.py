@@ -7,19 +7,18 @@ import os
 import time
 
 import nbd
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate, within
+from rig import CONTROL, MIB, Cluster, verdict, within
 
-isolate()
-c = Cluster()
+c = Cluster(size="512M")
 nodes, data = c.names("node"), os.urandom(4 * MIB)
-c.do("volume", "create", "image", "--size", "4M")
+c.run("volume", "create", "image", "--size", "4M")
 c.write("image", 0, data)
-c.do("snapshot", "create", "image@base")
-c.do("volume", "clone", "image@base", "vm")
-if not IS_CONTROL:
-    c.do("volume", "delete", "image", "--yes")
+c.run("snapshot", "create", "image@base")
+c.run("volume", "clone", "image@base", "vm")
+if not CONTROL:
+    c.run("volume", "delete", "image", "--yes")
 time.sleep(3)
-c.stop(*nodes)
+c.terminate(*nodes)
 for name in nodes:
     with open(c.all[name]["disk"], "r+b") as disk, mmap.mmap(disk.fileno(), 0) as mapped:
         at = 0
@@ -31,11 +30,11 @@ guest = c.open("vm")
 assert isinstance(within(40, lambda: guest.pread(4096, MIB)), nbd.Error), "the block was not lost"
 c.until_clean(60)  # The search for the block lasts 30 s.
 time.sleep(2)
-accepted = c.run("volume", "accept-old", "vm", MIB, "--yes")
+accepted = c.attempt("volume", "accept-old", "vm", MIB, "--yes")
 print(f"accept-old vm: exit {accepted.returncode}, {(accepted.stdout + accepted.stderr).strip()}")
 assert isinstance(within(40, lambda: guest.pread(4096, MIB)), nbd.Error), "the block has come back"
-lost, health = c.status()["lost_blocks"], c.run("health")
-finish(
+lost, health = c.status()["lost_blocks"], c.attempt("health")
+verdict(
     not lost or health.returncode == 0,
     f"the clone gets EIO, status lists {len(lost)} lost blocks, and health exits {health.returncode}: {health.stdout.splitlines()[0]}",
 )

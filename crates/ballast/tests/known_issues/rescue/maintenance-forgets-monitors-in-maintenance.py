@@ -5,14 +5,13 @@ quorum. The control stops the first host before it asks for the second, which is
 import re
 import time
 
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, verdict
 
-isolate()
-c = Cluster("--racks", 3, nodes=6)
+c = Cluster(1, 1, 6, "--racks", 3, size="512M")
 rack = [name for name in c.names("node") if c.all[name]["rack"] == c.all["node-0"]["rack"]]
 hosts = dict(zip(rack, ["monitor-0", "monitor-1"], strict=False))
 for node, monitor in hosts.items():  # Each of these nodes moves to a monitor's machine.
-    c.stop(node)
+    c.terminate(node)
     address, text = c.all[monitor]["host"], open(c.config(node)).read()
     text = re.sub(r"(?m)^listen = .*", f'listen = "{address}:7500"', text)
     open(c.config(node), "w").write(re.sub(r"(?m)^metrics = .*", f'metrics = "{address}:7502"', text))
@@ -23,13 +22,13 @@ host_of = {it["name"]: it["host"] for it in c.status()["nodes"]}
 
 safe = []
 for node, monitor in hosts.items():
-    begun = c.run("maintenance", "begin", host_of[node])
+    begun = c.attempt("maintenance", "begin", host_of[node])
     print((begun.stdout + begun.stderr).strip())
     safe += [node, monitor] * (begun.returncode == 0)
-    if IS_CONTROL:
-        c.stop(*safe)
+    if CONTROL:
+        c.terminate(*safe)
         time.sleep(5)
 assert safe, "not even the first host may be worked on"
-c.stop(*safe)
+c.terminate(*safe)
 has_quorum = c.until(lambda it: True, 30)
-finish(not has_quorum, f"{len(safe) // 2} hosts were called safe to stop, and the monitors then had {'a' if has_quorum else 'no'} quorum")
+verdict(not has_quorum, f"{len(safe) // 2} hosts were called safe to stop, and the monitors then had {'a' if has_quorum else 'no'} quorum")

@@ -6,21 +6,20 @@ import sys
 import time
 from pathlib import Path
 
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, verdict
 
-isolate()
 c = Cluster(size="256M")
-c.do("volume", "create", "vm", "--size", "4M")
+c.run("volume", "create", "vm", "--size", "4M")
 nodes = c.names("node")
 if "orderly" in sys.argv:
     stopped = nodes + c.names("monitor")
-    c.stop(*nodes)
-    c.stop(*stopped)
+    c.terminate(*nodes)
+    c.terminate(*stopped)
 else:
     c.kill(*(stopped := nodes))
 for marker in Path("/dev/shm").glob("*/*-node-*"):
     marker.unlink()
-for node in nodes[:1] if IS_CONTROL else nodes:
+for node in nodes[:1] if CONTROL else nodes:
     config = Path(c.config(node))
     config.write_text(config.read_text().replace("127.2.0.", "127.2.1."))
 c.start(*stopped)
@@ -29,4 +28,4 @@ time.sleep(2)
 is_clean = c.until_clean(40)
 leaders = sum(c.log(name).count("monitor: leading") for name in c.names("monitor"))
 state = "serve" if is_clean else "are still down"
-finish(not is_clean, f"the nodes {state} after {time.monotonic() - began:.0f} s, and there have been {leaders} leaders")
+verdict(not is_clean, f"the nodes {state} after {time.monotonic() - began:.0f} s, and there have been {leaders} leaders")

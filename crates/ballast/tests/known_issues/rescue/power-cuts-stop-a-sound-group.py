@@ -10,9 +10,9 @@ import os
 import time
 
 from damage import BLOCK, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate, wait_for
+from rig import CONTROL, Cluster, allow, until, verdict
 
-isolate(118)
+allow(118)
 c = Cluster(gateways=2, size="256M")
 nodes, data = c.names("node"), os.urandom(BLOCK)
 
@@ -24,26 +24,26 @@ def reboot(*names):
         os.remove(glob.glob(f"/dev/shm/*/*-{name}")[0])
     starts = [c.log(name).count("store opened") for name in names]
     c.start(*names)
-    assert wait_for(lambda: all(c.log(name).count("store opened") > before for name, before in zip(names, starts, strict=True)))
+    assert until(lambda: all(c.log(name).count("store opened") > before for name, before in zip(names, starts, strict=True)))
     time.sleep(0.2)
     return c.until(lambda it: it["epoch"] > epoch and it["groups"]["clean"] == it["groups"]["total"], 10)
 
 
 for name in ("db", "scratch"):
-    c.do("volume", "create", name, "--size", "4M")
+    c.run("volume", "create", name, "--size", "4M")
 lost = c.open("scratch", 1)
 c.kill("gateway-1")
 assert reboot(*nodes)
-assert "gateway declare-lost" in c.do("status")
-if IS_CONTROL:
-    c.do("gateway", "declare-lost", "gateway-1", "--yes")
-c.do("volume", "delete", "scratch", "--yes")
-assert wait_for(lambda: "gateway declare-lost" not in c.do("status"))
+assert "gateway declare-lost" in c.run("status")
+if CONTROL:
+    c.run("gateway", "declare-lost", "gateway-1", "--yes")
+c.run("volume", "delete", "scratch", "--yes")
+assert until(lambda: "gateway declare-lost" not in c.run("status"))
 guest = c.open("db")
 guest.pwrite(data, 0)
 rounds = 0
 while rounds < 34 and reboot(*nodes):
     rounds += 1
 got = try_read(guest, 0, seconds=5)
-print(c.do("status"))
-finish(got != data, f"after {rounds} power cuts the read {'is right' if got == data else got}")
+print(c.run("status"))
+verdict(got != data, f"after {rounds} power cuts the read {'is right' if got == data else got}")

@@ -4,26 +4,26 @@
 
 import os
 
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate, wait_for, within
+from rig import CONTROL, MIB, Cluster, allow, until, verdict, within
 
-isolate(150)
-c = Cluster(gateways=2)
-c.do("volume", "create", "vm", "--size", "4M")
+allow(150)
+c = Cluster(gateways=2, size="512M")
+c.run("volume", "create", "vm", "--size", "4M")
 c.write("vm", 0, data := os.urandom(4 * MIB))
-c.do("monitor", "backup", "backup")
-c.do("credential", "renew-daemons")
-if IS_CONTROL:
-    c.do("monitor", "backup", "backup")
-c.do("credential", "revoke", "gateway-1")
+c.run("monitor", "backup", "backup")
+c.run("credential", "renew-daemons")
+if CONTROL:
+    c.run("monitor", "backup", "backup")
+c.run("credential", "revoke", "gateway-1")
 assert c.restore("backup").returncode == 0
 c.start(*c.all)
 assert c.until(lambda it: it["groups"]["clean"] == it["groups"]["total"])
-done = c.run("credential", "reinstate", "gateway-1")
+done = c.attempt("credential", "reinstate", "gateway-1")
 if done.returncode:
     assert "credential issue" in done.stderr, done.stderr
-    finish(False, f"reinstate was refused: {done.stderr.strip()}")
-is_served = wait_for(lambda: within(5, lambda: c.read("vm", 1)) == data, 30, 1)
+    verdict(False, f"reinstate was refused: {done.stderr.strip()}")
+is_served = until(lambda: within(5, lambda: c.read("vm", 1)) == data, 30, 1)
 if not is_served:
-    print(c.do("credential", "list"), c.do("gateway", "list"), c.log("gateway-1")[-400:])
-again = c.run("credential", "reinstate", "gateway-1").stderr.strip()
-finish(not is_served, f"reinstate said {done.stdout.strip()!r}. The gateway serves: {is_served}. A second reinstate says {again!r}")
+    print(c.run("credential", "list"), c.run("gateway", "list"), c.log("gateway-1")[-400:])
+again = c.attempt("credential", "reinstate", "gateway-1").stderr.strip()
+verdict(not is_served, f"reinstate said {done.stdout.strip()!r}. The gateway serves: {is_served}. A second reinstate says {again!r}")

@@ -6,10 +6,9 @@ back. With `control` the old credentials are not revoked."""
 import os
 import shutil
 
-from rig import IS_CONTROL, Cluster, finish, isolate, wait_for, within
+from rig import CONTROL, Cluster, until, verdict, within
 
-isolate()
-c, data = Cluster(), os.urandom(4096)
+c, data = Cluster(size="512M"), os.urandom(4096)
 monitors = c.names("monitor")
 
 
@@ -20,17 +19,17 @@ def start_monitors():
     del os.environ["BALLAST_RENEWED_CREDENTIAL"]
 
 
-c.do("volume", "create", "vm", "--size", "4M")
+c.run("volume", "create", "vm", "--size", "4M")
 c.write("vm", 0, data)
-c.stop(*monitors)
+c.terminate(*monitors)
 start_monitors()
-assert wait_for(lambda: c.run("health").returncode == 0, 40, 0.5)
-c.do("credential", "renew-daemons")
-for name in [] if IS_CONTROL else monitors:
-    old, new = (it["serial"] for it in c.get("credential", "list") if it["name"] == name)
-    c.do("credential", "revoke", "--serial", old, "--keep", new)
-assert wait_for(lambda: c.run("health").returncode == 0, 40, 0.5)
-c.do("monitor", "backup", "backup")
+assert until(lambda: c.attempt("health").returncode == 0, 40, 0.5)
+c.run("credential", "renew-daemons")
+for name in [] if CONTROL else monitors:
+    old, new = (it["serial"] for it in c.json("credential", "list") if it["name"] == name)
+    c.run("credential", "revoke", "--serial", old, "--keep", new)
+assert until(lambda: c.attempt("health").returncode == 0, 40, 0.5)
+c.run("monitor", "backup", "backup")
 
 restored = c.restore("backup")
 assert restored.returncode == 0, restored.stderr
@@ -38,8 +37,8 @@ shutil.rmtree("var")
 start_monitors()
 c.start(*c.names("node", "gateway"))
 if c.until_clean(30) and within(20, lambda: c.read("vm")[:4096]) == data:
-    finish(False, "the monitors came back, and the volume reads as it did")
-issued = c.run("credential", "issue", "monitor", monitors[0], "-o", "new.pem")
+    verdict(False, "the monitors came back, and the volume reads as it did")
+issued = c.attempt("credential", "issue", "monitor", monitors[0], "-o", "new.pem")
 print(c.log(monitors[1]).splitlines()[-1])
 said = " ".join((issued.stdout + issued.stderr).split())[:400]
-finish(True, f"the restore succeeded, no volume opens, and `credential issue` says {said!r}")
+verdict(True, f"the restore succeeded, no volume opens, and `credential issue` says {said!r}")

@@ -6,7 +6,7 @@ An argument chooses one case."""
 import struct
 import sys
 
-from rig import IS_CONTROL, MIB, Cluster, finish, isolate
+from rig import CONTROL, MIB, Cluster, allow, verdict
 
 
 def record(tag, body):
@@ -26,16 +26,16 @@ def image(snapshot, first, last):
     return stream
 
 
-isolate(110)
-c = Cluster()
-cases = {"plain": (b"daily", MIB, 2 * MIB)} if IS_CONTROL else {"colon": (b"daily-00:00", MIB, MIB), "shrunk": (b"daily", 2 * MIB, MIB)}
+allow(110)
+c = Cluster(size="512M")
+cases = {"plain": (b"daily", MIB, 2 * MIB)} if CONTROL else {"colon": (b"daily-00:00", MIB, MIB), "shrunk": (b"daily", 2 * MIB, MIB)}
 cases = {name: case for name, case in cases.items() if name in sys.argv} or cases
 failures = []
 for name, case in cases.items():
     with open(name, "wb") as file:
         file.write(image(*case))
-    done = c.run("snapshot", "import", name, name)
+    done = c.attempt("snapshot", "import", name, name)
     print(name, (done.stdout + done.stderr).strip())
     if done.returncode or c.read(name) != (b"f" * 4096).ljust(case[2], b"\0"):
         failures.append(name)
-finish(failures, f"images that did not import: {failures}")
+verdict(failures, f"images that did not import: {failures}")

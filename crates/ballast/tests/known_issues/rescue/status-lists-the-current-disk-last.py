@@ -7,14 +7,14 @@ import os
 import signal
 import time
 
-from rig import IS_CONTROL, KIB, MIB, Cluster, finish, isolate
+from rig import CONTROL, KIB, MIB, Cluster, allow, verdict
 
-isolate(110)
+allow(110)
 c = Cluster(size="256M")
 nodes, monitors, new, chunks = c.names("node"), c.names("monitor"), os.urandom(64 * KIB), range(0, 64 * MIB, 4 * MIB)
-if not IS_CONTROL:
-    c.do("config", "set", "trust-disks", "on")
-c.do("volume", "create", "db", "--size", "64M")
+if not CONTROL:
+    c.run("config", "set", "trust-disks", "on")
+c.run("volume", "create", "db", "--size", "64M")
 handle = c.open("db")
 for at in chunks:
     handle.pwrite(b"o" * 4096, at)
@@ -37,7 +37,7 @@ assert c.until(lambda it: it["nodes"][2]["state"] == "up")
 time.sleep(4)
 listed = c.status()["salvageable"]
 for name in listed[:1]:
-    c.do("node", "salvage", name, "--yes")
+    c.run("node", "salvage", name, "--yes")
 assert c.until_clean()
 wrong = sum(handle.pread(len(new), at) != new for at in chunks)
-finish(wrong, f"status listed {', '.join(listed) or 'nobody'}; following it lost {wrong} of the 16 confirmed writes that node-2 had")
+verdict(wrong, f"status listed {', '.join(listed) or 'nobody'}; following it lost {wrong} of the 16 confirmed writes that node-2 had")

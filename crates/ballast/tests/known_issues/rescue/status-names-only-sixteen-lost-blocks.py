@@ -6,19 +6,19 @@ import os
 import time
 
 from damage import BLOCK, blocks_of, spoil, try_read
-from rig import IS_CONTROL, Cluster, finish, isolate
+from rig import CONTROL, Cluster, allow, verdict
 
-isolate(110)
+allow(110)
 c = Cluster(size="256M")
-each, ruined = 4 if IS_CONTROL else 20, []
+each, ruined = 4 if CONTROL else 20, []
 for volume in ("mail", "db"):
-    c.do("volume", "create", volume, "--size", "4M")
+    c.run("volume", "create", volume, "--size", "4M")
     c.write(volume, 0, data := os.urandom(64 * BLOCK))
     ruined += blocks_of(data)[:each]
 time.sleep(3)
 for name in c.names("node"):
     assert spoil(c, name, ruined) == len(ruined)
-c.run("scrub", "--wait")
+c.attempt("scrub", "--wait")
 failing = set()
 for volume in ("mail", "db"):
     guest = c.open(volume)
@@ -26,7 +26,7 @@ for volume in ("mail", "db"):
 assert len(failing) == len(ruined)
 c.until(lambda it: len(it["lost_blocks"]) == len(failing), 15)
 named = {(it["volume"], it["offset"]) for it in c.status()["lost_blocks"]}
-print(text := c.do("status"))
+print(text := c.run("status"))
 unnamed = sorted({volume for volume, _ in failing} - {volume for volume, _ in named})
 hides_some = named != failing and "Every other block is served" in text
-finish(unnamed or hides_some, f"{len(failing)} blocks give EIO and status names {len(named)}; volumes that it leaves out: {unnamed}")
+verdict(unnamed or hides_some, f"{len(failing)} blocks give EIO and status names {len(named)}; volumes that it leaves out: {unnamed}")

@@ -9,23 +9,24 @@ import signal
 import sys
 import time
 
-from rig import BLOCK, CONTROL, NEW, OLD, Cluster, isolate, until, verdict
+from rig import BALLAST, BLOCK, CONTROL, DIR, OLD_BALLAST, until, verdict
+from units import Cluster
 from virt import Hypervisor, install, prepare
 
-scratch, is_elsewhere = isolate(), "elsewhere" in sys.argv
-cluster = Cluster(scratch + "/c", OLD, gateways=2)
-prepare(scratch, OLD)
-cluster.do("volume", "create", "vm1", "--size", "64M")
+is_elsewhere = "elsewhere" in sys.argv
+cluster = Cluster(gateways=2, program=OLD_BALLAST)
+prepare(str(DIR), OLD_BALLAST)
+cluster.run("volume", "create", "vm1", "--size", "64M")
 host, other = Hypervisor(cluster, 0), Hypervisor(cluster, 1)
 
 
 def take_the_step():
-    install(NEW)
+    install(BALLAST)
     cluster.end(signal.SIGTERM, *cluster.all)
-    cluster.program = NEW
+    cluster.program = BALLAST
     cluster.start(*cluster.all)
-    assert cluster.is_clean(60)
-    assert "unfinished" in sys.argv or until(lambda: cluster.run("upgrade", "finish", "--yes").returncode == 0)
+    assert until(cluster.is_clean, 60)
+    assert "unfinished" in sys.argv or until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0)
 
 
 guest = host.boot()

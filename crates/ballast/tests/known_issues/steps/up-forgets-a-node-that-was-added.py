@@ -9,11 +9,12 @@ import signal
 import subprocess
 import time
 
-from rig import BLOCK, CONTROL, MIB, NEW, Cluster, isolate, until, verdict
+from rig import BALLAST, BLOCK, CONTROL, MIB, until, verdict
+from units import Cluster
 
-folder = isolate() + "/c"
-cluster = Cluster(folder, size="512M")
-cluster.do("volume", "create", "vm", "--size", "64M")
+cluster = Cluster(size="512M")
+folder = cluster.dir
+cluster.run("volume", "create", "vm", "--size", "64M")
 
 
 def is_announced(seconds):
@@ -21,7 +22,7 @@ def is_announced(seconds):
 
 
 def up():
-    return subprocess.Popen([NEW, "up", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    return subprocess.Popen([BALLAST, "up", "--dir", folder], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 for node in ["node-2"] if CONTROL else ["node-2", "node-1"]:
@@ -32,13 +33,13 @@ cluster.end(signal.SIGINT, *cluster.all)
 
 running = up()
 assert until(cluster.status, 60) and (not CONTROL or is_announced(60))
-added = cluster.run("node", "add")
+added = cluster.attempt("node", "add")
 print("node add:", added.returncode, (added.stdout + added.stderr).strip())
 if not is_announced(60):
     verdict(added.returncode == 0, "the cluster did not serve after `node add`")
 guest = cluster.open("vm")
 guest.write(0, b"x" * BLOCK), guest.leave()
-holders = cluster.do("volume", "locate", "vm", "0")
+holders = cluster.run("volume", "locate", "vm", "0")
 running.terminate(), running.wait()
 
 # Whatever `up` has left running ends too, as at a logout.
@@ -49,5 +50,5 @@ for pid in filter(str.isdigit, os.listdir("/proc")):
 time.sleep(1)
 running = up()
 if not is_announced(45):
-    verdict(True, f"45 s after a restart the cluster does not serve, and `start` says: {cluster.run('start', 'node-3').stderr.strip()}")
+    verdict(True, f"45 s after a restart the cluster does not serve, and `start` says: {cluster.attempt('start', 'node-3').stderr.strip()}")
 verdict(cluster.open("vm").read(0, BLOCK) != b"x" * BLOCK, "the cluster came back with the node that was added")

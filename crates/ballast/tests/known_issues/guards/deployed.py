@@ -1,102 +1,13 @@
-"""A throwaway cluster, made with `init` and `join` as docs/operating/deploy.md says, with one folder for each machine.
-
-It needs root, python3-libnbd and the program in $BALLAST. Set $KEEP to a folder to keep the logs.
-Everything runs in private network, mount and PID namespaces, and ends with the script.
-A script exits 1 while its bug is there, 0 if it is not, and 2 if it could not set itself up.
-"""
+"""A cluster that is made with `init` and `join`, as docs/operating/deploy.md says, with one folder for each machine."""
 
 import json
-import os
 import re
-import resource
 import shutil
-import subprocess
-import sys
-import tempfile
 import threading
-import time
-import traceback
 from contextlib import suppress
-from pathlib import Path
 
-if "RIG_DIR" not in os.environ:
-    if "BALLAST" not in os.environ:
-        print("set $BALLAST to the program")
-        sys.exit(2)
-    paths = {it: os.path.abspath(os.environ[it]) for it in ("BALLAST", "KEEP", "REPOSITORY") if it in os.environ}
-    with tempfile.TemporaryDirectory() as scratch:
-        code = subprocess.call(
-            [
-                "setpriv",
-                "--pdeathsig=KILL",
-                "unshare",
-                "--net",
-                "--mount",
-                "--mount-proc",
-                "--pid",
-                "--fork",
-                "--kill-child",
-                "timeout",
-                "-s",
-                "KILL",
-                "235",
-                sys.executable,
-                "-B",
-                os.path.abspath(sys.argv[0]),
-                *sys.argv[1:],
-            ],
-            env={**os.environ, **paths, "RIG_DIR": scratch},
-        )
-    sys.exit(code if code in (0, 1) else 2)
-
-sleep, now = time.sleep, time.monotonic
-DIR, BALLAST, BEGAN = Path(os.environ["RIG_DIR"]), os.environ["BALLAST"], now()
-CONTROL = sys.argv[-1] == "control"
-
-
-def say(*words):
-    print(f"[{now() - BEGAN:5.1f}]", *words, flush=True)
-
-
-def leave(code):
-    if keep := os.environ.get("KEEP"):
-        os.makedirs(keep, exist_ok=True)
-        for log in DIR.glob("*.log"):
-            shutil.copy(log, keep)
-    sys.stdout.flush(), sys.stderr.flush(), os._exit(code)
-
-
-def verdict(is_there, seen):
-    say("BUG:" if is_there else "OK:", seen)
-    leave(1 if is_there else 0)
-
-
-sys.excepthook = lambda *it: (traceback.print_exception(*it), print("the script could not set itself up"), leave(2))
 import nbd
-
-subprocess.run(f"ip link set lo up && mount -t tmpfs -o size=4G,mode=755 rig {DIR} && mount -t tmpfs shm /dev/shm", shell=True, check=True)
-resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-os.chdir(DIR)
-
-
-def until(test, seconds, step=0.1):
-    end = now() + seconds
-    while not (result := test()) and now() < end:
-        sleep(step)
-    return result
-
-
-def spawn(name, *argv, **more):
-    log = open(DIR / f"{name}.log", "ab")
-    return subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, **more)
-
-
-def call(*argv, given=""):
-    return subprocess.run(list(map(str, argv)), input=given, capture_output=True, text=True, timeout=120)
-
-
-def words_of(done):
-    return " ".join((done.stdout + done.stderr).split())
+from rig import BALLAST, DIR, Commands, block, call, sleep, spawn, until, words_of
 
 
 def meanwhile(work):
@@ -104,16 +15,14 @@ def meanwhile(work):
     return thread
 
 
-def block(word):
-    return word.encode().ljust(4096, b"\0")
+class Cluster(Commands):
+    command_seconds = 120
 
-
-class Cluster:
-    def __init__(self, nodes=3, gateways=1, disk=256 << 20):
-        self.dir, self.running = DIR / "c", {}
+    def __init__(self, nodes=3, gateways=1, disk=256 << 20, program=BALLAST):
+        self.program, self.running = program, {}
         self.admin, self.key = self.dir / "credentials/admin.pem", self.dir / "credentials/authority.pem"
         self.monitors = [f"monitor-{it}" for it in range(3)]
-        made = call(BALLAST, "init", "--dir", self.dir, "--failure-domain", "host", *[f"--monitor=127.1.0.{it}" for it in (1, 2, 3)])
+        made = call(self.program, "init", "--dir", self.dir, "--failure-domain", "host", *[f"--monitor=127.1.0.{it}" for it in (1, 2, 3)])
         assert made.returncode == 0, made.stderr
         for name in self.monitors:
             shutil.copytree(self.dir / "monitors" / name, DIR / name)
@@ -134,12 +43,6 @@ class Cluster:
     def log(self, name):
         return (DIR / f"{name}.log").read_text(errors="replace")
 
-    def attempt(self, *words):
-        return call(BALLAST, "--cluster", self.dir, *words)
-
-    def json(self, *words):
-        return json.loads(self.run("--json", *words))
-
     def token(self, role):
         return self.json("token", role)
 
@@ -149,17 +52,12 @@ class Cluster:
     def edit(self, name, pattern, new):
         self.config(name).write_text(re.sub(pattern, new, self.config(name).read_text(), flags=re.M))
 
-    def run(self, *words):
-        done = self.attempt(*words)
-        assert done.returncode == 0, (words, done.stderr)
-        return done.stdout.strip()
-
     def as_holder(self, credential, *words):
         """A colleague's command, from a directory that has client.toml and no key."""
         (DIR / "colleague").mkdir(exist_ok=True)
         if not (DIR / "colleague/client.toml").exists():
             shutil.copy(self.dir / "client.toml", DIR / "colleague")
-        return call(BALLAST, "--cluster", DIR / "colleague", "--credential", credential, *words)
+        return call(self.program, "--cluster", DIR / "colleague", "--credential", credential, *words)
 
     def status(self):
         with suppress(ValueError):
@@ -189,16 +87,16 @@ class Cluster:
             with open(DIR / name / "disk", "wb") as file:
                 file.truncate(disk)
             more += ["--host", name, "--disk", DIR / name / "disk", "--sparse"]
-        done = call(BALLAST, "join", token, "--name", name, "--config-dir", DIR / name, *more)
+        done = call(self.program, "join", token, "--name", name, "--config-dir", DIR / name, *more)
         if done.returncode == 0:
             self.edit(name, "^never-poll = .*", "never-poll = true" + "\nlanes = 1" * (role == "gateway"))
         return done
 
     def start(self, *names):
         for name in names:
-            self.running[name] = spawn(name, BALLAST, "daemon", name.split("-")[0], self.config(name))
+            self.running[name] = spawn(name, self.program, "daemon", name.split("-")[0], self.config(name))
 
-    def stop(self, *names):
+    def terminate(self, *names):
         for name in names:
             self.running[name].terminate()
         for name in names:
@@ -248,4 +146,4 @@ class Cluster:
 
     def restart_each(self):
         for name in list(self.running):
-            self.stop(name), self.start(name), sleep(0.5), self.settle()
+            self.terminate(name), self.start(name), sleep(0.5), self.settle()
