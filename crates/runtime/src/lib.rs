@@ -22,7 +22,7 @@ mod reactor;
 mod signal;
 pub mod trust;
 
-pub use ballast_transport::Counters;
+pub use ballast_transport::{Counters, Kinds};
 pub use clock::now;
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use heap::tune_heap;

@@ -27,6 +27,7 @@ mod expectation;
 mod frames;
 mod incoming;
 mod keys;
+mod kinds;
 mod narrowness;
 mod outgoing;
 mod packet;
@@ -39,6 +40,7 @@ use std::net::SocketAddr;
 
 pub use assembler::Assembler;
 pub use endpoint::{Config, Endpoint};
+pub use kinds::Kinds;
 pub use packet::{MAX_DATAGRAM, MIN_DATAGRAM};
 
 /// Where an [`Endpoint`] puts its datagrams.
@@ -65,4 +67,6 @@ pub struct Counters {
     pub dropped: u64,
     /// How often a key was asked of a node itself, at the price of a TLS handshake.
     pub handshakes: u64,
+    /// The messages that it has sent, and those that monitors have sent it.
+    pub kinds: Kinds,
 }

@@ -19,8 +19,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Extension, Router};
-use ballast_runtime::Counters;
 use ballast_runtime::trust::{Credential, Role};
+use ballast_runtime::{Counters, Kinds};
 use ballast_wire::Histogram;
 
 use crate::http::{Caller, Server};
@@ -87,6 +87,10 @@ fn describe_transport<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Cou
     add("probes_total", "Datagrams that asked a late peer what it had received.", |it| it.probes);
     add("messages_dropped_total", "Messages for a peer whose queue was full.", |it| it.dropped);
     add("key_handshakes_total", "Keys asked of a node, for want of a monitor.", |it| it.handshakes);
+    page.family("messages_total", "Messages that it has sent, and that monitors have sent it.");
+    for (kind, count) in Kinds::sum(threads.map(|it| &it.kinds)) {
+        page.sample(&[("kind", kind)], count);
+    }
 }
 
 fn describe_daemon(page: &mut Page, credential: &Credential) {
