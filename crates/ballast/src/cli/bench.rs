@@ -36,6 +36,23 @@ pub struct Bench {
     /// Draw latency over time here, as SVG
     #[arg(long, value_name = "FILE", help_heading = "Output", value_parser = super::report::path)]
     plot: Option<PathBuf>,
+    /// Keep the volumes open for one run after another
+    ///
+    /// Each line of the standard input is a JSON array of a run's options: those of the load, those
+    /// of the timing, and --prefill. Each is answered with a line of JSON.
+    #[arg(long, help_heading = "Output", requires = "overwrite", conflicts_with_all = ["output", "plot", "nodes"])]
+    runs_from_stdin: bool,
+}
+
+#[derive(clap::Parser)]
+#[command(no_binary_name = true)]
+struct Run {
+    #[command(flatten)]
+    load: Load,
+    #[command(flatten)]
+    timing: Timing,
+    #[arg(long)]
+    prefill: bool,
 }
 
 #[derive(clap::Args)]
@@ -157,6 +174,9 @@ struct Sizes(Vec<(u32, u32)>);
 
 impl Bench {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        if self.runs_from_stdin {
+            return self.run_each_line(options);
+        }
         let experiment = self.timing.experiment(self.load.workload()?)?;
         let writes = self.load.writes > 0 || self.target.prefill;
         let must_be_own = writes && !self.target.overwrite;
@@ -178,6 +198,30 @@ impl Bench {
             note(format!("the cluster's logs are in {}", cluster.save_logs()?.display()));
         }
         self.publish(&outcome?, options)
+    }
+
+    /// The volumes must exist. What each run has written is checked by the later ones.
+    fn run_each_line(&self, options: &Options) -> anyhow::Result<()> {
+        let cluster = self.target.cluster(options, false)?;
+        let uris = self.target.uris(cluster.as_ref())?;
+        let (mut fleet, mut failures) =
+            (Fleet::open(&uris, self.load.layout(self.target.size))?, 0);
+        for line in std::io::stdin().lines() {
+            let words: Vec<String> =
+                serde_json::from_str(&line?).context("a run is a JSON array of options")?;
+            let Run { load, timing, prefill } = clap::Parser::try_parse_from(words)?;
+            let plan = timing.experiment(load.workload()?)?;
+            if prefill {
+                fleet.fill(drop)?;
+            }
+            fleet.use_threads(load.layout(self.target.size).threads);
+            timing.prepare(cluster.as_ref())?;
+            let outcome = plan.run(&mut fleet, cluster.as_ref(), |_, _| {})?;
+            failures += outcome.report.tally.failures();
+            print(serde_json::to_string(&outcome)? + "\n")?;
+        }
+        ensure!(failures == 0, "{failures} requests failed");
+        Ok(())
     }
 
     fn measure(&self, plan: &Experiment, cluster: Option<&Cluster>) -> anyhow::Result<Outcome> {

@@ -43,7 +43,8 @@ fn ticks(time: Duration, tick: Duration) -> u32 {
 }
 
 impl Sample {
-    pub(crate) fn new(due: Duration, done: Duration) -> Self {
+    /// Both times are from the start of the run.
+    pub fn new(due: Duration, done: Duration) -> Self {
         let latency_ticks = ticks(done.saturating_sub(due), LATENCY_TICK);
         Self { due_ticks: ticks(due, DUE_TICK), latency_ticks }
     }
