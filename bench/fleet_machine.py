@@ -6,17 +6,16 @@ import re
 import socket
 import subprocess
 import time
-import urllib.request
-from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from clusters import run, side_by_side, wait_for
-from fleets import cpu_seconds, mebibytes
+import meters
+from clusters import run, wait_for
+from fleets import mebibytes
+from guests import guests
 
 MONITORS = 3
 FIRST_NODE_PORT, FIRST_NBD_PORT, FIRST_METRICS_PORT = 9000, 10809, 13000
-COUNTERS = "datagrams_sent|datagrams_resent|probes|messages_dropped|key_handshakes|gateway_retries|gateway_hedges"
 
 
 def set_keys(config, **keys):
@@ -55,24 +54,40 @@ class Machine:
         return f"nbd://127.0.0.1:{FIRST_NBD_PORT + int(gateway.rpartition('-')[2])}"
 
     def start(self):
-        """Starts this machine's daemons, joining those that are new."""
-        options = self.options
+        """Starts this machine's daemons, joining those that are new. Returns when each phase ended, in Unix time."""
+        options, phases = self.options, {"began": time.time()}
         self.work.mkdir(parents=True, exist_ok=True)
         if self.is_monitor:
             name = f"monitor-{self.index}"
             for file in (options.dir / "monitors" / name).iterdir():
                 (self.work / file.name).write_bytes(file.read_bytes())
             set_keys(self.work / f"{name}.toml", state=str(self.work / "state"))
-            return self.launch([name])
-        wait_for("the monitors", lambda: self.ask("config", "show") or time.sleep(1))
+            self.launch([name])
+            return phases
         nodes = [f"node-{self.index}-{number}" for number in range(options.nodes)]
         gateways = [f"gateway-{self.index}-{number}" for number in range(options.gateways)]
         for role, names in (("node", nodes), ("gateway", gateways)):
             new = [name for name in names if not (self.work / f"{name}.toml").exists()]
+            wait_for("the monitors", lambda: not new or self.ask("config", "show") or time.sleep(1))  # noqa: B023
             token = new and self.ballast("token", role, "--uses", len(new)).split()[0]
             for name in new:
                 self.join(token, role, name, [*nodes, *gateways].index(name))
         self.launch([*nodes, *gateways])
+        phases["launched"] = time.time()
+        probes = {self.nbd_uri(it): [f"probe-{it}"] for it in gateways}
+        wait_for("the cluster's founding", lambda: self.create("probe", [it for (it,) in probes.values()], "8M"), options.patience)
+        with guests(probes, options.patience) as arrivals:
+            return phases | ({} if arrivals.missing else {"read through every gateway": time.time()})
+
+    def create(self, kind, names, size):
+        """Makes these volumes, unless it has before. Returns whether they are there."""
+        marker = self.work / f"{kind}.created"
+        for first in range(int(marker.read_text()) if marker.exists() else 0, len(names), 250):
+            if self.ask("volume", "create", *names[first : first + 250], "--size", size) is None:
+                time.sleep(1)
+                return False
+            marker.write_text(str(first + 250))
+        return True
 
     def join(self, token, role, name, place):
         arguments, keys = [], {"metrics": f"127.0.0.1:{FIRST_METRICS_PORT + place}"}
@@ -107,31 +122,14 @@ class Machine:
                 link.send(f"{order}\n".encode())
                 link.recv(9)
 
-    def usage(self):
-        """What has been used so far: packets, and processor time in µs, by role and in all."""
-        used = Counter()
-        if self.options.interface:
-            used["packets"] = int(Path(f"/sys/class/net/{self.options.interface}/statistics/tx_packets").read_text())
+    def look(self, load):
+        """The usage and the messages so far. `load` has the numbers of the generators' processes."""
+        usage = meters.read_machine() | meters.read_threads("load", load)
         for role in ("node", "gateway", "monitor"):
-            for name in self.daemons(role):
-                with suppress(OSError):
-                    used[f"{role}_us"] += 1e6 * cpu_seconds(self.process(name))
-        ticks = [int(word) * 1e6 / os.sysconf("SC_CLK_TCK") for word in Path("/proc/stat").read_text().split()[1:9]]
-        used.update(machine_us=sum(ticks[:3] + ticks[5:7]), stolen_us=ticks[7])
-        return used
-
-    def counters(self):
-        """The transport's counters, summed over the daemons."""
-
-        def scrape(name):
-            address = re.search('(?m)^metrics = "(.*)"', (self.work / f"{name}.toml").read_text())[1]
-            counts = Counter()
-            with suppress(OSError), urllib.request.urlopen(f"http://{address}/metrics", timeout=2) as page:
-                for counter, count in re.findall(rf"(?m)^ballast_({COUNTERS})_total\S* (\d+)$", page.read().decode()):
-                    counts[counter] += int(count)
-            return counts
-
-        return sum(side_by_side(scrape, self.daemons("node") + self.daemons("gateway")), Counter())
+            usage |= meters.read_threads(role, [self.process(it)["pid"] for it in self.daemons(role)])
+        configs = ((self.work / f"{it}.toml").read_text() for it in self.daemons("node") + self.daemons("gateway"))
+        addresses = (re.search('(?m)^metrics = "(.*)"', it)[1] for it in configs)
+        return usage, meters.read_messages([f"http://{it}/metrics" for it in addresses])
 
     def memory(self):
         """The largest daemon of each role, in MiB: now, and at its peak since this was last asked."""

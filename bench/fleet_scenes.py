@@ -3,17 +3,22 @@
 import json
 import os
 import random
-import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
+import meters
+from clusters import run, wait_for
+from fleet_load import Load
 from fleet_machine import MONITORS
 
 WARM_UP = 2
+# The floor runs alone for so long before each scene, at the scene's rate. It needs two more seconds to end.
+FLOOR_SECONDS = 5
+# Beside the scene it runs at this rate, which costs little and meets the same starved machines.
+LIGHT_RATE = 100
 SICK = "slow 50 50 1"
 
 
@@ -32,11 +37,13 @@ class Kind:
 
 
 class Scene:
-    def __init__(self, machine, text, start):
-        self.machine, self.options, self.start = machine, machine.options, start
+    def __init__(self, machine, text, at, loads):
+        """`loads` has the generators that earlier scenes have left open, by their volumes' prefix."""
+        self.machine, self.options, self.loads = machine, machine.options, loads
+        self.at, self.start = at, at + FLOOR_SECONDS + 2
         self.name, rate, seconds = text.split(":")
         self.kind, self.rate, self.seconds = SCENES[self.name], int(rate), int(seconds)
-        self.onset = start + WARM_UP + (self.options.healthy if self.kind.incident else 0)
+        self.onset = self.start + WARM_UP + (self.options.healthy if self.kind.incident else 0)
         self.end = self.onset + self.seconds
         self.storage_machines = len(self.options.peers) - MONITORS
         self.from_last = len(self.options.peers) - 1 - machine.index
@@ -44,38 +51,33 @@ class Scene:
 
     def play(self):
         machine = self.machine
-        counted, _ = machine.counters(), machine.memory()
+        machine.memory()
         parts = {"used": self.usage_each_second}
         if machine.index == 0:
             parts.update(polls=self.polls)
         elif not machine.is_monitor:
-            parts.update(load=self.tenants, round_trips_ms=self.round_trips)
+            parts.update(load=self.tenants, floors=self.floors)
             if self.kind.incident:
                 parts.update(incident=lambda: self.kind.incident(self))
         with ThreadPoolExecutor(len(parts)) as pool:
-            record = dict(zip(parts, pool.map(lambda part: part(), parts.values())))
+            record = dict(zip(parts, pool.map(lambda part: part(), parts.values()), strict=True))
         if machine.index == 0:
             record["events"] = [it for it in machine.ask("events") or [] if it["unix_ms"] >= 1000 * self.start]
         record.update(scene=self.name, rate=self.rate, seconds=self.seconds, start=self.start, onset=self.onset)
         record.update(index=machine.index, is_victim=self.from_last < self.kind.victims)
-        return {**record, "counters": machine.counters() - counted, "mib": machine.memory()}
+        return {**record, "mib": machine.memory()}
 
     def load(self, prefix, gateways, volumes, size, *words):
-        """Runs `ballast bench` on this machine's volumes of that prefix, which are made if need be."""
-        prefix = f"{self.machine.host}-{prefix}-{size}"
-        if not (marker := self.machine.work / f"{prefix}.created").exists():
-            names = [f"{prefix}-{number}" for number in range(volumes)]
-            for first in range(0, volumes, 250):
-                self.machine.ballast("volume", "create", *names[first : first + 250], "--size", size, "--json")
-            marker.touch()
-        through = [word for it in gateways for word in ("--gateway", self.machine.nbd_uri(it))]
-        argv = [self.options.ballast, "bench", "--json", "--overwrite", *through, "--prefix", prefix, "--volumes", volumes, "--size", size]
-        argv += ["--seed", self.start + self.machine.index, *words]
-        done = subprocess.run([str(word) for word in argv], capture_output=True, text=True)
-        try:
-            report = json.loads(done.stdout)
-        except ValueError:
-            return {"error": done.stderr[-500:]}
+        """Loads this machine's volumes of that prefix. They are made and opened if need be, and stay open."""
+        prefix, uris = f"{self.machine.host}-{prefix}-{size}", list(map(self.machine.nbd_uri, gateways))
+        wait_for("the volumes", lambda: self.machine.create(prefix, [f"{prefix}-{it}" for it in range(volumes)], size))
+        if prefix in self.loads and not self.loads[prefix].can_go_on(uris):
+            self.loads.pop(prefix).close()
+        if prefix not in self.loads:
+            self.loads[prefix] = Load(self.options.ballast, uris, prefix, volumes, size)
+        report = self.loads[prefix].run("--seed", self.start + self.machine.index, *words)
+        if "error" in report:
+            return report
         keys = ("count", "p50_ms", "p99_ms", "max_ms")
         report["timeline"] = [[round(window["all"][key], 1) for key in keys] for window in report["timeline"]]
         for part in (report, report["incident"] or {}, (report["incident"] or {}).get("healthy", {})):
@@ -93,24 +95,24 @@ class Scene:
         return self.load("main", gateways, self.options.open * len(gateways), self.options.size, *words)
 
     def usage_each_second(self):
-        sleep_until(self.onset - 1)
-        before, began = self.machine.usage(), time.time()
-        sleep_until(self.end)
-        return {what: amount / max(time.time() - began, 1) for what, amount in (self.machine.usage() - before).items()}
+        looks = []
+        for moment in (self.onset, self.end):
+            sleep_until(moment)
+            looks.append(self.machine.look([it.process.pid for it in list(self.loads.values())]))
+        (before, sent_before), (after, sent_after) = looks
+        threads = [cores for (role, _), cores in meters.each_rate(before, after).items() if role == "monitor"]
+        return {**meters.rates(before, after), "busiest": max(threads, default=0), "messages": meters.rates(sent_before, sent_after)}
 
-    def round_trips(self):
-        """The bare network's, under this load: a port that nobody listens on is refused by the kernel."""
-        others = [it for number, it in enumerate(self.options.peers) if number >= MONITORS and number != self.machine.index]
-        sleep_until(self.onset)
-        times = []
-        while time.time() < self.end:
-            with socket.socket() as link, suppress(OSError):
-                link.settimeout(0.9)
-                began = time.perf_counter()
-                link.connect((random.choice(others), 9))
-            times.append(round(1000 * (time.perf_counter() - began), 2))
-            time.sleep(max(0.05, self.seconds / 400))
-        return times
+    def floors(self):
+        def floor(start, seconds, rate):
+            words = ["--index", self.machine.index - MONITORS, "--start-at", start, "--seconds", seconds, "--rate", rate]
+            try:
+                return json.loads(run(self.options.floor, *words, *self.options.peers[MONITORS:]))
+            except RuntimeError as error:
+                return {"error": str(error)[-200:]}
+
+        alone = floor(self.at, FLOOR_SECONDS, self.rate) if self.rate and self.name != "peak" else None
+        return {"alone": alone, "beside": floor(self.onset, self.seconds, LIGHT_RATE)}
 
     def polls(self):
         sleep_until(self.start)
@@ -201,6 +203,8 @@ class Scene:
             time.sleep(0.1)
             self.machine.launch(victims)
             time.sleep(1)
+            # Its connections have gone with their gateways.
+            self.loads = {prefix: it for prefix, it in self.loads.items() if "-own-" not in prefix}
             report = self.load(*own, "--duration", "2s")
         return {"own_max_ms": report["all"]["max_ms"], "own_back_s": report["ended"] - 2 - self.onset} if "all" in report else report
 
@@ -231,9 +235,7 @@ class Scene:
         if self.from_last != 0:
             return None
         volume = f"{self.machine.host}-large-1G-0"
-        if not (marker := self.machine.work / f"{self.machine.host}-large-1G.created").exists():
-            self.machine.ballast("volume", "create", volume, "--size", "1T")
-            marker.touch()
+        wait_for("the volume", lambda: self.machine.create(f"{self.machine.host}-large-1G", [volume], "1T"))
         words = ["--rate", 1000, "--start-at", self.start, "--warm-up", f"{WARM_UP}s", "--at", "0s sh true"]
         words += ["--healthy", f"{self.options.healthy}s", "--duration", f"{self.seconds}s"]
         with ThreadPoolExecutor(1) as pool:

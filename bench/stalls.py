@@ -1,15 +1,15 @@
-"""Disks that stop for a moment, all over a fleet, as real ones do."""
+"""Disks and whole hosts that stop for a moment, all over a fleet, as real ones do."""
 
 import random
 import socket
-import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
-# In seconds.
-SHORTEST, LONGEST = 0.010, 0.100
+Victim = TypeVar("Victim")
+
+# The shortest and the longest, in seconds.
+DISK_STALL, HOST_STOP = (0.010, 0.100), (0.010, 0.200)
 
 
 def order(injector: str, command: str) -> None:
@@ -22,31 +22,30 @@ def order(injector: str, command: str) -> None:
         raise RuntimeError(f"{injector}: {answer!r}")
 
 
-def stall_at_random(injectors: list[str], each_second: float, is_over: threading.Event) -> None:
+def at_random(
+    victims: Sequence[Victim],
+    each_second: float,
+    seconds: float,
+    lengths: tuple[float, float],
+    begin: Callable[[Victim], None],
+    end: Callable[[Victim], None],
+) -> None:
+    """For so long, so many of the victims are stopped each second. Every run draws the same ones."""
     dice, due = random.Random(1), time.monotonic()
-    ends: dict[str, float] = {}
-    while ends or not is_over.is_set():
-        time.sleep(max(min([due, *ends.values()]) - time.monotonic(), 0))
+    last = due + seconds - lengths[1]
+    ends: dict[int, float] = {}
+    while moments := [*ends.values(), *([due] if due < last else [])]:
+        time.sleep(max(min(moments) - time.monotonic(), 0))
         now = time.monotonic()
-        for injector in [it for it, end in ends.items() if end <= now]:
-            order(injector, "heal")
-            del ends[injector]
-        if now >= due:
+        for number in [it for it, moment in ends.items() if moment <= now]:
+            end(victims[number])
+            del ends[number]
+        if due <= now and due < last:
             due += dice.expovariate(each_second)
-            if not is_over.is_set():
-                injector = dice.choice(injectors)
-                order(injector, "stall")
-                ends[injector] = now + dice.uniform(SHORTEST, LONGEST)
+            number = dice.randrange(len(victims))
+            begin(victims[number])
+            ends[number] = now + dice.uniform(*lengths)
 
 
-@contextmanager
-def stalling(injectors: list[str], each_second: float) -> Iterator[None]:
-    """Meanwhile so many of these disks stall each second."""
-    is_over = threading.Event()
-    with ThreadPoolExecutor(1) as pool:
-        work = pool.submit(stall_at_random, injectors, each_second, is_over)
-        try:
-            yield
-        finally:
-            is_over.set()
-            work.result()
+def stall_disks(injectors: list[str], each_second: float, seconds: float) -> None:
+    at_random(injectors, each_second, seconds, DISK_STALL, lambda it: order(it, "stall"), lambda it: order(it, "heal"))
