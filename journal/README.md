@@ -6,6 +6,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 
 | on | page | about | superseded by |
 | --- | --- | --- | --- |
+| **figures** | [where the time goes](where-the-time-goes.md) | the main job at full size, beside its limit | |
 | **bugs** | [their table](bugs/README.md) | one page for each bug, with its state and its test | |
 | | [checks](checks/README.md) | independent checks, with what held and the leads that they left | |
 | **replication** | [peering](peering.md) | where it left the starting design | |
@@ -113,6 +114,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [promise-check](promise-check.md) | the promises, checked from outside | |
 | | [wrong-answers](wrong-answers.md) | the 418 wrong answers | |
 | | [measuring-stick](measuring-stick.md) | the load generator | |
+| | [fleet-benchmarks](fleet-benchmarks.md) | how the benchmarks of a fleet misled | |
 | | [scoreboard](scoreboard.md) | one table of incidents and targets | |
 | | [loaded-scoreboard](loaded-scoreboard.md) | a busy cluster with big groups as its ordinary setting | |
 | | [baseline](baseline.md) | the first commit that served | |
