@@ -1,8 +1,9 @@
 //! The groups that a node holds, and which of them have something new to act on.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use ballast_map::{ChunkKey, GroupId, Map, NodeId, Peer};
+use ballast_map::{ChunkKey, GroupId, Map, NodeId, Peer, Time};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
@@ -14,20 +15,30 @@ use crate::repairs::Part;
 const REMOVE_STEP: usize = 1024;
 /// How many chunks that trims have emptied are looked at in a tick.
 const FREE_STEP: usize = 64;
+/// How often a group with nothing unfinished is ticked: about as often as on a node that is idle.
+const SWEEP_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Groups {
     /// In order.
     all: IndexMap<GroupId, Slot, FxBuildHasher>,
     stirred: Vec<GroupId>,
+    /// Those that have been advanced since the last tick, which stirs any that is unfinished.
+    awake: Vec<GroupId>,
+    next_sweep: Time,
 }
 
 struct Slot {
     group: Box<Group>,
     stirred: bool,
+    awake: bool,
 }
 
 impl Slot {
+    fn new(group: Group) -> Self {
+        Self { group: Box::new(group), stirred: false, awake: false }
+    }
+
     fn stir(&mut self, stirred: &mut Vec<GroupId>) -> &mut Group {
         if !std::mem::replace(&mut self.stirred, true) {
             stirred.push(self.group.replica.id);
@@ -101,8 +112,7 @@ impl Groups {
 
     pub fn ensure(&mut self, cx: &mut Context, id: GroupId) {
         if cx.map().group(id).is_some() && !self.all.contains_key(&id) {
-            self.all
-                .insert_sorted(id, Slot { group: Box::new(Group::new(cx, id)), stirred: false });
+            self.all.insert_sorted(id, Slot::new(Group::new(cx, id)));
             self.stir(id);
         }
     }
@@ -146,7 +156,7 @@ impl Groups {
             let mut group = Group::new(cx, id);
             group.replica.witness |= witness;
             group.replica.work.owed_scrub = owed_scrub.or(group.replica.work.owed_scrub);
-            self.all.insert_sorted(id, Slot { group: Box::new(group), stirred: false });
+            self.all.insert_sorted(id, Slot::new(group));
         }
     }
 
@@ -164,6 +174,9 @@ impl Groups {
         for id in self.stirred.drain(..) {
             let Some(slot) = self.all.get_mut(&id) else { continue };
             slot.stirred = false;
+            if !std::mem::replace(&mut slot.awake, true) {
+                self.awake.push(id);
+            }
             slot.group.advance(cx);
             if slot.group.is_released() && cx.store.remove_gradually(id, REMOVE_STEP) {
                 self.all.shift_remove(&id);
@@ -180,7 +193,15 @@ impl Groups {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let mut busy = self.free_emptied(cx);
-        for slot in self.all.values_mut() {
+        if cx.now >= self.next_sweep {
+            self.next_sweep = cx.now + SWEEP_EVERY;
+            self.awake.clear();
+            self.awake.extend(self.all.keys());
+        }
+        self.awake.sort_unstable();
+        for id in self.awake.drain(..) {
+            let Some(slot) = self.all.get_mut(&id) else { continue };
+            slot.awake = false;
             if slot.group.tick(cx) {
                 slot.stir(&mut self.stirred);
                 busy = true;
