@@ -4,6 +4,8 @@
 //! fails is it asked of the node itself, so the monitors stay off the data path. That takes a TLS
 //! handshake, so it is done for a few nodes at a time.
 //!
+//! A lane asks as soon as the leader first answers it, so that its tickets are there before its guests.
+//!
 //! In a cold start every node wants hundreds at once, and the leader takes seconds to answer them all.
 //! Their handshakes would be far more work than the rest of the start, so a node then waits for longer.
 
@@ -23,6 +25,8 @@ use crate::packet::{Header, KeyId, Kind, Name};
 const PATIENCE: Duration = Duration::from_millis(50);
 /// A node gives it that for each ticket that it has asked for, up to this.
 const MAX_PATIENCE: Duration = Duration::from_secs(10);
+/// A lane gives it this long for its first tickets, since the whole fleet may be asking.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_HANDSHAKES_IN_A_STEP: usize = 16;
 /// How often a node that does not answer is asked again.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
@@ -43,6 +47,8 @@ pub(crate) struct Keys {
     /// The last that spoke as the leader, or failing that, any that has spoken.
     monitor: Option<MonitorId>,
     tickets: FxHashMap<NodeId, PairKey>,
+    /// The monitor that has been asked for every ticket over its present link.
+    asked_for_all: Option<MonitorId>,
     revoked: BTreeSet<u64>,
     wanted: BTreeMap<NodeId, Want>,
     /// When [`Keys::advance`] next has something to do.
@@ -83,6 +89,7 @@ impl Keys {
             monitors: BTreeSet::new(),
             monitor: None,
             tickets: FxHashMap::default(),
+            asked_for_all: None,
             revoked: BTreeSet::new(),
             wanted: BTreeMap::new(),
             due: Time::NEVER,
@@ -162,11 +169,19 @@ impl Keys {
         }
     }
 
+    /// The leader has spoken to this lane as one of its own, so guests may come at any time.
+    pub fn prepare_lane(&mut self, leader: MonitorId) {
+        if self.tickets.is_empty() && self.asked_for_all.replace(leader) != Some(leader) {
+            self.send(leader.into(), KeyMessage::Want(Vec::new()));
+        }
+    }
+
     /// Returns whether `peer` was the last hope of a ticket for it.
     pub fn handle_link_loss(&mut self, peer: Peer) -> bool {
         match peer {
             Peer::Monitor(monitor) => {
                 self.deposited.remove(&monitor);
+                self.asked_for_all.take_if(|asked| *asked == monitor);
                 if self.monitor.take_if(|asked| *asked == monitor).is_some() {
                     self.stop_waiting_for_monitor(Stage::AwaitingStep);
                 }
@@ -310,6 +325,7 @@ impl Keys {
         let asked = self.wanted.values().filter(|it| matches!(it.stage, Stage::AskedMonitor(_)));
         match self.me {
             Peer::Node(_) => asked.map(|_| PATIENCE).sum::<Duration>().min(MAX_PATIENCE),
+            _ if self.tickets.is_empty() && self.asked_for_all.is_some() => FIRST_PATIENCE,
             _ => PATIENCE,
         }
     }
