@@ -1,6 +1,7 @@
 //! Who a client is, and what this machine knows about its right to write.
 
 pub mod domains;
+mod finder;
 pub mod handover;
 pub(super) mod local_users;
 pub mod notes;

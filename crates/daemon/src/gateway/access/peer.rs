@@ -2,21 +2,19 @@
 //!
 //! An identity only ever refuses a client. One of which nothing is found is anonymous.
 
-use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use ballast_cast::Cast;
 use ballast_wire::control::split_token;
 use ballast_wire::origin::{Identity, Origin};
 use bytes::{Buf, BufMut};
 use socket2::{Domain, Protocol, SockRef, Socket, Type};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
+use super::finder::Finder;
 use super::origin::{self, hash};
 use super::probe::Route;
 use crate::gateway::nbd::stream::{FarEnd, far_end};
@@ -33,8 +31,8 @@ const USER_AT: usize = 80;
 const INET_DIAG_CGROUP_ID: u16 = 21;
 const ROOT_CGROUP: u64 = 1;
 
-/// A program with many connections is looked at first.
-static LAST_FOUND: AtomicU32 = AtomicU32::new(0);
+/// Clients that come together take turns, so that what is found of the first spares the others a search.
+static FINDER: Mutex<Finder> = Mutex::const_new(Finder::new());
 
 /// A client that has connected. Looking it up takes time, so that waits until it opens a bare name.
 #[derive(Clone, Copy)]
@@ -70,7 +68,10 @@ impl Caller {
         let Some((far, near)) = self.ends.filter(|_| is_bare) else { return self.origin };
         let address = far.ip().to_canonical();
         let identity = match address.is_loopback() {
-            true => spawn_blocking(move || on_loopback(far, near)).await.ok().flatten(),
+            true => {
+                let mut finder = FINDER.lock().await;
+                spawn_blocking(move || on_loopback(&mut finder, far, near)).await.ok().flatten()
+            }
             false => Some(Identity::Peer { service: hash(&address.to_string()), pid: 0 }),
         };
         Origin { identity, ..self.origin }
@@ -93,9 +94,10 @@ pub fn user_at(socket: &impl AsFd) -> io::Result<u32> {
 }
 
 /// A user alone is no identity, since all of a hypervisor's VMs have the same.
-fn on_loopback(far: SocketAddr, near: SocketAddr) -> Option<Identity> {
+fn on_loopback(finder: &mut Finder, far: SocketAddr, near: SocketAddr) -> Option<Identity> {
     let owner = owner_of(far, near)?;
-    let pid = process_of(&owner).or((owner.cgroup > ROOT_CGROUP).then_some(0))?;
+    let pid = finder.process_of(owner.user, owner.inode);
+    let pid = pid.or((owner.cgroup > ROOT_CGROUP).then_some(0))?;
     Some(Identity::Peer { service: hash(&format!("{} {}", owner.user, owner.cgroup)), pid })
 }
 
@@ -179,29 +181,6 @@ fn request(far: SocketAddr, near: SocketAddr) -> Vec<u8> {
     bytes
 }
 
-/// Only root and that same user can see its descriptors. A client is mostly among the newest processes.
-fn process_of(owner: &Owner) -> Option<u32> {
-    let socket = PathBuf::from(format!("socket:[{}]", owner.inode));
-    let has_it = |pid: &u32| {
-        let leads_to_it =
-            |fd| fs::read_link(format!("/proc/{pid}/fd/{fd}")).is_ok_and(|it| it == socket);
-        fs::metadata(format!("/proc/{pid}")).is_ok_and(|it| it.uid() == owner.user)
-            && highest_first(&format!("/proc/{pid}/fd")).any(leads_to_it)
-    };
-    let last = Some(LAST_FOUND.load(Ordering::Relaxed)).filter(has_it);
-    let found = last.or_else(|| highest_first("/proc").find(has_it))?;
-    LAST_FOUND.store(found, Ordering::Relaxed);
-    Some(found)
-}
-
-fn highest_first(directory: &str) -> impl Iterator<Item = u32> + use<> {
-    let entries = fs::read_dir(directory).into_iter().flatten().map_while(Result::ok);
-    let mut numbers =
-        Vec::from_iter(entries.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-    numbers.sort_unstable();
-    numbers.into_iter().rev()
-}
-
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};
@@ -213,9 +192,11 @@ mod tests {
         let near = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = TcpStream::connect(near.local_addr().unwrap()).unwrap();
         let (far, near) = (client.local_addr().unwrap(), client.peer_addr().unwrap());
-        let Some(Identity::Peer { pid, .. }) = on_loopback(far, near) else { panic!() };
+        let Some(Identity::Peer { pid, .. }) = on_loopback(&mut Finder::new(), far, near) else {
+            panic!()
+        };
         assert_eq!(pid, std::process::id());
         drop(client);
-        assert_eq!(on_loopback(far, near), None);
+        assert_eq!(on_loopback(&mut Finder::new(), far, near), None);
     }
 }
