@@ -95,7 +95,7 @@ class Machine:
             disk = self.work / f"{name}.raw"
             with open(disk, "a") as file:
                 file.truncate(self.options.disk_mib << 20)
-            arguments = ["--disk", disk, "--host", self.host, "--address", self.options.address, *self.options.rest]
+            arguments = ["--disk", disk, "--sparse", "--host", self.host, "--address", self.options.address, *self.options.rest]
             # `join` has ports for only a hundred daemons.
             keys.update(faults=str(self.work / f"{name}.fault"), listen=f"{self.options.address}:{FIRST_NODE_PORT + place}")
         else:

@@ -21,3 +21,7 @@ The first run on 128 machines ([where the time goes](where-the-time-goes.md)) co
 - **A sample stands for each role:** 200 processes for their time, and 40 for their messages. A fault that touches few processes is therefore counted roughly. The count of datagrams is the kernel's, and is exact.
 - **`bench/fleet` keeps its volumes open through `ballast bench --runs-from-stdin`,** since its scenes differ in rate. Holding them open with a second, idle client would have been less code, but a volume with two connections takes another path in the gateway.
   `bench/shape` has one rate, and so needs nothing that release 0.4's own generator lacks.
+
+## What failed
+
+The first trial of `bench/fleet local` filled the machine's memory. `ballast join` allocates the holes of a disk file, which had gone unnoticed while the files were of 4 GiB. With 32 GiB it needs `--sparse`.
