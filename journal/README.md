@@ -120,3 +120,4 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [baseline](baseline.md) | the first commit that served | |
 | | [last-figures](last-figures.md) | rerunning the first benchmarks | [scoreboard](scoreboard.md) |
 | **the code** | [housekeeping](housekeeping.md) | words, casts, one harness, and a model of old disks | |
+| | [ci](ci.md) | what each test costs, the schedule, and one rig for the scripts | |
