@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use aws_lc_rs::digest::{self, SHA256};
 use ballast_daemon::api::Client;
-use ballast_map::BLOCK_SIZE;
+use ballast_map::{BLOCK_SIZE, Format};
 use ballast_monitor::admin::{Extent, NO_SNAPSHOT, VolumeDetail};
 use ballast_verify::nbd::{Command, Connection};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -13,9 +13,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use super::{MAX_DATA, WINDOW, is_zeroes, pump};
 use crate::cli::SnapshotName;
 
-/// Where the snapshot may hold anything. A clone's parent may hold something anywhere.
+/// Where the snapshot may hold anything.
 pub fn written(client: &Client, snapshot: &SnapshotName, size: u64) -> anyhow::Result<Vec<Extent>> {
-    if client.get::<VolumeDetail>(&["volumes", &snapshot.volume])?.parent.is_some() {
+    // Monitors of release 0.4 do not say where a clone's parent holds something.
+    if client.get::<VolumeDetail>(&["volumes", &snapshot.volume])?.parent.is_some()
+        && client.status()?.format < Format::TEN.0
+    {
         return Ok(vec![Extent { offset: 0, length: size }]);
     }
     snapshot.pages_since(client, NO_SNAPSHOT)

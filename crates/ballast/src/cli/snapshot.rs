@@ -13,7 +13,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{parse_size, show_size};
-use ballast_monitor::admin::{Diff, Extent, SnapshotOrder, SnapshotSummary, with_number};
+use ballast_monitor::admin::{
+    Diff, Extent, NO_SNAPSHOT, NewSnapshot, SnapshotOrder, SnapshotSummary, with_number,
+};
 use ballast_verify::cluster::Cluster;
 
 use super::forced::{NeedsClosed, detach_and};
@@ -26,10 +28,11 @@ use crate::output::note;
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
-    /// Keep a volume as it is at this moment, even while it is open
+    /// Keep volumes as they are at this moment, even while they are open
     Create {
-        #[arg(value_name = "VOLUME@NAME")]
-        snapshot: SnapshotName,
+        /// Up to 64, each of another volume. All are taken at one moment, or none is
+        #[arg(value_name = "VOLUME@NAME", required = true)]
+        snapshots: Vec<SnapshotName>,
     },
     /// List a volume's snapshots, oldest first
     #[command(visible_alias = "ls")]
@@ -158,7 +161,8 @@ impl SnapshotName {
     /// The places in which it may differ from `old`.
     pub fn diff(&self, client: &Client, old: &Self) -> anyhow::Result<Vec<Extent>> {
         ensure!(old.volume == self.volume, "{old} and {self} are not snapshots of one volume");
-        let numbers = || anyhow::Ok([old.numbered(client)?, self.numbered(client)?]);
+        let number_of_old = || (old.name != NO_SNAPSHOT).then(|| old.numbered(client)).transpose();
+        let numbers = || anyhow::Ok((number_of_old()?, self.numbered(client)?));
         let (before, extents) = (numbers()?, self.pages_since(client, &old.name)?);
         ensure!(numbers()? == before, "{old} or {self} was taken again while they were compared");
         Ok(extents)
@@ -181,9 +185,16 @@ impl Snapshot {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let client = options.client()?;
         match self {
-            Self::Create { snapshot } => {
-                snapshot.order(&client, &SnapshotOrder::Create)?;
-                options.done(format!("Took {snapshot}."))
+            Self::Create { snapshots } => {
+                let names: Vec<_> = snapshots.iter().map(ToString::to_string).collect();
+                if let [snapshot] = &snapshots[..] {
+                    snapshot.order(&client, &SnapshotOrder::Create)?;
+                } else {
+                    let new = |SnapshotName { volume, name }| NewSnapshot { volume, name };
+                    client
+                        .order(&["snapshots"], &Vec::from_iter(snapshots.into_iter().map(new)))?;
+                }
+                options.done(format!("Took {}.", names.join(", ")))
             }
             Self::List { volume } => {
                 options.show::<Vec<_>>(&client.get(&["snapshots", &volume])?, |all| list(all))

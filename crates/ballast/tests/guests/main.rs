@@ -48,6 +48,7 @@ mod sources;
 mod space;
 mod takeover;
 mod tls;
+mod together;
 mod vhost;
 
 use ballast_cast::Cast;

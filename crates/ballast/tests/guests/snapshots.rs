@@ -65,6 +65,31 @@ fn used_bytes(cluster: &Cluster) -> u64 {
 }
 
 #[test]
+fn a_huge_clone_of_a_deleted_clone_is_exported_by_its_data() {
+    let cluster = start();
+    two_snapshots(&cluster);
+    run(&cluster, "volume clone disk@1 child");
+    change(&cluster, "child", "1", &["write -P 1 13M 4k", "write -z -u 1M 1M"]);
+    run(&cluster, "snapshot create child@s");
+    run(&cluster, "volume clone child@s huge");
+    run(&cluster, "volume delete child --yes");
+    run(&cluster, "volume resize huge --size 64T");
+    change(&cluster, "huge", "1", &["write -P 2 14M 4k"]);
+    sh(&cluster, &format!("qemu-io -f raw -c 'write -P 3 63T 4k' {}", cluster.uri(0, "huge")));
+    run(&cluster, "snapshot create huge@s");
+
+    let data = [(0, 12 * MIB), (13 * MIB, 65536), (14 * MIB, 65536), (63 << 40, 65536)];
+    let data = data.map(|(offset, length)| json!({"offset": offset, "length": length}));
+    run(&cluster, "snapshot export huge@s stream");
+    assert_eq!(cluster.json::<Vec<Value>>("snapshot diff huge@- huge@s").unwrap(), data);
+    run(&cluster, "snapshot import stream copy");
+    let copy = cluster.uri(0, "copy");
+    sh(&cluster, &format!("qemu-img dd -f raw bs=1M count=32 if={copy} of=start && cmp start 1"));
+    let far = sh(&cluster, &format!("qemu-io -f raw -c 'read -P 3 63T 4k' {copy}"));
+    assert!(!far.contains("failed"), "{far}");
+}
+
+#[test]
 fn a_snapshot_is_read_only_and_is_compared_rolled_back_to_and_deleted() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     two_snapshots(&cluster);

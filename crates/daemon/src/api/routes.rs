@@ -43,6 +43,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
+        .routes(routes!(create_snapshots))
         .routes(routes!(list_snapshots))
         .routes(routes!(change_snapshot))
         .routes(routes!(import))
@@ -180,6 +181,12 @@ async fn locate(session: Session, Path((name, offset)): Path<(String, u64)>) -> 
 #[utoipa::path(get, path = "/v1/snapshots/{volume}", responses((status = OK, body = Vec<SnapshotSummary>)))]
 async fn list_snapshots(session: Session, Path(volume): Path<String>) -> Answer {
     session.query(Query::Snapshots { volume }).await
+}
+
+/// Take snapshots of up to 64 volumes at one moment: all of them, or none
+#[utoipa::path(post, path = "/v1/snapshots", responses((status = OK)))]
+async fn create_snapshots(session: Session, Json(all): Json<Vec<NewSnapshot>>) -> Answer {
+    session.order(Order::CreateSnapshots(all)).await
 }
 
 /// Take, delete, roll back to or clone a snapshot

@@ -48,6 +48,10 @@ impl Api {
     pub(super) fn has_format_9(&self) -> bool {
         self.keyring.format() >= Format::NINE
     }
+
+    pub(super) fn has_format_10(&self) -> bool {
+        self.keyring.format() >= Format::TEN
+    }
 }
 
 async fn name_format(mut response: Response) -> Response {

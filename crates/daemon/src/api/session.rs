@@ -265,7 +265,19 @@ impl Session {
             let why = "this order is new in release 0.4, so first run `ballast upgrade finish`";
             return Err(admin::Error::Refused(why.into()).into());
         }
+        if order.needs_format_10() {
+            self.check_format_10().await?;
+        }
         self.request(self.sign(order)).await
+    }
+
+    /// A leader of release 0.4 could not read what is new.
+    pub(super) async fn check_format_10(&self) -> Result<(), ApiError> {
+        if !self.api.has_format_10() && self.status().await?.format < ballast_map::Format::TEN.0 {
+            let why = "this is new in release 0.5, so first run `ballast upgrade finish`";
+            return Err(admin::Error::Refused(why.into()).into());
+        }
+        Ok(())
     }
 
     /// Puts the caller's name to an order.

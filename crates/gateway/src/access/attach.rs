@@ -227,6 +227,7 @@ impl Gateway {
         for slot in slots {
             if let Some(incarnation) = self.lane.session.incarnation() {
                 self.accept_offer(now, slot);
+                self.layering.watch_pause(&mut self.lane, &mut self.in_flight, now, slot);
                 self.report_clients(now, incarnation, slot);
                 self.report_ousting(now, incarnation, slot);
                 self.serve_clients(incarnation, slot);
@@ -344,6 +345,8 @@ impl Gateway {
                 let key = volume.opening.first().and_then(|it| it.key.clone());
                 volume.state = State::Attaching(Request { token, key, due: now });
             }
+            // If it detached, the monitors would take it to have kept the pause.
+            State::Attached(_) if volume.layers.pause.has_resumed() => return,
             State::Attached(grant) if volume.is_unused() && volume.presence.is_clear() => {
                 self.lane.volumes.debts.keep(
                     now,

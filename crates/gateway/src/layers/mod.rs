@@ -4,7 +4,7 @@
 //! through every try. When the view changes, the pieces under way become *older*. The new revision
 //! is heeded only once they have all been answered, which tells the monitor that the layers beneath
 //! it are final. Until then a new write waits for any older one to the same blocks, since that one
-//! would land beneath it. No other request waits at all, unless the view says to pause.
+//! would land beneath it. No other request waits at all, unless the view says to `pause`.
 //!
 //! A clone's reads go on `through` its ancestors, past what is known to be absent and with the
 //! help of a `cache` and of shared `fetches`. To flatten one is to read through it and write what comes back.
@@ -13,6 +13,7 @@ pub(super) mod absent;
 mod cache;
 mod fetches;
 pub(super) mod flatten;
+mod pause;
 mod ready;
 mod through;
 pub(super) mod view;
@@ -80,6 +81,7 @@ impl Layering {
         // Another gateway may write it from now on, or may have.
         layers.absences.doubt();
         if layers.view != view {
+            layers.pause.handle_view(view.as_deref());
             layers.view = view;
             let pieces = in_flight.pieces_mut().chain(self.unsent());
             for piece in pieces.filter(|piece| piece.volume == slot && !piece.is_older) {
@@ -134,7 +136,14 @@ impl Layering {
     ) {
         let layers = &mut lane.volumes[piece.volume].layers;
         if layers.holds(&piece) {
-            return layers.held.push(piece);
+            layers.held.push(piece);
+            // In an earlier format the monitors would not find out that it had resumed.
+            if lane.feed.map().has_format_10() {
+                layers.pause.handle_held_write(now, layers.view.as_deref());
+            }
+            let deadline = layers.pause.deadline();
+            lane.volumes.due = lane.volumes.due.min(deadline);
+            return;
         }
         let view = layers.view.clone().expect("a volume never loses its layers");
         let path = Path::new(view, 0);
@@ -158,6 +167,25 @@ impl Layering {
         for piece in std::mem::take(&mut lane.volumes[slot].layers.held) {
             self.launch_write(lane, in_flight, now, piece);
         }
+    }
+
+    /// Lets the volume's writes go if they have waited too long for a snapshot.
+    pub fn watch_pause(
+        &mut self,
+        lane: &mut Lane,
+        in_flight: &mut InFlight,
+        now: Time,
+        slot: VolumeSlot,
+    ) {
+        let volume = &mut lane.volumes[slot];
+        if volume.layers.pause.expire(now, volume.layers.view.as_deref()) {
+            tracing::warn!(
+                volume = volume.name,
+                "writes go on, and a snapshot that took too long will fail"
+            );
+            self.release_writes(lane, in_flight, now, slot);
+        }
+        lane.volumes.due = lane.volumes.due.min(lane.volumes[slot].layers.pause.deadline());
     }
 
     /// An older piece has its answer.
@@ -197,6 +225,9 @@ impl Layering {
 /// Tells the monitor that the lane acts on the volume's grant alone, if it does.
 pub fn heed(lane: &mut Lane, slot: VolumeSlot) {
     let volume = &lane.volumes[slot];
+    if volume.layers.pause.has_resumed() {
+        return;
+    }
     if let (Some(incarnation), Some(grant)) = (lane.session.incarnation(), volume.grant())
         && volume.layers.older == 0
         && volume.doors.draining.is_empty()

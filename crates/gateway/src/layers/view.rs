@@ -6,6 +6,7 @@ use ballast_map::{ChunkKey, Span, VolumeId};
 use ballast_wire::layers::View;
 
 use super::absent::Absences;
+use super::pause::Pause;
 use crate::path::divide;
 use crate::path::piece::Piece;
 
@@ -18,6 +19,7 @@ pub struct Layers {
     pub older_writes: Vec<(ChunkKey, Span)>,
     /// Writes that wait for one of those, or for the end of a pause.
     pub held: Vec<Piece>,
+    pub pause: Pause,
     /// Of a clone's own layers.
     pub absences: Absences,
 }
@@ -38,7 +40,7 @@ impl Layers {
 
     pub fn holds(&self, write: &Piece) -> bool {
         let span = divide::span_of(&write.range);
-        self.view.as_ref().is_some_and(|view| view.is_paused)
+        self.view.as_ref().is_some_and(|view| view.is_paused) && !self.pause.has_resumed()
             || self.older_writes.iter().any(|(key, it)| *key == write.key && it.overlaps(span))
     }
 }

@@ -3,7 +3,9 @@
 //! Orders go in the log, and their answers stay in the state for a while. So a request is measured
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
-use super::{Error, ImportStep, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number};
+use super::{
+    Error, ImportStep, NewSnapshot, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number,
+};
 
 /// In bytes, for a volume, a member or a person.
 pub const MAX_NAME: usize = 128;
@@ -15,6 +17,8 @@ const MAX_NQN: usize = 223;
 const MAX_HOLDER: usize = 255;
 /// How many volumes one order may create.
 const MAX_NEW_VOLUMES: usize = 1 << 15;
+/// How many snapshots one order may take. Each volume's writes wait for the slowest of them all.
+const MAX_TOGETHER: usize = 64;
 /// How many nodes or gateways one request may name.
 const MAX_MEMBERS: usize = 1 << 12;
 const MAX_ERROR: usize = 800;
@@ -78,6 +82,14 @@ fn check_list<'a>(
         return Err(Error::Invalid(format!("one request can hold at most {max} names")));
     }
     names.try_for_each(|name| check_length(name))
+}
+
+fn check_together(all: &[NewSnapshot]) -> Result<(), Error> {
+    if !(1..=MAX_TOGETHER).contains(&all.len()) {
+        let why = format!("1 to {MAX_TOGETHER} volumes can be taken together");
+        return Err(Error::Invalid(format!("{why}, and these are {}", all.len())));
+    }
+    all.iter().try_for_each(|new| check_length(&new.volume).and(check_length(&new.name)))
 }
 
 fn check_places(names: &[String]) -> Result<(), Error> {
@@ -159,6 +171,7 @@ impl Order {
             Self::Volume { name, order: VolumeOrder::Rename(new) } => {
                 check_length(name).and(check_name(new))
             }
+            Self::CreateSnapshots(all) => check_together(all),
             Self::Hosts { names, .. } => check_places(names),
             Self::RaiseFormat { without, .. } => check_list(without.iter(), MAX_MEMBERS),
             Self::NoteUse { .. } | Self::MoveMonitor { .. } => Ok(()),

@@ -348,9 +348,19 @@ pub enum Order {
         /// The role in it.
         role: Role,
     },
+    /// Takes snapshots of several volumes at one moment. All or none. Only from format 10 on.
+    CreateSnapshots(Vec<NewSnapshot>),
 }
 
 impl Order {
+    /// The snapshots that it takes at one moment.
+    pub(crate) fn joint_snapshots(&self) -> &[NewSnapshot] {
+        match self {
+            Self::CreateSnapshots(all) => all,
+            _ => &[],
+        }
+    }
+
     pub(crate) fn is_revocation(&self) -> bool {
         matches!(
             self,
@@ -378,6 +388,11 @@ impl Order {
                     ..
                 }
         )
+    }
+
+    /// The same for a monitor of release 0.4.
+    pub fn needs_format_10(&self) -> bool {
+        matches!(self, Self::CreateSnapshots(_))
     }
 
     /// Of the certificate that it puts on record, if it does.
@@ -525,6 +540,15 @@ pub struct NewVolume {
     pub size: u64,
     /// Whether several gateways may have it open at once.
     pub shared: bool,
+}
+
+/// A snapshot that is to be taken.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NewSnapshot {
+    /// The volume's name.
+    pub volume: String,
+    /// A name that none of its other snapshots has.
+    pub name: String,
 }
 
 /// What an operator can do to a volume.

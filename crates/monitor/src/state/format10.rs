@@ -13,7 +13,9 @@ use super::State;
 
 /// One named part for each subject. It keeps its default in format 9, which has no place for it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ten {}
+pub struct Ten {
+    pub(super) pauses: super::volumes::together::Pauses,
+}
 
 impl State {
     /// Whether the rules of format 10 hold.

@@ -44,5 +44,6 @@ mod stalls;
 mod strays;
 mod tails;
 mod thin;
+mod together;
 mod vouching;
 mod waiting;

@@ -275,11 +275,18 @@ impl Leader {
         }
         if state.must_wait(order) {
             self.volumes.layers.wants_spread = true;
-            let is_pending = volume.is_some_and(|id| state.pending_of(id).is_some());
+            let is_pending = state.awaits_snapshot(order);
             return fail_if_overdue(if is_pending { BEHIND_ANOTHER } else { UNSPREAD });
         }
         if let Err(error) = state.check_unattached(order).and(state.check_not_migrating(order)) {
             return Some(Err(error));
+        }
+        // Nobody's writes pause for a holder that is already silent. It comes back first, or is ended.
+        let mut silent = state.holders_to_pause(order);
+        silent.retain(|&life| !self.access.gateways.is_up(world.now, life));
+        if !silent.is_empty() {
+            self.access.gateways.contend(world.now, &silent, world.now, commands);
+            return fail_if_overdue("a gateway that holds one of the volumes does not answer");
         }
         // An order that is refused for an open volume first waits to see if it really is open.
         let obstacles = [state.obstacles(order), obstacles_in_format_8(state, order)].concat();

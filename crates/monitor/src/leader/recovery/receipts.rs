@@ -63,6 +63,7 @@ impl WithoutNodes {
             Order::CreateVolumes(_)
             | Order::Volume { .. }
             | Order::Snapshot { .. }
+            | Order::CreateSnapshots(_)
             | Order::Import { .. } => Self::Refused,
             _ => Self::Confirmed,
         })

@@ -255,6 +255,7 @@ fn concerns_volumes(request: &Request) -> bool {
             Order::CreateVolumes(_)
                 | Order::Volume { .. }
                 | Order::Snapshot { .. }
+                | Order::CreateSnapshots(_)
                 | Order::Import { .. }
         )
     )

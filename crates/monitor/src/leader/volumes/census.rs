@@ -3,7 +3,7 @@
 //! A primary looks only at the chunks that the layers in question have, and says where the next of
 //! them lies. So a diff costs what changed, however large the volume is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{
@@ -30,8 +30,8 @@ const MAX_FOR_GATEWAYS: usize = MAX_UNDER_WAY / 2;
 
 pub struct Censuses {
     last_token: u64,
-    /// By the key of the query.
-    under_way: BTreeMap<Key, UnderWay>,
+    /// By the key of the query: one for its volume, and one for each ancestor that it concerns.
+    under_way: BTreeMap<Key, Vec<UnderWay>>,
     /// By gateway and token, each with a key of its own.
     for_gateways: BTreeMap<(GatewayId, u64), (Key, Query)>,
 }
@@ -114,7 +114,8 @@ impl Censuses {
     }
 
     /// Nothing until every group has answered. The names are looked up anew each time, so an answer
-    /// is given only if the snapshots have outlived the asking.
+    /// is given only if the snapshots have outlived the asking. If a flattening ends meanwhile, blocks
+    /// have moved between the levels, and all are asked again.
     pub fn pursue(
         &mut self,
         world: &World,
@@ -122,25 +123,28 @@ impl Censuses {
         query: &Query,
     ) -> Result<Option<Reply>, Error> {
         let (state, earlier) = (world.state, self.under_way.remove(&key));
-        let (volume, topic) = topic_of(state, query)?;
-        let is_same = |it: &UnderWay| {
-            (it.question.volume, &it.question.topic) == (volume, &topic)
-                && it.group_bits == state.map.group_bits()
+        let questions = questions_of(state, query)?;
+        let is_same = |levels: &Vec<UnderWay>| {
+            let asked = levels.iter().map(|it| (&it.question.volume, &it.question.topic));
+            asked.eq(questions.iter().map(|(volume, topic)| (volume, topic)))
+                && levels[0].group_bits == state.map.group_bits()
         };
-        let census = match earlier.filter(is_same) {
-            Some(census) => census,
+        let levels = match earlier.filter(is_same) {
+            Some(levels) => levels,
             None if self.under_way.len() >= MAX_UNDER_WAY => return Ok(None),
-            None => self.begin(world, volume, topic),
+            None => questions.into_iter().map(|(id, topic)| self.begin(world, id, topic)).collect(),
         };
-        let silent = census.answers.values().filter(|answer| answer.is_none()).count();
+        let answers = levels.iter().flat_map(|level| &level.answers);
+        let silent = answers.filter(|(_, answer)| answer.is_none()).map(|(group, _)| group);
+        let silent = silent.collect::<BTreeSet<_>>().len();
         if silent == 0 {
-            return conclude(state, query, census).map(Some);
+            return conclude(state, query, levels).map(Some);
         }
-        if world.now - census.began >= PATIENCE {
+        if world.now - levels[0].began >= PATIENCE {
             let why = format!("{silent} groups of the volume did not answer; see `ballast status`");
             return Err(Error::Refused(why));
         }
-        self.under_way.insert(key, census);
+        self.under_way.insert(key, levels);
         Ok(None)
     }
 
@@ -164,8 +168,8 @@ impl Censuses {
     pub fn advance(&mut self, world: &mut World) {
         self.serve_gateways(world);
         let (now, map) = (world.now, &world.state.map);
-        self.under_way.retain(|_, census| now - census.began < 2 * PATIENCE);
-        for census in self.under_way.values_mut().filter(|census| now >= census.due) {
+        self.under_way.retain(|_, levels| now - levels[0].began < 2 * PATIENCE);
+        for census in self.under_way.values_mut().flatten().filter(|census| now >= census.due) {
             census.due = now + ASK_AGAIN;
             let mut by_node = BTreeMap::<NodeId, Vec<GroupId>>::new();
             for (&id, _) in census.answers.iter().filter(|(_, answer)| answer.is_none()) {
@@ -180,7 +184,7 @@ impl Censuses {
 
     /// Returns whether a query was waiting for this.
     pub fn hear(&mut self, world: &World, from: NodeId, answer: CensusAnswer) -> bool {
-        let mut all = self.under_way.values_mut();
+        let mut all = self.under_way.values_mut().flatten();
         let asked =
             all.find(|it| (it.question.token, it.group_bits) == (answer.token, answer.group_bits));
         let Some(census) = asked else { return false };
@@ -194,7 +198,7 @@ impl Censuses {
     }
 }
 
-fn topic_of(state: &State, query: &Query) -> Result<(VolumeId, CensusTopic), Error> {
+fn questions_of(state: &State, query: &Query) -> Result<Vec<(VolumeId, CensusTopic)>, Error> {
     match query {
         Query::Diff { volume, old, new, from } => {
             let (id, _, new) = state.find_snapshot(volume, new)?;
@@ -207,19 +211,28 @@ fn topic_of(state: &State, query: &Query) -> Result<(VolumeId, CensusTopic), Err
             }
             let (first, end) = (ChunkKey::at(id, *from), ChunkKey::at(id, new.size - 1));
             let (first, last) = (first.index, end.index.min(first.index + PAGE_CHUNKS - 1));
-            Ok((id, CensusTopic::Changes { layers, first, last }))
+            // Two snapshots of a clone have the same ancestors.
+            let ancestors = state.forest.ancestors(id).filter(|_| old == NO_SNAPSHOT);
+            let beneath = ancestors.map(|it| {
+                (it.volume, state.forest.trees[&it.volume].snapshots[&it.snapshot].layers.clone())
+            });
+            let levels = [(id, layers)].into_iter().chain(beneath);
+            Ok(levels
+                .map(|(id, layers)| (id, CensusTopic::Changes { layers, first, last }))
+                .collect())
         }
-        Query::Usage { volume } => Ok((state.catalogue.find(volume)?.0, CensusTopic::Usage)),
+        Query::Usage { volume } => Ok(vec![(state.catalogue.find(volume)?.0, CensusTopic::Usage)]),
         _ => unreachable!("no other query needs a census"),
     }
 }
 
-fn conclude(state: &State, query: &Query, census: UnderWay) -> Result<Reply, Error> {
-    let stopped_at = census.answers.values().flatten().filter_map(|it| it.stopped_at).min();
-    let mut found: Vec<_> =
-        census.answers.into_values().flatten().flat_map(|it| it.found).collect();
-    Ok(match (query, census.question.topic) {
-        (Query::Diff { volume, new, .. }, CensusTopic::Changes { first, last, .. }) => {
+fn conclude(state: &State, query: &Query, levels: Vec<UnderWay>) -> Result<Reply, Error> {
+    let counts = || levels.iter().flat_map(|level| level.answers.values().flatten());
+    let stopped_at = counts().filter_map(|it| it.stopped_at).min();
+    let mut found: Vec<_> = counts().flat_map(|it| &it.found).copied().collect();
+    let question = &levels[0].question;
+    Ok(match (query, &question.topic) {
+        (Query::Diff { volume, new, .. }, &CensusTopic::Changes { first, last, .. }) => {
             // Every group looks at one chunk at least, so each page gets further than the last.
             let stopped_at = stopped_at.map(|index| index.max(first + 1));
             let last = stopped_at.map_or(last, |index| last.min(index - 1));
@@ -227,9 +240,12 @@ fn conclude(state: &State, query: &Query, census: UnderWay) -> Result<Reply, Err
             let next = later.chain(stopped_at).min();
             found.retain(|(index, _)| (first..=last).contains(index));
             found.sort_unstable();
+            let merge =
+                |same: &[(u32, u64)]| (same[0].0, same.iter().fold(0, |all, it| all | it.1));
+            let found: Vec<_> = found.chunk_by(|a, b| a.0 == b.0).map(merge).collect();
             Reply::Diff(diff(&found, next, state.find_snapshot(volume, new)?.2.size))
         }
-        _ => Reply::Usage(usage(state, census.question.volume, &found)),
+        _ => Reply::Usage(usage(state, question.volume, &found)),
     })
 }
 

@@ -17,7 +17,7 @@ use crate::leader::fleet::groups::Groups;
 use crate::leader::fleet::marks::Marks;
 use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
 
-/// How long writes to a shared volume stay paused for a holder that does not answer.
+/// How long writes stay paused for a holder that does not answer.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// How long any other snapshot is waited for: enough to end a dead holder, and less than a client waits.
 pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(6500);
@@ -180,8 +180,9 @@ impl Layers {
         self.last_held_up.retain(|_, at| now - *at < SPREADS_WITHIN);
         let is_spreading = holders.is_empty() && self.last_held_up.contains_key(&volume);
         if waited >= limit && !is_spreading || self.overdue.contains(&pending.key) {
-            let reason = match holders.first() {
-                Some(&(gateway, _)) => {
+            let all = state.with_companions(volume);
+            let reason = match all.into_iter().flat_map(|id| state.unheeding(id)).next() {
+                Some((_, (gateway, _))) => {
                     let name = state.name_of(Peer::Gateway(gateway));
                     format!("{name} did not answer, or could not finish the writes under way")
                 }

@@ -288,6 +288,10 @@ impl State {
                     holder.accepted |= revision >= holder.heeded;
                     holder.heeded = holder.heeded.max(revision.min(latest));
                 }
+                // Writes are waiting, so this does not wait for the leader's next entry.
+                if self.has_timed_pause(volume) {
+                    self.settle(volume);
+                }
             }
         }
     }
@@ -369,6 +373,7 @@ impl State {
 
     fn fence(&mut self, id: GatewayId, incarnation: Incarnation) {
         for volume in self.held_by(id, incarnation) {
+            self.doubt_pause(volume, id, incarnation);
             self.lose_clients(id, volume);
             self.lose_source(volume, id);
             self.catalogue.get_mut(volume).expect("it is held").fence = self.step.epoch;

@@ -140,6 +140,10 @@ fn describe(order: &Order) -> Option<(String, String)> {
             };
             (format!("{volume}@{}", plain(name)), detail.into())
         }
+        Order::CreateSnapshots(all) => {
+            let names: Vec<_> = all.iter().map(|it| format!("{}@{}", it.volume, it.name)).collect();
+            (names.join(", "), "snapshots ordered together".into())
+        }
         Order::Import { volume, step, .. } => (volume.clone(), describe_import(volume, step)),
         Order::Node { name, order } => (name.clone(), unchanged(order)),
         Order::Hosts { names, order } => (list(names), unchanged(order)),

@@ -33,6 +33,10 @@ impl State {
                 let Err(error) = self.begin_snapshot(key, &volume, &name) else { return true };
                 Err(error)
             }
+            Ok(Order::CreateSnapshots(all)) => {
+                let Err(error) = self.begin_snapshots(key, &all) else { return true };
+                Err(error)
+            }
             // With no holder to wait for, the snapshot is published at once.
             Ok(
                 ref order @ Order::Import {
@@ -58,6 +62,7 @@ impl State {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
             }
+            Order::CreateSnapshots(_) => unreachable!("it is answered later"),
             Order::CreateVolumes(volumes) => {
                 let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
                 self.catalogue.create(volumes)?;

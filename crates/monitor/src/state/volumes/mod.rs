@@ -5,4 +5,5 @@ pub(super) mod imports;
 pub(super) mod originals;
 pub(super) mod settle;
 pub(super) mod snapshots;
+pub(super) mod together;
 pub(super) mod tree;

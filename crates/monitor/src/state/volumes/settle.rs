@@ -19,7 +19,9 @@ pub const MAX_PLANS: usize = 512;
 /// The next thing to do to a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Move {
-    /// Name the pending snapshot.
+    /// Ask the holders whether they are still paused.
+    AskAgain,
+    /// Name the pending snapshot, and its companions.
     Publish,
     /// Free all of a deleted volume, which no clone reads.
     Remove,
@@ -72,6 +74,12 @@ impl State {
         behind.collect()
     }
 
+    /// Whether nobody can write the layers of the volume's pending snapshot any more.
+    fn is_frozen(&self, id: VolumeId) -> bool {
+        let has_spread = self.catalogue.get(id).is_some_and(|it| it.fence <= self.forest.spread);
+        has_spread && self.unheeding(id).is_empty()
+    }
+
     fn next_move(&self, volume: VolumeId) -> Option<Move> {
         let tree = self.forest.trees.get(&volume)?;
         let is_heeded = || self.unheeding(volume).is_empty();
@@ -82,8 +90,8 @@ impl State {
                 && !self.tail.originals.include(id)
         };
         if tree.pending.is_some() {
-            let fence = self.catalogue.get(volume)?.fence;
-            (fence <= self.forest.spread && is_heeded()).then_some(Move::Publish)
+            let next = if self.needs_second_round(volume) { Move::AskAgain } else { Move::Publish };
+            self.with_companions(volume).into_iter().all(|id| self.is_frozen(id)).then_some(next)
         } else if tree.head.is_none() && tree.snapshots.iter().all(|(id, it)| is_unused(*id, it)) {
             Some(Move::Remove)
         } else if let Some((&id, _)) = tree.snapshots.iter().find(|(id, it)| is_unused(**id, it)) {
@@ -104,7 +112,8 @@ impl State {
         self.forest.unsettled.extend(self.forest.trees.contains_key(&volume).then_some(volume));
         while let Some(next) = self.next_move(volume) {
             match next {
-                Move::Publish => self.publish(volume),
+                Move::AskAgain => self.begin_second_round(volume),
+                Move::Publish => self.publish_all(volume),
                 Move::Remove => {
                     self.unlink(volume);
                     self.release_original(volume);
@@ -133,6 +142,20 @@ impl State {
         }
     }
 
+    fn publish_all(&mut self, volume: VolumeId) {
+        let (key, count) = (
+            self.pending_of(volume).expect("one is pending").key,
+            self.with_companions(volume).len(),
+        );
+        // The last numbers may have gone while these snapshots waited.
+        if count > 1
+            && let Err(error) = self.catalogue.check_numbers(count)
+        {
+            return self.abandon_snapshot(volume, &error.to_string());
+        }
+        self.take_companions(volume, key).into_iter().for_each(|id| self.publish(id));
+    }
+
     fn publish(&mut self, id: VolumeId) {
         let pending = self.forest.tree_mut(id).pending.take();
         let Pending { key, name, layers, is_paused } = pending.expect("one is pending");
@@ -158,16 +181,18 @@ impl State {
         self.change(Change::Frozen(id, top));
     }
 
-    /// The new layer stays, since it may have been written, and is merged with the old one.
+    /// Gives up its companions too. Each new layer stays, since it may have been written, and is merged with the old one.
     pub(crate) fn abandon_snapshot(&mut self, id: VolumeId, reason: &str) {
-        let pending = self.forest.trees.get_mut(&id).and_then(|tree| tree.pending.take());
-        let Some(Pending { key, .. }) = pending else { return };
+        let Some(&Pending { key, .. }) = self.pending_of(id) else { return };
         let error = Error::Refused(format!("no snapshot was taken: {reason}"));
-        let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
-        self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
+        for id in self.take_companions(id, key) {
+            self.forest.tree_mut(id).pending = None;
+            let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
+            self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
+            self.note_garbage(id);
+            self.change(Change::Layers(id));
+        }
         self.answers.give(key, Err(error));
-        self.note_garbage(id);
-        self.change(Change::Layers(id));
     }
 
     fn unlink(&mut self, clone: VolumeId) {

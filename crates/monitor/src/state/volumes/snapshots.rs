@@ -21,6 +21,12 @@ const FLATTENING_WEIGHT: Weight = Weight(1);
 
 type Life = (GatewayId, Incarnation);
 
+impl Volume {
+    pub(super) fn may_have_two_writers(&self) -> bool {
+        self.is_shared() || self.holders.len() > 1
+    }
+}
+
 impl State {
     /// The volume, and the snapshot's own number.
     pub fn find_snapshot(
@@ -54,11 +60,23 @@ impl State {
             volume, order: SnapshotOrder::Create | SnapshotOrder::Rollback, ..
         } = order
         else {
-            let Order::Import { volume, step, .. } = order else { return false };
+            let Order::Import { volume, step, .. } = order else {
+                return order.joint_snapshots().iter().any(|new| self.is_changing(&new.volume));
+            };
             return matches!(step, ImportStep::Begin { .. } | ImportStep::Finish(Some(_)))
                 && self.is_changing(volume);
         };
         self.is_changing(volume)
+    }
+
+    /// Whether a snapshot is being taken of a volume that `order` names.
+    pub fn awaits_snapshot(&self, order: &Order) -> bool {
+        let is_pending =
+            |name| self.catalogue.find(name).is_ok_and(|(id, _)| self.pending_of(id).is_some());
+        match order {
+            Order::Snapshot { volume, .. } | Order::Import { volume, .. } => is_pending(volume),
+            _ => order.joint_snapshots().iter().any(|new| is_pending(&new.volume)),
+        }
     }
 
     fn is_changing(&self, volume: &str) -> bool {
@@ -125,7 +143,14 @@ impl State {
 
     /// Raises the volume's layer. The order is answered once its holders have heeded that.
     pub(crate) fn begin_snapshot(&mut self, key: Key, of: &str, name: &str) -> Result<(), Error> {
-        let (id, volume) = self.catalogue.find(of)?;
+        let id = self.check_snapshot(of, name)?;
+        self.raise_layer(key, id, name);
+        self.settle(id);
+        Ok(())
+    }
+
+    pub(super) fn check_snapshot(&self, of: &str, name: &str) -> Result<VolumeId, Error> {
+        let (id, _) = self.catalogue.find(of)?;
         check_name(name)?;
         if self.find_snapshot(of, name).is_ok() {
             return Err(Error::Exists(format!("snapshot {of}@{name}")));
@@ -136,14 +161,17 @@ impl State {
         }
         self.check_layer_numbers(id)?;
         self.catalogue.check_numbers(1)?;
-        let is_paused = volume.is_shared() || volume.holders.len() > 1;
+        Ok(id)
+    }
+
+    pub(super) fn raise_layer(&mut self, key: Key, id: VolumeId, name: &str) {
+        let volume = self.catalogue.get(id).expect("it has been checked");
+        let is_paused = volume.may_have_two_writers();
         let tree = self.forest.trees.entry(id).or_insert_with(Tree::plain);
         let layers = tree.head.clone().expect("a volume in the catalogue has a head");
         tree.branch_from(layers.clone());
         tree.pending = Some(Pending { key, name: name.to_owned(), layers, is_paused });
         self.revise(id);
-        self.settle(id);
-        Ok(())
     }
 
     pub(crate) fn order_snapshot(

@@ -83,7 +83,7 @@ pub struct Pending {
     pub name: String,
     /// What it will read.
     pub layers: LayerSet,
-    /// The volume may have more than one writer, so none writes the new layer until all know of it.
+    /// The volume has companions or may have more than one writer, so none writes the new layer until all know of it.
     pub is_paused: bool,
 }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::Time;
 use ballast_monitor::admin::{
-    Answer, Error, Extent, Key, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
+    Answer, Error, Extent, Key, NewSnapshot, Order, Query, Reply, Request, SnapshotOrder,
+    VolumeOrder,
 };
 
 use super::{Volume, Workload};
@@ -67,6 +68,19 @@ struct Unanswered {
     last_sent: Time,
 }
 
+impl Unanswered {
+    fn concerns(&self, volume: &str) -> bool {
+        let joint = joint_snapshots(&self.request);
+        joint.iter().chain([&self.snapshot]).any(|snapshot| volume_of(snapshot) == volume)
+    }
+}
+
+/// The snapshots that `request` takes together.
+fn joint_snapshots(request: &Request) -> Vec<String> {
+    let Request::Order(Order::CreateSnapshots(all)) = request else { return Vec::new() };
+    all.iter().map(|it| format!("{}@{}", it.volume, it.name)).collect()
+}
+
 impl Archive {
     /// Nobody may open a volume while it is unknown whether that would be before a rollback or after.
     pub fn is_rolling_back(&self, volume: &str) -> bool {
@@ -99,7 +113,9 @@ impl Workload {
             (Deed::Create, _) if self.archive.snapshots.len() < MAX_SNAPSHOTS => {
                 self.made += 1;
                 let snapshot = format!("{name}@{}", self.made);
-                self.ask(cluster, deed, &snapshot, order(&snapshot, SnapshotOrder::Create));
+                let request = self.with_companion(cluster, volume);
+                let request = request.unwrap_or_else(|| order(&snapshot, SnapshotOrder::Create));
+                self.ask(cluster, deed, &snapshot, request);
                 (0..2).for_each(|_| self.burst_on(cluster, volume));
             }
             (Deed::Flatten, _) => {
@@ -132,6 +148,16 @@ impl Workload {
             (Deed::Diff, Some(snapshot)) => self.ask_diff(cluster, &snapshot),
             (_, None) => {}
         }
+    }
+
+    /// Now and then the next volume's snapshot is taken together with this one's.
+    fn with_companion(&self, cluster: &Cluster, volume: usize) -> Option<Request> {
+        let both = [volume, (volume + 1) % self.volumes.len()].map(|at| &self.volumes[at].name);
+        let is_wanted = self.made.is_multiple_of(4) && both[0] != both[1];
+        let may = cluster.map().has_format_10() && !self.archive.is_rolling_back(both[1]);
+        let new =
+            |volume: &String| NewSnapshot { volume: volume.clone(), name: self.made.to_string() };
+        (is_wanted && may).then(|| Request::Order(Order::CreateSnapshots(both.map(new).into())))
     }
 
     fn is_known(&self, cluster: &Cluster, snapshot: &str) -> bool {
@@ -187,11 +213,7 @@ impl Workload {
 
     /// The model could not tell on which side of a rollback a snapshot or another rollback fell.
     fn ask(&mut self, cluster: &mut Cluster, deed: Deed, snapshot: &str, request: Request) {
-        let rivals = self
-            .archive
-            .unanswered
-            .iter()
-            .filter(|it| volume_of(&it.snapshot) == volume_of(snapshot));
+        let rivals = self.archive.unanswered.iter().filter(|it| it.concerns(volume_of(snapshot)));
         let is_rival = |it: &&Unanswered| {
             matches!(
                 (it.deed, deed),
@@ -254,6 +276,9 @@ impl Workload {
             Err(error) => panic!("{deed:?} {snapshot} failed: {error}"),
         };
         self.archive.done.push(deed);
+        for snapshot in joint_snapshots(&request) {
+            self.note_taken(cluster, snapshot, first_sent);
+        }
         match (request, reply) {
             (Request::Query(Query::Diff { volume, old, new, from }), Reply::Diff(mut diff)) => {
                 // Slow disks cut a page short. What lies outside it is checked with the other pages.
@@ -266,11 +291,7 @@ impl Workload {
                 }
             }
             (Request::Order(Order::Snapshot { order, .. }), _) => match order {
-                SnapshotOrder::Create => {
-                    cluster.history.genealogy.note_snapshot(&snapshot, first_sent..now);
-                    self.read_snapshot(cluster, &snapshot);
-                    self.archive.snapshots.insert(snapshot);
-                }
+                SnapshotOrder::Create => self.note_taken(cluster, snapshot, first_sent),
                 SnapshotOrder::Delete => _ = self.archive.snapshots.remove(&snapshot),
                 SnapshotOrder::Rollback => cluster.history.genealogy.note_rollback(&snapshot, now),
                 SnapshotOrder::Clone(names) => {
@@ -280,6 +301,13 @@ impl Workload {
             },
             _ => {}
         }
+    }
+
+    fn note_taken(&mut self, cluster: &mut Cluster, snapshot: String, ordered: Time) {
+        let now = cluster.now();
+        cluster.history.genealogy.note_snapshot(&snapshot, ordered..now);
+        self.read_snapshot(cluster, &snapshot);
+        self.archive.snapshots.insert(snapshot);
     }
 
     /// If there are volumes enough, the clone takes the place of one, which may be its parent.

@@ -1,0 +1,56 @@
+# Snapshots of several volumes at one moment
+
+## The problem
+
+A trial took snapshots of a database's two disks, one after the other. The writer always wrote its log before its table, and ten pairs of ten had the
+table ahead, by 6 to 20 writes. No power cut leaves disks like that, so no database is built to recover from it.
+
+Shared volumes already had the cure: every holder pauses, and none writes the new layer until all know of it. But only the monitors could end that pause.
+If they lost their quorum in the middle, the writes waited until it was back. That is not bearable once every VM with two disks pauses every night.
+
+## The options
+
+So a gateway must resume by itself. Then it may write the new layer while another has yet to pause, and the monitors must find that out before they publish.
+
+| option | verdict |
+| --- | --- |
+| Raise all the layers in one entry, and do not pause. | Run, as `companions-pause.patch`. One seed gave three disks as of writes 9, 289 and 8. |
+| Pause, and publish once each holder has heeded. | Run, as `pause-is-confirmed.patch`. A holder heeds, resumes later, and its word is still counted: writes 6, 10 and 8. |
+| Treat the pause as a lease, which the leader counts from before it proposes. | Not built. It saves a round, but a monitor whose clock stands still would publish wrong snapshots. For the leases that we have, that is the safe direction. Every election would also fail the snapshots. |
+| Ask every holder a second time. One that has resumed does not answer. | Chosen. It needs no clock and no new message. |
+| Lift the pause with the second question. | Not built. It would shorten the pause by one entry in the monitors' log, and needs a third state in the view. It is the next step if their disks are slow. |
+
+A holder can also escape the second question by leaving. One that has resumed therefore keeps the volume attached until the snapshot is given up, and one
+that ends fails the snapshot. Without either rule, one story gives snapshots of different moments (`resumed-stays-attached.patch` and `end-fails-pause.patch`).
+The second rule alone would fail the first snapshot after any gateway's death. So the leader ends a holder that is already silent before anybody pauses.
+
+## What it costs
+
+The least pause is the writes under way, two entries in the monitors' log, and two round trips. The entry that records the last answer also takes the next step,
+so the second round adds no entry: there used to be one for the answers and one to publish.
+
+This is the slowest write of a guest that has one under way at a time, on two gateways.
+
+| volumes | simulator, worst of 5 snapshots | real processes, median and worst of 15 |
+| --- | --- | --- |
+| no snapshot | | 6.6 and 9.8 ms |
+| 1, which does not pause | | 6.5 and 9.9 ms |
+| 2 | 3.4 ms | 7.9 and 13.7 ms |
+| 8 | 3.4 ms | 11.5 and 23.3 ms |
+| 64 | 3.6 ms | 15.2 and 48.1 ms |
+
+The real figures are of a development build, with the whole cluster on two cores of a machine whose load was over 100. Five of those 45 snapshots missed the target of 20 ms.
+A second run, later and with less else running, had medians of 5.9, 6.7 and 9.2 ms, against 3.3 ms with no snapshot. Its worst was 16.6 ms.
+A test at low priority on that machine saw one write of 259 ms, whose cause was not traced. The pause has yet to be timed on a quiet machine.
+
+## Beside release 0.4
+
+The trials above were made on a draft, in format 8. The port keeps its rules, and leaves out its schedules and its snapshots' identities, which backups do not need.
+
+A monitor of 0.4 counts a holder's first word, so a gateway resumes by itself only once its map has format 10. The monitors' rule goes by the format too, and not by when the snapshot began.
+So one that is pending at `upgrade finish` gets its second round. The draft failed a snapshot whenever a holder was fenced, and the port does so only for one that was still current.
+
+A diff from nothing now asks about a clone's ancestors too, and asks all again if a flattening ends meanwhile. An export relies on that only in format 10: a leader of 0.4 would answer
+with the clone's own layers, and the stream would silently lack the image.
+
+One thing became worse: a snapshot of a shared volume now fails if a holder restarts during its pause.
