@@ -108,7 +108,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [ci-8](ci-8-an-export-made-litter-after-clearing-up.md) | an export made litter after it had cleared up | mended | `nothing_is_made_after_the_last_chore` | |
 | [ci-9](ci-9-a-common-slowdown-counted-as-proof.md) | a slowdown of every disk counted as proof against a few | mended | `a_node_is_not_slow_for_waiting_behind_its_own_repairs` | |
 | [tools5-1](tools5-1-a-namesake-hid-a-daemon.md) | a namesake hid a daemon that had not renewed | mended | `a_certificate_does_not_count_for_a_namesake_of_another_role` | |
-| [tools5-2](tools5-2-monitors-of-0.3-ignored-a-role.md) | monitors of 0.3 ignored `--role` | mended | `a-monitor-of-0.3-revokes-every-role.py` | |
+| [tools5-2](tools5-2-monitors-of-0.3-ignored-a-role.md) | monitors of 0.3 ignored `--role` | mended | `a-monitor-of-0.4-revokes-every-role.py` | |
 | [tools5-4](tools5-4-a-scrub-waited-beside-stalled-groups.md) | `scrub --wait` never ended while a group was stalled | mended | `the_wait_ends_a_minute_after_only_stalled_groups_are_left` | |
 | [tools5-5](tools5-5-outdated-monitors-refuse-a-role.md) | outdated monitors refused a revocation that named a role | mended | `rescue/a-role-is-refused-by-outdated-monitors.py` | |
 | [ci-10](ci-10-linux-logged-a-stale-opcode.md) | Linux logged a failed read-ahead as a flush, and a test believed it | mended | `a_request_that_found_no_path_is_excused_only_if_it_was_a_read_ahead` | |
@@ -515,7 +515,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [tools4-3](tools4-3-a-disk-was-judged-by-its-ends.md) | a disk with data only between its ends was formatted without `--force` | mended | `a_disk_that_is_blank_only_at_its_ends_is_taken_only_by_order` | |
 | [tools3-5](tools3-5-a-replaced-key-was-told-no-quorum.md) | a credential of a replaced signing key was told "no quorum" | mended | `the_authority_is_replaced_while_tenants_work_and_the_old_one_then_opens_nothing` | |
 | [tools4-1](tools4-1-monitors-with-ended-credentials-never-returned.md) | monitors whose credentials had all ended never returned | mended | `a_renewal_that_has_ended_is_signed_again_wherever_it_is_kept` | |
-| [tools4-2](tools4-2-finish-forgot-a-stopped-gateway.md) | `upgrade finish` left a stopped gateway behind without a word | mended | `finish-forgets-a-stopped-0.3-gateway.py` | |
+| [tools4-2](tools4-2-finish-forgot-a-stopped-gateway.md) | `upgrade finish` left a stopped gateway behind without a word | mended | `finish-forgets-a-stopped-0.4-gateway.py` | |
 | [core4-3](core4-3-one-failed-write-ended-a-monitor.md) | one failed write of its disk ended a monitor | mended | `one-failed-write-ends-a-monitor.py` | |
 | [tools3-3](tools3-3-a-restore-gave-no-word-of-doubted-names.md) | a restore did not say that it doubted every new name | mended | `a-restore-bars-a-new-volume.py` | |
 | [mends8-3](mends8-3-a-reach-outlived-its-history.md) | a marker kept a history that had been given up | mended | `a-marker-keeps-a-history-that-was-given-up.py` | |

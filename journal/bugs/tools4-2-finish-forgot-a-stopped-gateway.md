@@ -10,4 +10,4 @@
 
 **Cost.** A gateway that was retired and never revoked now needs `--without`, or its revocation.
 
-**Test.** `finish-forgets-a-stopped-0.3-gateway.py`.
+**Test.** `finish-forgets-a-stopped-0.4-gateway.py`.

@@ -10,4 +10,4 @@
 The first fix had the command ask for the cluster's format. That left other programs exposed, and caused [tools5-5](tools5-5-outdated-monitors-refuse-a-role.md).
 We compared the two releases' OpenAPI documents for other inputs that are new on an old route. `keep` spares a renewal, which 0.3 never revokes, and `lacks_rack` only brings a refusal. The rest are new kinds of order.
 
-**Test.** `a-monitor-of-0.3-revokes-every-role.py`.
+**Test.** `a-monitor-of-0.4-revokes-every-role.py`.

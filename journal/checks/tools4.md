@@ -18,7 +18,7 @@ The packages ran under systemd in a container, with disks in files. The scripts 
 - **What was seen.** A gateway of 0.3 with an attached client got SIGTERM. `upgrade status` no longer named it, and `finish` passed. The gateway started again and served nobody. That showed in 2 of 2 runs.
 - **Control.** After SIGKILL, `finish` is refused and names it.
 - **Cause.** `monitor/src/leader/upgrade.rs` leaves out, on purpose, a gateway that is down and has no volume open. `upgrades.md` does not say so.
-- **Script.** `finish-forgets-a-stopped-0.3-gateway.py`
+- **Script.** `finish-forgets-a-stopped-0.4-gateway.py`
 
 ## tools4-3: `join` formats a disk whose two ends are blank
 

@@ -157,20 +157,16 @@ impl Gateway {
         ticket
     }
 
-    /// Asks when the holders of a shared volume last made way for a newcomer. It needs format 9.
-    pub fn ask_last_arrival(&mut self, now: Time, volume: VolumeId) -> Option<Ticket> {
+    /// Asks when the holders of a shared volume last made way for a newcomer.
+    pub fn ask_last_arrival(&mut self, now: Time, volume: VolumeId) -> Ticket {
         let ticket = Ticket(self.lane.next_number());
-        (self.format() >= ballast_map::Format::NINE).then(|| {
-            self.catalogue.ask(now, ticket, Topic::LastArrival(volume));
-            ticket
-        })
+        self.catalogue.ask(now, ticket, Topic::LastArrival(volume));
+        ticket
     }
 
     /// Has `status` say so for some seconds.
     pub fn report_lack_of_descriptors(&mut self) {
-        if self.format() >= ballast_map::Format::NINE {
-            self.lane.tell_monitor(ballast_wire::control::FromGateway::LacksDescriptors);
-        }
+        self.lane.tell_monitor(ballast_wire::control::FromGateway::LacksDescriptors);
     }
 
     /// Asks where the snapshot `VOLUME@NAME` may differ from its volume's snapshot `old`.

@@ -1,4 +1,4 @@
-//! What nodes must refuse, for reasons that only the monitors know. Format 8 has none.
+//! What nodes must refuse, for reasons that only the monitors know.
 //!
 //! Each comes in the same epoch as its cause. So no node can be in the interval that a caution is
 //! about, and not know of it.

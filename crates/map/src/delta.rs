@@ -58,7 +58,7 @@ pub enum Change {
     Bearers(VolumeId, BTreeSet<u32>),
     /// A volume's layers were rewritten in this epoch.
     Rewrite(Epoch, Rewrite),
-    /// Only from format 9 on.
+    /// What nodes must refuse has changed.
     Caution(CautionChange),
 }
 

@@ -52,7 +52,7 @@ pub struct Map {
     pub rewrites: Rewrites,
     /// What the operator has set that nodes and gateways must know.
     pub settings: Settings,
-    /// It is encoded after the rest, from format 9 on.
+    /// It is encoded after the rest.
     #[serde(skip)]
     pub cautions: Cautions,
     /// It is encoded after those, from format 10 on.

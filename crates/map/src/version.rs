@@ -4,7 +4,7 @@
 //! disks, the monitors' records, and what applying a command does. The map names the format in use,
 //! and nobody writes anything that belongs to a later one. It rises only on an operator's order, and
 //! only once every member can read the next. Until then any member can go back to the older program.
-//! The step from [`Format::FROZEN`] is the exception: a quorum of new monitors takes it by itself.
+//! The steps up to [`Format::OLDEST`] are the exception: a quorum of new monitors takes them by itself.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -19,11 +19,11 @@ impl Format {
     /// What to tell whoever has data in a format before the oldest.
     pub const IF_TOO_OLD: &str = "Run the older program on it, and upgrade one release at a time. \
         No release upgrades a format before 7: copy the volumes to a new cluster";
-    /// That of release 0.2. This program opens what was stored in it, and does not speak it.
+    /// That of release 0.2. This program opens what was stored from it on, and speaks only the last two.
     pub const FROZEN: Self = Self(7);
     /// The oldest that this program reads and writes. A release keeps its predecessor's newest.
-    pub const OLDEST: Self = Self(8);
-    /// That of release 0.4. Its rules, messages and records are used only from this format on.
+    pub const OLDEST: Self = Self::NINE;
+    /// That of release 0.4.
     pub const NINE: Self = Self(9);
     /// That of release 0.5. What it stores, and its rules, are used only from this format on.
     pub const TEN: Self = Self(10);
@@ -43,7 +43,7 @@ impl Format {
 
     /// Whether this program can start on a disk, a state or a backup that is in this format.
     pub fn can_be_opened(self) -> bool {
-        self == Self::FROZEN || self.is_known()
+        (Self::FROZEN..=Self::NEWEST).contains(&self)
     }
 
     /// What to tell whoever runs this program beside one whose newest format is this.
@@ -52,7 +52,12 @@ impl Format {
             Ordering::Less => Self::IF_TOO_OLD,
             Ordering::Equal => {
                 "Release 0.2 cannot work with later ones: stop every daemon, and start them all \
-                 with the new release. See \"From release 0.2\" in docs/operating/upgrades.md"
+                 with the new release. See \"From earlier releases\" in docs/operating/upgrades.md"
+            }
+            Ordering::Greater if self < Self::OLDEST => {
+                "A cluster of release 0.3, or of 0.4 before `ballast upgrade finish`, needs one stop: \
+                 stop every daemon, and start them all with the new release. See \"From earlier \
+                 releases\" in docs/operating/upgrades.md"
             }
             Ordering::Greater => {
                 "Install the release that `ballast upgrade status` shows for the other daemons"

@@ -1,7 +1,7 @@
 //! Whether one backup may take another's place.
 
 use crate::StoredError;
-use crate::applier::decode_backup;
+use crate::applier::view_backup;
 use crate::state::State;
 
 /// Why a file is worth more than the backup that would replace it.
@@ -26,7 +26,7 @@ pub enum BetterBackup {
 
 /// Succeeds if nothing is lost by writing the backup `new` over the bytes `old`.
 pub fn check_replacement(old: &[u8], new: &[u8]) -> Result<(), BetterBackup> {
-    match (decode_backup(old), decode_backup(new)) {
+    match (view_backup(old), view_backup(new)) {
         _ if old.is_empty() => Ok(()),
         (Err(StoredError::Damaged), _) => Err(BetterBackup::Unknown),
         (Err(StoredError::Version(_)), _) | (_, Err(_)) => Err(BetterBackup::OtherFormat),

@@ -82,12 +82,12 @@ pub(crate) fn encode_record(format: Format, value: &impl Encoded) -> Bytes {
     seal(format, |out| value.write(format, out))
 }
 
-/// For a type that is the same in every format, or is frozen in this one.
+/// For a type that is the same in every format.
 pub(crate) fn encode_as(format: Format, value: &impl Serialize) -> Bytes {
     seal(format, |out| frame::serialize(value, out))
 }
 
-fn seal(format: Format, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+pub(crate) fn seal(format: Format, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut bytes = vec![format.0; HEADER];
     write(&mut bytes);
     let sum = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes[HEADER..]);
@@ -100,28 +100,42 @@ pub(crate) fn format_of(record: &[u8]) -> Format {
     record.first().map_or(Format::FROZEN, |first| Format(*first))
 }
 
-/// Whether the record says that it is of [`Format::FROZEN`].
+/// Whether the record says that it is of a format that only [`ballast_format8`] reads.
 pub(crate) fn is_frozen(record: &[u8]) -> bool {
-    record.first() == Some(&Format::FROZEN.0)
+    format_of(record) < Format::OLDEST
 }
 
 /// Reads the record in the format that it names, whatever the reader's state does.
 pub(crate) fn decode_record<T: Encoded>(record: &[u8]) -> Result<T, StoredError> {
+    let body = unseal(record)?;
     if is_frozen(record) {
-        return Err(StoredError::Version(Format::FROZEN.0));
+        return Err(StoredError::Version(format_of(record).0));
     }
-    match T::read(format_of(record), unseal(record)?) {
+    decode_body(format_of(record), body)
+}
+
+/// For an envelope or an entry, which format 8 lays out as 9 does. A monitor of release 0.4 names
+/// format 8 until it has a state.
+pub(crate) fn decode_message<T: Encoded>(record: &[u8]) -> Result<T, StoredError> {
+    match format_of(record) {
+        Format(8) => decode_body(Format::NINE, unseal(record)?),
+        _ => decode_record(record),
+    }
+}
+
+pub(crate) fn decode_body<T: Encoded>(format: Format, body: &[u8]) -> Result<T, StoredError> {
+    match T::read(format, body) {
         Ok((value, [])) => Ok(value),
         _ => Err(StoredError::Damaged),
     }
 }
 
-/// Also reads [`Format::FROZEN`], so the type must be frozen or pinned.
+/// Reads every format that can be opened, so the type must be pinned.
 pub(crate) fn decode_any<T: DeserializeOwned>(record: &[u8]) -> Result<T, StoredError> {
     postcard::from_bytes(unseal(record)?).map_err(|_| StoredError::Damaged)
 }
 
-fn unseal(record: &[u8]) -> Result<&[u8], StoredError> {
+pub(crate) fn unseal(record: &[u8]) -> Result<&[u8], StoredError> {
     let (header, body) = record.split_at_checked(HEADER).ok_or(StoredError::Damaged)?;
     if header[1..] != crc_fast::checksum(CrcAlgorithm::Crc64Nvme, body).to_le_bytes() {
         return Err(StoredError::Damaged);

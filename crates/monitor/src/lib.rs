@@ -13,7 +13,7 @@ mod backup;
 mod consensus;
 mod durable;
 #[cfg(test)]
-mod format8_logs;
+mod format9_logs;
 mod forward;
 mod health;
 mod leader;

@@ -253,7 +253,7 @@ impl Monitor {
                         Applied::Step(None) => {}
                         Applied::Step(Some(delta)) => self.handle_delta(&delta),
                         Applied::Conversion => {
-                            tracing::info!("the state has been converted from format 7");
+                            tracing::info!("the state has been converted to format 9");
                             self.restart_history();
                         }
                     }
@@ -333,9 +333,8 @@ impl Monitor {
             round = leader.begin_confirming();
         });
         let is_elected = is_idle && self.consensus.leading_term().is_some();
-        if is_elected && !self.applier.is_converted() {
-            proposal.unix_ms = self.unix_ms(now);
-            self.consensus.propose(encode_record(self.format(), &proposal));
+        if is_elected && let Some(entry) = self.applier.next_conversion(self.unix_ms(now)) {
+            self.consensus.propose(entry);
         } else if !proposal.commands.is_empty() {
             self.consensus.propose(encode_record(self.format(), &proposal));
         }
@@ -450,6 +449,7 @@ impl Machine for Monitor {
         }
         let leader = self.consensus.leader();
         match (from, message) {
+            (Peer::Monitor(_), Message::Consensus(bytes)) if self.applier.shuns(&bytes) => {}
             (Peer::Monitor(from), Message::Consensus(bytes)) => {
                 if let Some(admin_message) = self.consensus.handle_message(now, from, &bytes) {
                     self.handle_admin_message(now, from, admin_message);

@@ -80,7 +80,7 @@ impl Shape {
         assert!(
             differences.is_empty(),
             "{} would misread what a release has stored: {differences:#?}\nOnly add variants, at \
-             the end. See \"Changing a format\" in docs/operating/upgrades.md",
+             the end. See \"Changing a format\" in CONTRIBUTING.md",
             std::any::type_name::<T>()
         );
     }

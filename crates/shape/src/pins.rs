@@ -15,7 +15,7 @@ use crate::trace::{Values, trace};
 
 /// Set to record the newest format's pins anew.
 const RECORD: &str = "RECORD_PINS";
-const HELP: &str = "See \"Changing a format\" in docs/operating/upgrades.md";
+const HELP: &str = "See \"Changing a format\" in CONTRIBUTING.md";
 /// Begins each line of a sample, which then has its label and its bytes.
 const SAMPLE: &str = "= ";
 

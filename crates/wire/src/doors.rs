@@ -1,6 +1,6 @@
 //! The names by which a lane may serve a volume, and how it asks to write through them.
 
-use ballast_map::{Format, Incarnation, VolumeId};
+use ballast_map::{Incarnation, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Arrival, Grant};
@@ -34,7 +34,7 @@ impl Door {
     }
 
     /// One that no name leads to, and that a client of the bare name must pass as well as that name's. A grant
-    /// has it only while it is shut. If two clients' numbers collide, both wait. Format 9 only.
+    /// has it only while it is shut. If two clients' numbers collide, both wait.
     pub fn of_client(client: Origin) -> Self {
         let id = OF_CLIENT | u64::from(crate::holders::hash_of(&client));
         Self { id, is_bare: false, may_write: false, ..Self::plain() }
@@ -158,9 +158,9 @@ pub struct Save {
 }
 
 impl DomainStep {
-    /// The nearest step that release 0.3 understands.
+    /// The nearest step that a hook's order or note can hold.
     #[must_use]
-    pub fn in_format_8(self) -> Self {
+    pub fn abridged(self) -> Self {
         match self {
             Self::RestoreToRead { .. }
             | Self::StartToRead
@@ -264,7 +264,7 @@ pub enum DoorRequest {
         writer: Writer,
         /// All that waits there writes zeroes, as a mirror may before it has asked its source anything.
         only_zeroes: bool,
-        /// Only release 0.3 sends or reads these.
+        /// Unused, and empty.
         marks: Vec<u64>,
     },
     /// A client that may be a migration's source has gone without leaving. Repeated until the lane
@@ -279,43 +279,13 @@ pub enum DoorRequest {
         /// Rises with each write that it is sent, and is zero if none has come since it was attached.
         last_write: u64,
         /// Whether the source has closed the volume itself, and has not written since the target was
-        /// attached. Release 0.3 means something else by it.
+        /// attached.
         #[serde(rename = "is_new_data")]
         has_closed: bool,
     },
     /// As [`DoorRequest::SourceLost`], for a source that has closed the volume itself, but has written
     /// since its target was attached. Format 9 only.
     SourceWrote(VolumeId),
-}
-
-/// No lane has this life.
-const NOBODY: Incarnation = Incarnation(!0);
-
-impl DoorRequest {
-    /// What to send in its place. Format 8 carries [`DoorRequest::SourceWrote`] as a loss, followed by the
-    /// answer to a question that nobody has asked, which release 0.3 ignores.
-    pub fn in_format(self, format: Format) -> Vec<Self> {
-        match self {
-            Self::SourceWrote(volume) if format < Format::NINE => {
-                let target = Arrival { incarnation: NOBODY, token: volume.0 };
-                let closed =
-                    Self::Source { target, still_runs: false, last_write: 0, has_closed: true };
-                vec![Self::SourceLost(volume), closed]
-            }
-            request => vec![request],
-        }
-    }
-
-    /// The reverse of [`DoorRequest::in_format`].
-    #[must_use]
-    pub fn in_full(self) -> Self {
-        match self {
-            Self::Source { target: Arrival { incarnation: NOBODY, token }, .. } => {
-                Self::SourceWrote(VolumeId(token))
-            }
-            request => request,
-        }
-    }
 }
 
 /// The target of a migration would write, so the source is asked whether its guest still runs.
@@ -330,6 +300,6 @@ pub struct HandOver {
     pub target: Arrival,
     /// The revision at which the target was attached.
     pub since: u64,
-    /// Only release 0.3 sends or reads these.
+    /// Unused, and empty.
     pub marks: Vec<u64>,
 }

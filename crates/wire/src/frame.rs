@@ -31,7 +31,7 @@ const REPLY: u8 = 1;
 const REPLICA: u8 = 2;
 
 /// A type that one release writes and its neighbour reads. Where formats differ in how they lay it out,
-/// these two functions say how. See "Changing a format" in `docs/operating/upgrades.md`.
+/// these two functions say how. See "Changing a format" in `CONTRIBUTING.md`.
 pub trait Encoded: Serialize + DeserializeOwned {
     /// Appends it to `out`, in a format that this program knows.
     fn write(&self, _format: Format, out: &mut Vec<u8>) {
@@ -167,6 +167,8 @@ pub fn format_of(frame: &[u8]) -> Format {
 
 /// Makes a message of a frame's head and payload, in the format that its prefix names.
 pub fn decode(format: Format, head: &[u8], payload: Bytes) -> Result<Message, FrameError> {
+    // Release 0.4 names format 8 until it has a map. Its messages are the same.
+    let format = format.max(Format::OLDEST);
     format.check()?;
     let (&kind, mut rest) = head.split_first().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
     let mut message = match kind {

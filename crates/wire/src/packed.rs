@@ -13,10 +13,7 @@ pub struct Packed(#[serde(skip)] pub(crate) Bytes);
 
 impl Encoded for Map {
     fn write(&self, format: Format, out: &mut Vec<u8>) {
-        serialize(self, out);
-        if format >= Format::NINE {
-            serialize(&self.cautions, out);
-        }
+        serialize(&(self, &self.cautions), out);
         if format >= Format::TEN {
             serialize(&self.ten, out);
         }
@@ -24,9 +21,7 @@ impl Encoded for Map {
 
     fn read(format: Format, bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
         let (mut map, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if format >= Format::NINE {
-            (map.cautions, rest) = postcard::take_from_bytes(rest)?;
-        }
+        (map.cautions, rest) = postcard::take_from_bytes(rest)?;
         if format >= Format::TEN {
             (map.ten, rest) = postcard::take_from_bytes(rest)?;
         }

@@ -242,15 +242,10 @@ impl Import<'_> {
 
     /// Clears what the volume is about to lose, which must read as zeroes if it ever grows again.
     fn zero_beyond(&mut self, size: u64) -> anyhow::Result<()> {
-        let (client, present) = (self.route.client, self.size);
+        let present = self.size;
         if size >= present {
             return Ok(());
         }
-        ensure!(
-            present - size < SECTOR || client.status()?.format >= ballast_map::Format::NINE.0,
-            "the image has shrunk since one of its snapshots, and no volume can do that until `ballast \
-             upgrade finish`"
-        );
         let connection = self.resize(present)?;
         zero(connection, size..present)?;
         finish(connection)

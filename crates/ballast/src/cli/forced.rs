@@ -3,7 +3,6 @@
 //! That cannot be undone. So they first look for whatever else would have the order refused, and say
 //! what they have done if it is refused all the same.
 
-use ballast_map::Format;
 use ballast_monitor::admin::{SnapshotSummary, VolumeDetail, VolumeOrder, split_number};
 
 use super::volume::patiently;
@@ -23,7 +22,7 @@ pub fn detach_and(
 ) -> Result<(), ClientError> {
     let detail = patiently(|| check_other_clients(client, volume, needs))?;
     // Only the monitors know of a client that shares a holder's gateway.
-    let detach = match detail.attachments.is_empty() || client.status()?.format < Format::NINE.0 {
+    let detach = match detail.attachments.is_empty() {
         true => VolumeOrder::Detach(None),
         false => VolumeOrder::Vacate,
     };

@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ballast_daemon::files;
 use ballast_daemon::units::show_size;
-use ballast_map::Format;
-use ballast_monitor::admin::{MonitorState, MonitorStatus, StopAdvice};
+use ballast_monitor::admin::{MonitorStatus, StopAdvice};
 
 use super::Options;
 use super::credential::key_holder;
@@ -185,17 +184,12 @@ fn ok_to_stop(options: &Options, name: &str) -> anyhow::Result<()> {
     ensure!(all.iter().any(|it| it.name == name), "no such monitor: {name}");
     let left = all.iter().filter(|it| it.name != name && it.votes()).count();
     ensure!(2 * left > all.len(), "only {left} of {} monitors would be voting", all.len());
-    // A leader of release 0.3 has no more to say.
-    let leader =
-        all.iter().find(|it| it.state == MonitorState::Leader).and_then(|it| it.version.as_ref());
-    if leader.is_none_or(|it| it.newest_format >= Format::NINE.0) {
-        let advice: StopAdvice = client.get(&["ok-to-stop", &format!("monitor={name}")])?;
-        ensure!(
-            advice.ok,
-            "there would be no quorum without {name}: another monitor's disk hangs, its credential is \
+    let advice: StopAdvice = client.get(&["ok-to-stop", &format!("monitor={name}")])?;
+    ensure!(
+        advice.ok,
+        "there would be no quorum without {name}: another monitor's disk hangs, its credential is \
              revoked or its host is in maintenance"
-        );
-    }
+    );
     options.done("Yes.".into())
 }
 

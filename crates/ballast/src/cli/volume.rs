@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
-use ballast_map::Format;
 use ballast_monitor::admin::{
     Error, Location, NewVolume, SnapshotOrder, SomeLimits, Usage, VolumeDetail, VolumeOrder,
     VolumeSummary, VolumeUsage, check_name, with_number,
@@ -357,10 +356,6 @@ fn change(
     present: &VolumeDetail,
     order: VolumeOrder,
 ) -> anyhow::Result<VolumeDetail> {
-    let order = match order.made_absolute(present.size, present.limits) {
-        Some(absolute) if client.status()?.format < Format::NINE.0 => absolute,
-        _ => order,
-    };
     patiently(|| client.order(&["volumes", &with_number(&present.name, present.id)], &order))?;
     client
         .get(&["volumes", &present.name])

@@ -231,10 +231,7 @@ impl JoinArgs {
         ensure!(!trials.iter().any(|it| it == name), "two disks would be named {name}");
         let after = trials.len().to_string();
         let route = ["join", &self.token.secret, "trial", &after];
-        if !self.token.client()?.post_if_known(&route, &application)? {
-            // Release 0.3 answers this only to the bearer of a token that it knows.
-            self.ask_if_revoked(name)?;
-        }
+        self.token.client()?.order(&route, &application)?;
         trials.push(name.into());
         Ok(())
     }

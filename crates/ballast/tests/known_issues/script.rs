@@ -41,6 +41,7 @@ pub fn run(command: &str) -> io::Result<Outcome> {
         .args(words)
         .env("BALLAST", env!("CARGO_BIN_EXE_ballast"))
         .envs(earlier.map(|it| ("OLD_BALLAST", crate::earlier::release(it))))
+        .envs(command.contains("-0.4-").then(|| ("BALLAST_0_4", crate::earlier::release("0.4"))))
         .env("PYTHONPATH", FOLDER)
         .env("REPOSITORY", REPOSITORY)
         .env("TMPDIR", scratch.path())

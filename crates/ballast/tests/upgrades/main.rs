@@ -5,10 +5,10 @@
 mod common;
 #[path = "../common/earlier.rs"]
 mod earlier;
-mod format7;
 #[path = "../common/needs.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]
 mod needs;
+mod old_clusters;
 mod power_cuts;
 #[path = "../../../monitor/tests/quorum/harness.rs"]
 #[allow(dead_code, reason = "other tests use the rest")]

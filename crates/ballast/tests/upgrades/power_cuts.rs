@@ -19,7 +19,7 @@ use bytes::Bytes;
 use redb::{Database, ReadableTable, TableDefinition};
 use tempfile::TempDir;
 
-use crate::format7::FOLDER;
+use crate::old_clusters::FOLDER;
 use crate::quorum::Quorum;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -185,7 +185,7 @@ fn monitors_convert_to_the_same_groups_at_whichever_step_their_power_is_cut() {
             assert_all_converted(&mut quorum);
         }
     }
-    assert_eq!(mixtures.len(), 3, "some disk was cut off before, during and after its conversion");
+    assert_eq!(mixtures.len(), 5, "some disk was cut off before, during and after each step");
 }
 
 /// In the record, one monitor has an entry that the others lack.
@@ -313,13 +313,13 @@ fn a_disk_says_that_it_has_a_new_format_before_it_holds_any_record_of_that() {
         note(&mut store, 1, Rewrite::GivenUp(Epoch(1)));
         store.checkpoint();
         (0..before).for_each(|_| _ = complete_one(&mut store, &mut disk));
-        store.use_format(Format::NINE);
+        store.use_format(Format::NEWEST);
         note(&mut store, 0, Rewrite::ManyNamed);
         (0..after).for_each(|_| _ = complete_one(&mut store, &mut disk));
         std::iter::from_fn(|| store.poll_io()).for_each(|io| disk.submit(io));
         disk.power_cut(before * 100 + after);
         let store = open(&mut disk);
-        assert!(!has_it(&store) || store.format_in_use() == Format::NINE, "{before}, {after}");
+        assert!(!has_it(&store) || store.format_in_use() == Format::NEWEST, "{before}, {after}");
         assert!(!store.was_damaged() && (has_it(&store) || after < 20), "{before}, {after}");
     }
 }

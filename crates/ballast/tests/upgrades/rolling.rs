@@ -4,6 +4,7 @@
 //! and rules, and the disks once its format is in use. The simulator does the same among faults.
 //! A cluster of the last release, which is built from the history, takes the same steps to this one.
 
+mod detection;
 mod faults;
 
 use std::fs;
@@ -62,7 +63,12 @@ impl Host<'_> {
         soon(format!("maintenance begin {host}"));
         self.daemons("node").iter().for_each(restart);
         self.daemons("gateway").iter().for_each(|name| cluster.reload(name).unwrap());
-        let release = release_of(program);
+        self.await_release(&["monitor", "node", "gateway"], program);
+        soon(format!("maintenance end {host} --wait"));
+    }
+
+    fn await_release(&self, roles: &[&str], program: &Path) {
+        let (cluster, release) = (self.cluster, release_of(program));
         eventually("the new release to show", || {
             let status: Value = cluster.json("status").ok()?;
             let runs_it = |role: &str| {
@@ -71,15 +77,18 @@ impl Host<'_> {
                 let mut own = all.iter().filter(|it| own.iter().any(|name| it["name"] == **name));
                 own.all(|it| it["version"]["release"] == release && it["state"] != "down")
             };
-            ["monitor", "node", "gateway"].into_iter().all(runs_it).then_some(())
+            roles.iter().copied().all(runs_it).then_some(())
         });
-        soon(format!("maintenance end {host} --wait"));
     }
 }
 
-fn start(program: &Path) -> Cluster {
+fn options(program: &Path) -> Options {
     let up_args = ["--nodes-per-host", "2"].map(String::from).into();
-    Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..Options::new(program) }.start().unwrap()
+    Options { nodes: 2 * HOSTS, gateways: 2, up_args, ..Options::new(program) }
+}
+
+fn start(program: &Path) -> Cluster {
+    options(program).start().unwrap()
 }
 
 fn hosts_of(cluster: &Cluster) -> Vec<Host<'_>> {

@@ -178,15 +178,6 @@ impl Client {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
     }
 
-    /// Posts a question that the last release does not have. Returns whether the monitor that answered has it.
-    pub fn post_if_known(&self, path: &[&str], body: &impl Serialize) -> Result<bool, ClientError> {
-        let answer = self.ask(&request_for(Method::POST, path, serde_json::to_vec(body)?)?)?;
-        if answer.status() == StatusCode::NOT_FOUND {
-            return Ok(false);
-        }
-        outcome_of(answer).map(|_| true)
-    }
-
     /// Deletes the resource at `path`.
     pub fn delete(&self, path: &[&str]) -> Result<(), ClientError> {
         self.send(Method::DELETE, path, Vec::new()).map(drop)

@@ -143,11 +143,8 @@ async fn try_join(
     in_turn(api, move |api| async move {
         let token = hash(&secret);
         let authority = signer_for_join(&api, token, &application).await?;
-        let query = match order_for(&api, &authority, Sponsor::Token(token), &application, 0)? {
-            (_, Order::Enrol(enrolment)) if api.has_format_9() => {
-                Query::WouldJoin { enrolment, after }
-            }
-            // In format 8 the leader can be asked only whether it knows the token.
+        let query = match order_for(&authority, Sponsor::Token(token), &application, 0)? {
+            (_, Order::Enrol(enrolment)) => Query::WouldJoin { enrolment, after },
             _ => Query::IsShutOut { name: application.name, token },
         };
         (api.ask)(super::new_key(), Request::Query(query)).await?;
@@ -226,7 +223,6 @@ enum Sponsor<'a> {
 
 /// Checks an application. Returns its role, and the order that puts its certificate on record.
 fn order_for(
-    api: &Api,
     authority: &Authority,
     sponsor: Sponsor<'_>,
     application: &Application,
@@ -258,8 +254,7 @@ fn order_for(
         None => {
             let is_own = admin.is_some_and(|it| (it.role, &it.name) == (role, name));
             // Whoever has the signing key shows the first admin's name, and need not be that admin.
-            let issuer =
-                admin.filter(|it| api.has_format_9() && (is_own || it.number != KEY_HOLDER));
+            let issuer = admin.filter(|it| is_own || it.number != KEY_HOLDER);
             let (role, name) = (role.to_string(), name.clone());
             let certificate = Certificate {
                 serial,
@@ -286,7 +281,7 @@ async fn certify(
     application: Application,
     serial: u64,
 ) -> Answer {
-    let (role, order) = order_for(api, authority, sponsor, &application, serial)?;
+    let (role, order) = order_for(authority, sponsor, &application, serial)?;
     let Application { name, public_key, .. } = application;
     let request = match sponsor {
         Sponsor::Admin(admin) => Request::OrderBy(admin.name.clone(), order),
@@ -432,11 +427,7 @@ async fn revoke(
     if serial >= Anchor::FIRST_SERIAL {
         return Err(admin::Error::NotFound(format!("certificate: {serial}")).into());
     }
-    let (api, caller) = session.holder()?;
-    // Format 8 has no record of renewals, and so none to spare.
-    if !api.has_format_9() {
-        return session.order(Order::Revoke { serial }).await;
-    }
+    let (_, caller) = session.holder()?;
     let kept = [caller.serial, spared.keep.unwrap_or(caller.serial)];
     session.order(Order::RevokeExcept { serial, kept }).await
 }
@@ -444,14 +435,10 @@ async fn revoke(
 /// Revoke every certificate that has been signed for a name, and those that an admin of that name has issued to other people
 #[utoipa::path(delete, path = "/v1/holders/{name}", responses((status = OK)))]
 async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
-    let (api, caller) = session.holder()?;
-    if !api.has_format_9() {
-        return session.order(Order::RevokeHolder { name }).await;
-    }
+    let (_, caller) = session.holder()?;
     session.order(Order::RevokeAs { name, role: None, kept: caller.serial }).await
 }
 
-// The role is in the path because a monitor of release 0.3 would ignore a parameter, and obey for every role.
 /// Revoke a holder whose name is also used in another role
 #[utoipa::path(delete, path = "/v1/roles/{role}/holders/{name}", responses((status = OK)))]
 async fn revoke_in_role(session: Session, Path((role, name)): Path<(String, String)>) -> Answer {

@@ -45,10 +45,6 @@ pub struct Api {
 
 impl Api {
     /// As far as this monitor has applied the log.
-    pub(super) fn has_format_9(&self) -> bool {
-        self.keyring.format() >= Format::NINE
-    }
-
     pub(super) fn has_format_10(&self) -> bool {
         self.keyring.format() >= Format::TEN
     }

@@ -134,11 +134,10 @@ impl Session {
         let retirement =
             is_old.then(|| Query::IsRevoked { serial: signer.serial_for(Demotion::Retired) });
         let Identity { serial, role, name, number, .. } = identity.clone();
-        let own = if self.api.has_format_9() {
-            Query::IsEitherRevoked([serial, admin::generation_serial(role.as_str(), &name, number)])
-        } else {
-            Query::IsRevoked { serial }
-        };
+        let own = Query::IsEitherRevoked([
+            serial,
+            admin::generation_serial(role.as_str(), &name, number),
+        ]);
         Ok([own].into_iter().chain(retirement).collect())
     }
 
@@ -257,13 +256,6 @@ impl Session {
             if *named != last.to_string() {
                 return Err(ApiError::OtherRestore(last));
             }
-        }
-        if order.needs_format_9()
-            && !self.api.has_format_9()
-            && self.status().await?.format < ballast_map::Format::NINE.0
-        {
-            let why = "this order is new in release 0.4, so first run `ballast upgrade finish`";
-            return Err(admin::Error::Refused(why.into()).into());
         }
         if order.needs_format_10() {
             self.check_format_10().await?;

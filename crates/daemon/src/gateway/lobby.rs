@@ -149,7 +149,7 @@ impl Lobby {
         let (socket, target, lanes) = (socket?, Arc::clone(target), Arc::clone(lanes));
         Ok(spawn_logged("NVMe handshake", async move {
             if let Some(users) = users {
-                users.check(&socket, &lanes).await?;
+                users.check(&socket).await?;
             }
             target.admit(socket, pass, lanes).await
         }))
@@ -242,7 +242,7 @@ fn greet(
     let lanes = Arc::clone(lanes);
     let admission = async move {
         if let Some(users) = users {
-            users.check(&socket, &lanes).await?;
+            users.check(&socket).await?;
         }
         admit(socket, tls, &lanes).await
     };

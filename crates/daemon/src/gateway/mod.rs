@@ -22,7 +22,6 @@ mod setup;
 mod signals;
 mod vhost;
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -132,15 +131,6 @@ async fn serve(
     nvme.iter().for_each(|target| target.adopt_stalls(&lanes.identity, &invocation.config));
     let requires_tls = config.nbd_tls.is_some();
     let users = Arc::new(LocalUsers::open(keyring, &invocation.config));
-    let sockets = inheritance.guests.iter().flat_map(|it| &it.guest.files);
-    for user in BTreeSet::from_iter(sockets.flat_map(access::peer::user_at)) {
-        let (users, lanes) = (users.clone(), lanes.clone());
-        // Its guests go on in any case. This notes it if they have come from release 0.3.
-        tokio::spawn(async move {
-            lanes.booted().await;
-            users.check_user(user, &lanes).await
-        });
-    }
     Resumption { lanes: lanes.clone(), nvme: nvme.clone(), tls: lobby.tls(), requires_tls }
         .run(inheritance)
         .await;

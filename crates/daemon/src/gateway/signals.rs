@@ -56,12 +56,6 @@ async fn await_news(signals: &AsyncFd<SignalFd>) {
     signals.readable().await.expect("the runtime outlives its tasks").clear_ready();
 }
 
-/// For a next program that would never look at a blocked stop. One that comes before that program has
-/// its handlers ends it as a crash would.
-pub fn unblock_stops() -> io::Result<()> {
-    Ok(SigSet::from_iter(STOPS).thread_unblock()?)
-}
-
 /// For a gateway's child, which inherits what is blocked.
 pub fn unblock_all() -> io::Result<()> {
     Ok(SigSet::empty().thread_set_mask()?)

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
-use ballast_map::{ClusterId, DiskId, Format, NodeId, VolumeSet};
+use ballast_map::{ClusterId, DiskId, NodeId, VolumeSet};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
 use ballast_store::{Config, Contents, Label, OpenError, Recovered, Store};
@@ -80,11 +80,9 @@ impl<'a> Claim<'a> {
         Ok(Self { found, label, config, format })
     }
 
-    /// Whether to take the disk would give records up, so that the monitors must agree. Those of format 8 cannot.
+    /// Whether to take the disk would give records up, so that the monitors must agree.
     pub fn lacks_records(&self) -> bool {
-        self.found
-            .as_ref()
-            .is_some_and(|it| it.lacks_records() && it.store().format_in_use() >= Format::NINE)
+        self.found.as_ref().is_some_and(|it| it.lacks_records())
     }
 
     /// How far the disk was found to have come.

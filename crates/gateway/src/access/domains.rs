@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{Format, Incarnation, Time};
+use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{AttachError, DomainStep, DoorRequest, FromGateway, Listing};
 
 use super::session::ASK_AGAIN;
@@ -54,7 +54,7 @@ impl Domains {
         if let Some(incarnation) = lane.session.incarnation()
             && lane.feed.map().gateways.values().any(|it| *it == incarnation)
         {
-            lane.tell_monitor(first.message(incarnation, lane.feed.map().settings.format));
+            lane.tell_monitor(first.message(incarnation));
         }
     }
 
@@ -64,9 +64,8 @@ impl Domains {
 }
 
 impl Step {
-    fn message(&self, incarnation: Incarnation, format: Format) -> FromGateway {
-        let step = if format < Format::NINE { self.step.in_format_8() } else { self.step };
-        let (name, holder) = (self.name.clone(), self.holder.clone());
+    fn message(&self, incarnation: Incarnation) -> FromGateway {
+        let (name, holder, step) = (self.name.clone(), self.holder.clone(), self.step);
         let request = DoorRequest::Domain { token: self.ticket.0, name, holder, step };
         FromGateway::Doors { incarnation, request }
     }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ballast_map::{Format, Incarnation, Time};
+use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, DoorRequest, FromGateway, Grant, HandOver, Writer};
 
 use super::session::ASK_AGAIN;
@@ -242,8 +242,7 @@ impl Gateway {
             let token = asking.token;
             let only_zeroes = parked.iter().all(|it| it.door != first.door || it.is_zeroes);
             let (range, marks) = (&self.commands.job(first.job).whole, Vec::new());
-            let is_bulk = range.end - range.start >= BULK.min(size)
-                && self.lane.feed.map().settings.format >= Format::NINE;
+            let is_bulk = range.end - range.start >= BULK.min(size);
             let writer = if writer == Writer::Unknown && is_bulk { Writer::Bulk } else { writer };
             let request =
                 DoorRequest::Write { token, volume: id, door, writer, only_zeroes, marks };

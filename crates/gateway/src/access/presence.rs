@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use ballast_map::{Format, Incarnation, Time};
+use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{AttachError, Door, FromGateway, Grant, split_token};
 use ballast_wire::origin::{ClientReport, Identity, MAX_IDENTIFIED, Origin, Origins, Registered};
 
@@ -23,8 +23,6 @@ use crate::volume::Volume;
 pub struct Presence {
     /// The clients that have not left. One that the volume no longer has is lost.
     origins: BTreeMap<ClientId, Origin>,
-    /// What is known of some of them, and format 8 has no place for.
-    withheld: BTreeMap<ClientId, Origin>,
     /// Of those on TCP.
     services: BTreeMap<ClientId, u64>,
     /// The sharers of which the monitors have heard which domains they are.
@@ -106,12 +104,7 @@ impl Presence {
 
     /// What is left when the hold on the volume is over, and the monitors have drawn their conclusions.
     pub fn of_next_hold(self) -> Self {
-        Self {
-            origins: self.origins,
-            withheld: self.withheld,
-            earlier: self.earlier,
-            ..Self::default()
-        }
+        Self { origins: self.origins, earlier: self.earlier, ..Self::default() }
     }
 
     /// One that the monitors have never heard of has never been served.
@@ -127,19 +120,9 @@ impl Presence {
         self.services.retain(|it, _| self.origins.contains_key(it));
         self.services.extend(origin.service().map(|it| (client, it)));
         let origin = origin.steady();
-        let all: Origins = self.origins.values().chain(self.withheld.values()).copied().collect();
+        let all: Origins = self.origins.values().copied().collect();
         let is_full = all.len() >= MAX_IDENTIFIED && !all.contains(&origin);
         self.origins.insert(client, if is_full { origin.anonymous() } else { origin });
-    }
-
-    /// Makes each origin as exact as the cluster's format allows.
-    fn follow_format(&mut self, format: Format) {
-        let mut withheld = mem::take(&mut self.withheld);
-        for (&client, origin) in &mut self.origins {
-            let exact = withheld.remove(&client).unwrap_or(*origin);
-            *origin = if format >= Format::NINE { exact } else { exact.without_peer() };
-            self.withheld.extend((*origin != exact).then_some((client, exact)));
-        }
     }
 
     /// The older clients on loopback that belong to another service than this one.
@@ -242,9 +225,7 @@ impl Gateway {
     pub fn sharers_origin(&self, client: ClientId) -> Option<Origin> {
         self.door_of(client).filter(|it| !it.is_target)?;
         let volume = &self.lane.volumes[self.lane.volumes.clients[&client].volume];
-        let is_sharer = !volume.grant()?.exclusive
-            && !volume.layers.is_read_only()
-            && self.lane.feed.map().settings.format >= Format::NINE;
+        let is_sharer = !volume.grant()?.exclusive && !volume.layers.is_read_only();
         volume.presence.origins.get(&client).copied().filter(|_| is_sharer)
     }
 
@@ -347,10 +328,8 @@ impl Gateway {
         let held = volume.grant().filter(|_| !volume.is_deserted);
         let Some(id) = held.map(|grant| grant.volume) else { return };
         let has_door = volume.door_for(None).is_some();
-        let format = self.lane.feed.map().settings.format;
-        volume.presence.follow_format(format);
         // An arrival ends the gateways that are dead, and only then are their clients lost.
-        let early = if format >= Format::NINE { volume.unannounced() } else { Vec::new() };
+        let early = volume.unannounced();
         if volume.presence.under_way.is_none()
             && let Some(report) = volume.presence.next_report(has_door, &early)
         {
@@ -367,9 +346,7 @@ impl Gateway {
         if is_due {
             let (map, mut earlier) =
                 (self.lane.feed.map(), self.lane.volumes[slot].presence.earlier.clone());
-            earlier.retain(|it| {
-                map.settings.format >= Format::NINE && it.epoch < map.rewrites.last_restore()
-            });
+            earlier.retain(|it| it.epoch < map.rewrites.last_restore());
             self.lane.tell_monitor(match earlier.is_empty() {
                 true => FromGateway::Clients { incarnation, token, volume: id, report },
                 false => FromGateway::ClientsAndEarlier {

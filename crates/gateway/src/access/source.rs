@@ -96,10 +96,8 @@ impl Source {
 }
 
 impl Gateway {
-    pub(crate) fn tell_of_source(&mut self, incarnation: Incarnation, news: DoorRequest) {
-        for request in news.in_format(self.lane.feed.map().settings.format) {
-            self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
-        }
+    pub(crate) fn tell_of_source(&mut self, incarnation: Incarnation, request: DoorRequest) {
+        self.lane.tell_monitor(FromGateway::Doors { incarnation, request });
     }
 
     /// Whether it has closed the volume, and has written nothing that its target may have missed.

@@ -7,7 +7,7 @@
 //! A mirror that zeroes nothing shows itself at its source, which asks for block status, as no guest can.
 //! Such a copy puts back what is there already until the guest writes, and is refused from then on.
 
-use ballast_map::{Format, Incarnation, Time};
+use ballast_map::{Incarnation, Time};
 use ballast_wire::control::{Door, DoorRequest, FromGateway, Writer};
 
 use super::doors::{Doors, Entry};
@@ -75,9 +75,7 @@ impl Gateway {
         {
             return;
         }
-        // Format 8 has no way to ask whether a shared volume is open elsewhere.
-        let can_ask = self.lane.feed.map().settings.format >= Format::NINE;
-        if self.older_writers(client).next().is_some() || !grant.exclusive && !can_ask {
+        if self.older_writers(client).next().is_some() {
             self.suspect(client, Some(Suspicion::Copy));
         } else if !grant.exclusive {
             let token = self.lane.next_number();

@@ -10,7 +10,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ballast_map::Format;
 use ballast_wire::MAX_BLOCKS;
 use ballast_wire::client::{Earlier, Write};
 use serde::{Deserialize, Serialize};
@@ -93,5 +92,5 @@ impl Job {
 
 /// A primary answers only for a life that has ended.
 fn can_ask_about(lane: &Lane, earlier: Earlier) -> bool {
-    lane.feed.map().settings.format >= Format::NINE && !lane.session.is(earlier.incarnation)
+    !lane.session.is(earlier.incarnation)
 }

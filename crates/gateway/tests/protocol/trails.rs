@@ -86,10 +86,3 @@ fn a_piece_that_is_refused_is_noted_as_undone() {
     assert_eq!(notes.next(0), Some((block(1), Fate::Done)));
     assert!(rig.gateway.poll_noted_trail().is_some());
 }
-
-#[test]
-fn no_inquiry_is_sent_in_format_8() {
-    let requests = submit_again(Format(8)).0.requests();
-    let sent = Vec::from_iter(requests.iter().map(|(_, it)| describe(it)));
-    assert_eq!(sent, ["write 1 from 0", "write 2 from 2", "write 2 from 4"]);
-}

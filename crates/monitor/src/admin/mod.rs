@@ -172,9 +172,9 @@ pub enum Query {
         /// The hash of a token, from a machine that is joining.
         token: [u8; 32],
     },
-    /// As [`Query::IsRevoked`], for either of two serial numbers. Only from format 9 on.
+    /// As [`Query::IsRevoked`], for either of two serial numbers.
     IsEitherRevoked([u64; 2]),
-    /// Answered by [`Reply::Done`], or by the refusal that a join would get. Only from format 9 on.
+    /// Answered by [`Reply::Done`], or by the refusal that a join would get.
     WouldJoin {
         /// The join.
         enrolment: Enrolment,
@@ -311,12 +311,12 @@ pub enum Order {
         /// The name in the certificate.
         name: String,
     },
-    /// Has reads stop waiting for a gateway that has not been heard since a power cut. Only from format 9 on.
+    /// Has reads stop waiting for a gateway that has not been heard since a power cut.
     DeclareGatewayLost {
         /// The gateway's name.
         name: String,
     },
-    /// As [`Order::Certify`], from an admin, who renews its own or issues another person's. This and the next three need format 9.
+    /// As [`Order::Certify`], from an admin, who renews its own or issues another person's.
     Reissue {
         /// The new one.
         certificate: Certificate,
@@ -371,26 +371,7 @@ impl Order {
         )
     }
 
-    /// Whether a monitor of release 0.3 could not read it, so that it must wait for `upgrade finish`.
-    pub fn needs_format_9(&self) -> bool {
-        matches!(
-            self,
-            Self::DeclareGatewayLost { .. }
-                | Self::Reissue { .. }
-                | Self::RevokeExcept { .. }
-                | Self::RevokeAs { .. }
-                | Self::ReinstateAs { .. }
-                | Self::Volume {
-                    order: VolumeOrder::Grow(_)
-                        | VolumeOrder::ChangeLimits(_)
-                        | VolumeOrder::Attach { mode: AttachMode::Waiting, .. }
-                        | VolumeOrder::Vacate,
-                    ..
-                }
-        )
-    }
-
-    /// The same for a monitor of release 0.4.
+    /// Whether a monitor of release 0.4 could not read it, so that it must wait for `upgrade finish`.
     pub fn needs_format_10(&self) -> bool {
         matches!(self, Self::CreateSnapshots(_))
     }
@@ -597,11 +578,11 @@ pub enum VolumeOrder {
     /// Has each lost block there read as an old copy, if no member has its checksum and some node has
     /// kept one. The bytes may lack later writes. Answered by how many were accepted, and are still lost.
     AcceptOld(ByteRange),
-    /// Adds so many bytes to its size. Only from format 9 on.
+    /// Adds so many bytes to its size.
     Grow(u64),
-    /// Changes only the limits that are given. Only from format 9 on.
+    /// Changes only the limits that are given.
     ChangeLimits(SomeLimits),
-    /// Ends every attachment, unless a client that has none would keep it open. Only from format 9 on.
+    /// Ends every attachment, unless a client that has none would keep it open.
     Vacate,
 }
 
@@ -617,7 +598,7 @@ pub enum AttachMode {
     /// It stands beside the source's, and can write only once that has ended.
     Migrating,
     /// It can write only once it is confirmed, even if the volume is shared. A holder that is still a
-    /// migration's target goes on in this mode. Only from format 9 on.
+    /// migration's target goes on in this mode.
     Waiting,
 }
 

@@ -9,7 +9,7 @@ use ballast_map::MonitorId;
 
 use super::Consensus;
 use crate::admin::Order;
-use crate::durable::decode_record;
+use crate::durable::decode_message;
 use crate::state::{Command, Proposal};
 
 impl Consensus {
@@ -29,7 +29,7 @@ impl Consensus {
     pub fn learn_moves_from_log(&mut self) {
         let log = self.raft.store();
         let entries = log.after(log.base()).iter().filter(|entry| !entry.data.is_empty());
-        let proposals = entries.filter_map(|entry| decode_record::<Proposal>(&entry.data).ok());
+        let proposals = entries.filter_map(|entry| decode_message::<Proposal>(&entry.data).ok());
         for command in proposals.flat_map(|proposal| proposal.commands) {
             if let Command::Order(_, Order::MoveMonitor { id, address }, _) = command {
                 self.addresses.entry(id).and_modify(|known| *known = address);

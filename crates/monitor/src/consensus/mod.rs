@@ -31,7 +31,7 @@ use raft::eraftpb::{ConfChange, Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 use serde::{Deserialize, Serialize};
 
-use crate::durable::{decode_record, encode_record};
+use crate::durable::{decode_message, encode_record};
 use crate::forward::AdminMessage;
 use crate::{Config, Save, Stored, StoredError};
 use log::Log;
@@ -305,7 +305,7 @@ impl Consensus {
         bytes: &[u8],
         attachment: Bytes,
     ) -> Option<AdminMessage> {
-        let Envelope { origin, lives, address, fitness, version, body } = decode_record(bytes)
+        let Envelope { origin, lives, address, fitness, version, body } = decode_message(bytes)
             .inspect_err(
                 |error| tracing::warn!(%from, %error, "cannot read another monitor's message"),
             )

@@ -94,9 +94,7 @@ impl Lost {
             listed.map(|(_, name, offset)| LostBlock { volume: name.into(), offset }).collect();
         self.blocks.sort_unstable();
         self.covers.retain(|_, cover| std::mem::take(&mut cover.is_needed));
-        if state.has_format_9() {
-            self.ask(world);
-        }
+        self.ask(world);
     }
 
     fn readers<'a>(

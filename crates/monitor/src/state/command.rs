@@ -78,9 +78,7 @@ pub enum Command {
     },
     /// It is only recorded.
     StaleGuest(StaleGuest),
-    /// Only from format 9 on.
     Writers(super::WriterCommand),
-    /// Only from format 9 on.
     History(super::HistoryCommand),
 }
 
@@ -96,7 +94,7 @@ pub enum LayerCommand {
     /// Begin a new round of reclaiming. Every group has done the one that is `finished`, but for
     /// some volumes.
     Reclaim { finished: Option<(Epoch, BTreeSet<VolumeId>)> },
-    /// This flattened clone is as safe as its parent, which need not be kept for it. From format 9 on.
+    /// This flattened clone is as safe as its parent, which need not be kept for it.
     ReleaseOriginal(VolumeId),
 }
 
@@ -119,9 +117,9 @@ pub enum NodeCommand {
     Rebuild,
     /// See [`NodeInfo::shareable_segments`](ballast_map::NodeInfo::shareable_segments).
     Shareable(u32),
-    /// What it holds of some groups that have no current copy. From format 9 on.
+    /// What it holds of some groups that have no current copy.
     Remnants(Vec<(GroupId, ballast_wire::old_disks::Remnant)>),
-    /// As `Faulty`, where the file system or pool beneath its disk is full. From format 9 on.
+    /// As `Faulty`, where the file system or pool beneath its disk is full.
     OutOfSpace,
 }
 
@@ -224,7 +222,7 @@ pub enum GatewayCommand {
     Unheard,
     /// Its leases have run out, with a wide margin.
     End,
-    /// The clients of the volume's name that its gateway's register has. Only from format 9 on.
+    /// The clients of the volume's name that its gateway's register has.
     EarlierClients {
         volume: VolumeId,
         earlier: Vec<ballast_wire::origin::Registered>,

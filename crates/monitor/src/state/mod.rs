@@ -6,7 +6,6 @@
 
 mod access;
 mod command;
-mod convert;
 mod format10;
 mod formats;
 mod members;
@@ -43,9 +42,6 @@ pub use access::unheard::WriterCommand;
 pub use command::{
     Command, GatewayCommand, GroupCommand, LayerCommand, NodeCommand, Progress, Proposal,
 };
-#[cfg(test)]
-pub use convert::by_name;
-pub use convert::convert;
 pub use members::nodes::{Node, Presence};
 pub use orders::answers::{Fate, refusal_of};
 pub use placement::homes::Misfit;
@@ -93,7 +89,7 @@ pub struct State {
     entries: u64,
     pub answers: orders::answers::Answers,
     last_incarnation: Incarnation,
-    /// It is stored after the rest, from format 9 on.
+    /// It is stored after the rest.
     #[serde(skip)]
     pub tail: formats::Tail,
     /// It is stored after that, from format 10 on.

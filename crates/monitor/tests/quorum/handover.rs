@@ -248,7 +248,7 @@ fn a_gateways_twin_on_another_machine_is_kept_out_and_named() {
 }
 
 #[test]
-fn a_domains_volume_is_not_shared_during_a_migration_nor_is_any_in_format_8() {
+fn a_domains_volume_is_not_shared_during_a_migration_but_one_that_is_migrated_by_hand_is() {
     let is_refused = |quorum: &mut Quorum| {
         order(quorum, VolumeOrder::Share(true))
             .is_err_and(|it| it.to_string().contains("being migrated"))
@@ -257,12 +257,10 @@ fn a_domains_volume_is_not_shared_during_a_migration_nor_is_any_in_format_8() {
         migration(quorum);
         assert!(is_refused(quorum));
     });
-    let by_hand = std::cell::RefCell::new(Vec::new());
     in_both_formats(|quorum| {
         migration_by_hand(quorum);
-        by_hand.borrow_mut().push(is_refused(quorum));
+        assert!(!is_refused(quorum));
     });
-    assert_eq!(by_hand.into_inner(), [true, false]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::leases::{Gateway, cluster, order};
 use crate::{create, seconds};
 
 pub fn in_both_formats(test: impl Fn(&mut Quorum)) {
-    for format in [Format::OLDEST, Format::NINE] {
+    for format in [Format::OLDEST, Format::NEWEST] {
         println!("in format {format}");
         let mut quorum = Quorum::in_format(format, 3, 0);
         quorum.ask(1, create("v")).unwrap();

@@ -132,7 +132,11 @@ impl Handshake {
                 if is_refused {
                     return Err(HandshakeError::ShutOut(self.own.name.clone()));
                 }
-                let Hello { newest, lane, .. } = Hello::decode(&self.hello, keyring.format())?;
+                let Hello { newest, in_use, lane } = Hello::decode(&self.hello, keyring.format())?;
+                // Anyone else may only lack a map, and so may a monitor that asks the others for one.
+                if identity.role == Role::Monitor && self.own.role != Role::Monitor {
+                    in_use.check()?;
+                }
                 return Ok(Some(Greeting { peer: member(&identity, lane)?, identity, newest }));
             }
             match self.tls.read_tls(&mut self.stream) {

@@ -181,7 +181,7 @@ impl Checkpoints {
     /// Whether the standing root is being written again, in a later format. The journal must wait for
     /// that, since an older program would take a record of that format for damage.
     pub fn is_restamping(&self) -> bool {
-        (ballast_map::Format::OLDEST..self.format).contains(&self.root.format)
+        ballast_map::Format::FROZEN < self.root.format && self.root.format < self.format
     }
 
     /// Asks for a checkpoint of the records up to `ticket`.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """k-67. Under release 0.3, a user in no group of Ballast's has a volume open on loopback. It should be able to connect again after the
-upgrade and a restart of its gateway, while another such user should not.
+upgrades to 0.4 and to this release, and a restart of its gateway, while another such user should not.
 """
 
 import os
@@ -31,11 +31,12 @@ assert until(lambda: cluster.peek("vm1"), 60)
 guest = subprocess.Popen(qemu_io(4711), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 assert guest.stdout.read(7) == b"qemu-io"
 
-install(BALLAST)
-for name in cluster.monitors + cluster.nodes:
-    cluster.terminate(name), cluster.start(name), cluster.settle()
-cluster.running["gateway-0"].send_signal(signal.SIGUSR2)
-assert until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 60), cluster.attempt("upgrade", "finish", "--yes")
+for program in os.environ["BALLAST_0_4"], BALLAST:
+    install(program)
+    for name in cluster.monitors + cluster.nodes:
+        cluster.terminate(name), cluster.start(name), cluster.settle()
+    cluster.running["gateway-0"].send_signal(signal.SIGUSR2)
+    assert until(lambda: cluster.attempt("upgrade", "finish", "--yes").returncode == 0, 60), cluster.attempt("upgrade", "finish", "--yes")
 cluster.terminate("gateway-0"), cluster.start("gateway-0")
 assert until(lambda: cluster.peek("vm1"), 60)
 served = [user for user in (4711, 4712) if reads(user)]

@@ -6,7 +6,7 @@ if [ $$ != 1 ]; then
     old=$(realpath "$1") new=$(realpath "$2") exec unshare --net --mount --pid --fork --kill-child --mount-proc \
         bash "$(realpath "$0")" "$3"
 fi
-. "$(dirname "$0")/common.sh"
+. "$(dirname "$0")/../old-clusters/common.sh"
 signal=$1
 nodes=(node-{0,1,2,3})
 everyone=(gateway-0 "${nodes[@]}" monitor-{0,1,2})
@@ -73,7 +73,7 @@ ballast snapshot create nbd@before
 change "$new" monitor-2 node-3
 says monitor-2 'Release 0.2 cannot work with later ones'
 says node-3 'Release 0.2 cannot work with later ones'
-says monitor-0 'format 8, which Ballast 0.2.0 does not know'
+says monitor-0 'format 9, which Ballast 0.2.0 does not know'
 install "$new" gateway-0
 kill -USR2 "${pids[gateway-0]}"
 says gateway-0 'not reloading: .*Release 0.2 cannot work with later ones'
@@ -92,7 +92,7 @@ PROGRAM=$new
 eventually io nbd@before -r -c 'read 0 128M'
 serving=$EPOCHREALTIME
 progress
-says node-3 'format 8, which Ballast 0.2.0 does not know'
+says node-3 'format 9, which Ballast 0.2.0 does not know'
 change "$new" monitor-2 node-3
 eventually is_whole
 progress
@@ -103,7 +103,7 @@ sums() { cksum cluster/node-3.disk cluster/monitor-2/*; }
 sums >before
 for it in monitor-2 node-3; do
     if timeout 10 "$old" daemon "${it%-*}" "cluster/config/$it.toml" 2>said; then false; fi
-    grep 'format 8.*Nothing has been changed' said
+    grep 'format 9.*Nothing has been changed' said
 done
 sums | diff before -
 run monitor-2 node-3

@@ -5,7 +5,7 @@ if [ $$ != 1 ]; then
     old=$(realpath "$1") new=$(realpath "$2") exec unshare --net --mount --pid --fork --kill-child --mount-proc \
         bash "$(realpath "$0")" "$3"
 fi
-. "$(dirname "$0")/common.sh"
+. "$(dirname "$0")/../old-clusters/common.sh"
 signal=$1
 cluster=(node-{0,1,2} monitor-{0,1,2})
 declare -A pids

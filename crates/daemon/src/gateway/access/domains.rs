@@ -8,7 +8,7 @@
 //! libvirt runs no hook when a disk is unplugged, and then leaves it out of the domain's XML. So another
 //! note, `VOLUME~UUID.held`, says what the domain has been given.
 //!
-//! A gateway of release 0.3 drops a step that it does not know. So orders and notes hold only its steps,
+//! Orders and notes hold only the oldest kinds of step, as those of release 0.4 do,
 //! and a note beside each has the step in full.
 
 pub(crate) mod clients;
@@ -51,7 +51,7 @@ pub struct Use {
     pub volume: String,
     /// The domain's.
     pub uuid: String,
-    /// The domain cannot write it. A gateway of release 0.3 ignores this, where it would refuse a new step.
+    /// The domain cannot write it.
     #[serde(default)]
     pub is_read_only: bool,
 }
@@ -87,7 +87,7 @@ impl Use {
     /// QEMU has connected by now.
     pub fn note_started(&self, directory: &Path) -> anyhow::Result<()> {
         match fs::rename(self.note(directory, STARTING)?, self.note(directory, CLIENTS)?) {
-            // Another hook has been here, or the gateway is of release 0.3.
+            // Another hook has been here.
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => Ok(outcome?),
         }
@@ -182,13 +182,13 @@ impl Use {
 
 /// Leaves the `step` in that `note`, and returns what to say in its place.
 fn abridge(note: &Path, step: DomainStep) -> io::Result<DomainStep> {
-    notes::write(note, &serde_json::to_string(&step)?).map(|()| step.in_format_8())
+    notes::write(note, &serde_json::to_string(&step)?).map(|()| step.abridged())
 }
 
 /// The reverse of [`abridge`].
 fn in_full(note: &Path, said: DomainStep) -> DomainStep {
     let noted = notes::read(note).and_then(|it| serde_json::from_str(&it).ok());
-    noted.filter(|it: &DomainStep| it.in_format_8() == said).unwrap_or(said)
+    noted.filter(|it: &DomainStep| it.abridged() == said).unwrap_or(said)
 }
 
 fn is_waiting(hook: BorrowedFd) -> bool {

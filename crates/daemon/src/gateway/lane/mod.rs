@@ -331,7 +331,7 @@ impl Lane {
         &mut self,
         now: Time,
         client: ClientId,
-        mut standing: Standing,
+        standing: Standing,
         mut guest: Box<dyn Guest>,
     ) {
         let Some(Reservation { volume, is_resumed, is_in_doubt, .. }) =
@@ -351,10 +351,6 @@ impl Lane {
         }
         if is_in_doubt {
             guest.handle_arrival(self.route);
-        }
-        // A reload may go back to release 0.3.
-        if self.gateway.map().settings.format < ballast_map::Format::NINE {
-            standing.origin = standing.origin.map(Origin::without_peer);
         }
         let registered = guest.register(&self.reactor, client.0 * TOKENS);
         tracing::debug!(volume, client = client.0, "guest connected");

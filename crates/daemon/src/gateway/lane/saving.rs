@@ -36,10 +36,9 @@ impl Lane {
         self.reports.push((volume, heard));
     }
 
-    /// Drops `reply` if the leader cannot be asked.
     pub fn ask_last_arrival(&mut self, now: Time, volume: VolumeId, reply: Reply<Epoch>) {
         let ticket = self.gateway.ask_last_arrival(now, volume);
-        self.last_arrivals.extend(ticket.map(|ticket| (ticket, reply)));
+        self.last_arrivals.extend([(ticket, reply)]);
     }
 
     /// Tells the lobby of whatever a reload has been waiting for.

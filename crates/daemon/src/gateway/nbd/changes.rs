@@ -71,14 +71,11 @@ pub fn save(changes: &Changes) -> io::Result<OwnedFd> {
     }
 }
 
-/// As [`keep`], for a list that had its room in the last program, and so is not refused.
-pub fn adopt(export: &str, ranges: Vec<Range<u64>>) -> Changes {
-    all().keep(export, ranges, usize::MAX).expect("there is no limit")
-}
-
 /// The same, from a file that [`save`] has made.
 pub fn restore(export: &str, file: OwnedFd) -> anyhow::Result<Changes> {
-    Ok(adopt(export, postcard::from_bytes(&contents_of(file)?)?))
+    let ranges = postcard::from_bytes(&contents_of(file)?)?;
+    // It had its room in the last program, and so is not refused.
+    Ok(all().keep(export, ranges, usize::MAX).expect("there is no limit"))
 }
 
 fn all() -> MutexGuard<'static, Lists> {

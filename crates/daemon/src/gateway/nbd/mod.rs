@@ -108,16 +108,12 @@ impl Connection {
         guest: SavedGuest,
         stream: impl FnOnce(Socket) -> Stream,
     ) -> anyhow::Result<Self> {
-        let Saved { mut session, manner } = serde_json::from_value(guest.state)?;
+        let Saved { session, manner } = serde_json::from_value(guest.state)?;
         let mut files = guest.files.into_iter();
         let [Some(socket), Some(input), changes] = [(); 3].map(|()| files.next()) else {
             anyhow::bail!("files are missing")
         };
-        let changes = match changes {
-            Some(file) => Some(changes::restore(&guest.volume, file)?),
-            // Release 0.3 has them in its JSON.
-            None => session.take_changes().map(|it| changes::adopt(&guest.volume, it.to_vec())),
-        };
+        let changes = changes.map(|file| changes::restore(&guest.volume, file)).transpose()?;
         let session = session.with_changes(changes);
         let mut connection = Self::new(stream(socket.into()), session, manner);
         connection.channel.input.extend_from_slice(&contents_of(input)?);
@@ -328,16 +324,6 @@ impl Guest for Connection {
     }
 }
 
-/// Makes a saved guest what release 0.3 expects, which has a session's changes in its JSON.
-pub fn put_changes_in_state(guest: &mut SavedGuest) -> anyhow::Result<()> {
-    let has_changes = guest.transport == TRANSPORT && guest.files.len() > 2;
-    if let Some(file) = guest.files.pop_if(|_| has_changes) {
-        let changes = changes::restore(&guest.volume, file)?;
-        guest.state["session"]["changes"] = serde_json::to_value(&changes[..])?;
-    }
-    Ok(())
-}
-
 fn piece(segment: Segment) -> Piece {
     match segment {
         Segment::Data(data) => Piece::Data(data),
@@ -368,18 +354,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn release_0_3_gets_a_sessions_changes_in_its_state() {
+    fn a_sessions_changes_outlive_two_reloads() {
         let (ranges, manner) = (vec![0..1, 2..3], Manner { is_local: true, yields: Yields::Never });
         let changes = Some(changes::keep("disk@2", ranges).unwrap());
         let session = Session::new(4096, true, false).with_changes(changes);
         let (socket, _client) = std::os::unix::net::UnixStream::pair().unwrap();
         let stream = Stream::Plain(Arc::new(std::os::fd::OwnedFd::from(socket).into()));
         let mut connection = Connection::new(stream, session.clone(), manner);
-        let mut guest = connection.save("disk@2".into()).unwrap().unwrap();
-        put_changes_in_state(&mut guest).unwrap();
-        assert_eq!(guest.files.len(), 2);
-        assert_eq!(serde_json::from_value::<Saved>(guest.state.clone()).unwrap().session, session);
-        // What comes from that release can be saved again.
+        let guest = connection.save("disk@2".into()).unwrap().unwrap();
         let again = Connection::restore(guest, false).unwrap().save("disk@2".into()).unwrap();
         assert_eq!(Connection::restore(again.unwrap(), false).unwrap().session, session);
     }

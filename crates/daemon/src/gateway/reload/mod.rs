@@ -49,10 +49,10 @@ use super::lane::Lane;
 use super::lanes::Lanes;
 use super::nvme::Target;
 use super::setup::Setup;
-use super::signals::{self, Signals};
+use super::signals::Signals;
 use crate::config::Monitors;
 use gate::Shut;
-use trial::{Abilities, Running};
+use trial::Running;
 
 /// Names the descriptor from which the new program reads its [`Manifest`].
 const MANIFEST: &str = "BALLAST_RELOAD";
@@ -246,10 +246,6 @@ impl Invocation {
             guests.push(controller);
         }
         nvme.into_iter().for_each(|target| target.leave_stalls());
-        let Abilities { looks_at_blocked_stops, reads_changes_file } = Abilities::of(&checked);
-        if !reads_changes_file {
-            guests.retain_mut(|kept| super::nbd::put_changes_in_state(&mut kept.guest).is_ok());
-        }
         tracing::info!(guests = guests.len(), program = %self.program.display(), "reloading");
         let guests = guests.into_iter().map(|guest| guest.map_files(bequeath));
         let manifest = Manifest {
@@ -260,9 +256,6 @@ impl Invocation {
             monitors,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
-        if !looks_at_blocked_stops {
-            signals::unblock_stops()?;
-        }
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
     }

@@ -86,28 +86,13 @@ impl Running {
     }
 }
 
-/// What the next program can do that release 0.3 cannot. Its trial says so.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Abilities {
-    /// See [`signals`](crate::gateway::signals).
-    pub looks_at_blocked_stops: bool,
-    /// Whether it takes an NBD session's changes from a file of their own.
-    pub reads_changes_file: bool,
-}
-
-impl Abilities {
-    pub fn of(output: &str) -> Self {
-        serde_json::from_str(output).unwrap_or_default()
-    }
-}
-
 #[derive(Serialize)]
 struct Output<'a> {
     #[serde(flatten)]
     texts: &'a Texts,
-    #[serde(flatten)]
-    abilities: Abilities,
+    /// Both are true. Without them a gateway of release 0.4 hands over as to 0.3.
+    looks_at_blocked_stops: bool,
+    reads_changes_file: bool,
 }
 
 fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
@@ -142,6 +127,6 @@ pub(crate) fn try_start(setup: &Setup) -> anyhow::Result<()> {
             .with_context(|| format!("cannot make {}", directory.display()))?;
         running.try_unix(&control_socket(directory))?;
     }
-    let abilities = Abilities { looks_at_blocked_stops: true, reads_changes_file: true };
-    Ok(serde_json::to_writer(io::stdout(), &Output { texts, abilities })?)
+    let output = Output { texts, looks_at_blocked_stops: true, reads_changes_file: true };
+    Ok(serde_json::to_writer(io::stdout(), &output)?)
 }

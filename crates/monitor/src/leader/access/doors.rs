@@ -14,7 +14,6 @@ use ballast_wire::control::{
 
 use super::gateways::{CLOSING, Gateways, LEASE_WITH_MARGIN, find, listing};
 use super::handover::{SourceAnswer, Write};
-use super::words_in_format_8::Words;
 use crate::admin::{AttachMode, Error, VolumeOrder, check_holder};
 use crate::leader::volumes::layers::UNSPREAD;
 use crate::leader::{Leader, World};
@@ -34,10 +33,9 @@ pub struct Doors {
     steps: BTreeMap<Life, Step>,
     /// By the door at which each waits.
     pub writes: BTreeMap<(Life, VolumeId, u64), Write>,
-    words: Words,
     lost_sources: BTreeSet<(VolumeId, GatewayId)>,
     /// The volumes whose sources have written and then closed, each with its [uses](Volume::uses) then.
-    /// One with nothing has lost its source. In format 9 they are here only until that is on record.
+    /// One with nothing has lost its source. They are here only until that is on record.
     pub closed: BTreeMap<VolumeId, Option<u64>>,
 }
 
@@ -53,8 +51,6 @@ struct Step {
 struct Turn<'a, 'b> {
     world: &'a mut World<'b>,
     gateways: &'a mut Gateways,
-    /// Nothing from format 9 on.
-    words: Option<&'a Words>,
     commands: &'a mut Vec<Command>,
 }
 
@@ -64,7 +60,6 @@ impl Doors {
         if !state.is_current(life.0, life.1) {
             return;
         }
-        let request = request.in_full();
         match request {
             DoorRequest::Domain { token, name, holder, step } => {
                 if self.steps.get(&life).is_none_or(|known| known.token < token) {
@@ -126,13 +121,12 @@ impl Doors {
             let matters =
                 volume.is_some_and(|it| it.attachments.standing.values().any(|it| it.is_target()));
             let is_news = matters && uses.is_some() != state.has_source_closed(*id);
-            if is_news && state.has_format_9() {
+            if is_news {
                 commands.push(Command::Doors(*id, DoorCommand::CloseSource(*uses)));
             }
             is_news
         });
-        let words = Some(&self.words).filter(|_| !state.has_format_9());
-        let mut turn = Turn { world, gateways, words, commands };
+        let mut turn = Turn { world, gateways, commands };
         self.steps.retain(|&(lane, life), step| {
             if !state.is_current(lane, life) || step.token < state.gateways[&lane].last_step {
                 return false;
@@ -162,9 +156,6 @@ impl Turn<'_, '_> {
         let (now, state) = (self.world.now, self.world.state);
         let &Step { token, ref holder, step, since, .. } = asked;
         let is_connection = matches!(step, DomainStep::Connect(_));
-        if (step == DomainStep::ArriveToRead || is_connection) && !state.has_format_9() {
-            return Err(AttachError::Forbidden);
-        }
         check_holder(holder).map_err(|_| AttachError::BadHolder)?;
         let (id, volume) = find(state, lane, &asked.name)?;
         if state.gateways[&lane].last_step == token {
@@ -172,7 +163,6 @@ impl Turn<'_, '_> {
             behind.retain(|(it, _)| !is_connection || it.number == lane.number);
             // A lane that has not heard of a save can still write without asking.
             if step.leaves_image()
-                && state.has_format_9()
                 && volume.has_image_at_stake()
                 && behind
                     .iter()
@@ -183,14 +173,6 @@ impl Turn<'_, '_> {
                 return Ok(None);
             }
             return Ok((behind.is_empty() || step.is_end()).then(|| listing(volume)));
-        }
-        if self.gateways.delays_step_in_format_8(self.world, volume, self.commands) {
-            return Ok(None);
-        }
-        if matches!(step, DomainStep::Restore { .. })
-            && self.words.is_some_and(|it| it.doubts_image(id, volume))
-        {
-            return Err(AttachError::Changed);
         }
         let hindrances = state.hindrances(volume, lane.number, holder, step)?;
         if state.has_client_in_the_way(id, lane.number, step) {
@@ -244,13 +226,9 @@ impl Turn<'_, '_> {
             self.gateways.announce(self.world, id);
             return Ok(Some(grant));
         }
-        let is_plain = !volume.attachments.standing.contains_key(&door) && volume.import.is_none();
-        if state.is_doubted(volume, lane.number, door)
-            || is_plain && self.words.is_some_and(|it| it.doubts_writer(id, volume, lane.number))
-        {
+        if state.is_doubted(volume, lane.number, door) {
             return Err(AttachError::Barred([Default::default()].into()));
         }
-        self.gateways.review_in_format_8(self.world, id, self.commands);
         let standing = &volume.attachments.standing;
         if let Some(number) = volume.in_the_way_of_write(lane, door).first() {
             // A domain's release may be just behind this write.
@@ -321,7 +299,6 @@ impl Leader {
         commands: &mut Vec<Command>,
     ) -> Option<Error> {
         let state = world.state;
-        self.access.doors.words.note(state, id, order);
         let may_end_some = match order {
             VolumeOrder::Attach { mode, .. } => *mode == AttachMode::Force,
             VolumeOrder::Detach(_) | VolumeOrder::Vacate => true,

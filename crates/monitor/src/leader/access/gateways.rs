@@ -382,7 +382,7 @@ impl Gateways {
                 }
                 Waiting::Clients { volume, report, earlier } => {
                     let (volume, report, earlier) = (*volume, report.clone(), earlier.clone());
-                    if !earlier.is_empty() && state.has_format_9() {
+                    if !earlier.is_empty() {
                         let recall = GatewayCommand::EarlierClients { volume, earlier };
                         commands.push(Command::Gateway(gateway, incarnation, recall));
                     }
@@ -441,10 +441,7 @@ impl Gateways {
             return Some(ToGateway::Done { incarnation, token });
         }
         if state.holder(gateway, incarnation, id).is_some_and(|holder| holder.token >= token) {
-            if volume.successor() == Some(gateway)
-                && !volume.is_for_target(attachment)
-                && state.has_format_9()
-            {
+            if volume.successor() == Some(gateway) && !volume.is_for_target(attachment) {
                 self.displace_rivals(world, id, gateway, commands);
                 return None;
             }
@@ -452,9 +449,6 @@ impl Gateways {
                 self.changed.iter_mut().for_each(|changed| changed.add(id));
                 return answer(Ok(state.grant(gateway, incarnation, id, volume)));
             }
-        }
-        if self.delays_attach_in_format_8(world, id, gateway, commands) {
-            return None;
         }
         let resumes = resumes.map(|tenure| tenure.incarnation);
         if let Some(old) = resumes.filter(|_| state.holder(gateway, incarnation, id).is_none()) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{Format, GatewayId, Incarnation, Peer, Time, VolumeId};
+use ballast_map::{GatewayId, Incarnation, Peer, Time, VolumeId};
 use ballast_wire::control::{Arrival, HandOver, ToGateway, Writer};
 
 use crate::admin::Error;
@@ -119,11 +119,7 @@ impl Write {
             .get(&life)
             .filter(|it| world.now - it.at < ANSWER_WITHIN)
         {
-            Some(it)
-                if it.has_closed && world.state.gateways[&life.0].version.knows(Format::NINE) =>
-            {
-                Source::Closed
-            }
+            Some(it) if it.has_closed => Source::Closed,
             Some(_) => Source::Open,
             None => Source::Lost,
         };

@@ -4,10 +4,8 @@ pub(super) mod doors;
 pub(super) mod gateway_twins;
 pub(super) mod gateways;
 pub(super) mod handover;
-pub(super) mod holders_in_format_8;
 pub(super) mod stale;
 pub(super) mod unheard;
-pub(super) mod words_in_format_8;
 pub(super) mod writers;
 
 #[derive(Default)]

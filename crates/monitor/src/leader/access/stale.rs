@@ -75,7 +75,7 @@ impl StaleGuests {
     ) -> ToGateway {
         let state = world.state;
         let held = state.holder(lane, incarnation, id).and(state.catalogue.get(id));
-        let Some(volume) = held.filter(|_| state.has_format_9() && !present.is_empty()) else {
+        let Some(volume) = held.filter(|_| !present.is_empty()) else {
             return ToGateway::Done { incarnation, token };
         };
         let refused = state.refused_among(id, lane, present);

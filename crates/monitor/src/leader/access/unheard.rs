@@ -1,7 +1,7 @@
 //! Has a takeover say when the old gateway may have been the only one to know of lost writes.
 //!
 //! If every member of a group has restarted since a lane was last heard, and all their disks ignored a
-//! flush, only that lane's proofs could show it. Format 8 does not wait for them, nor does `trust-disks`.
+//! flush, only that lane's proofs could show it. `trust-disks` does not wait for them.
 
 use std::collections::BTreeMap;
 

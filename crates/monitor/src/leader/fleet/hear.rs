@@ -53,10 +53,6 @@ impl Leader {
                 self.recovery.vouching.hear_heartbeat(node);
                 self.volumes.layers.hear_epoch(node, heartbeat.epoch);
                 self.fleet.marks.hear(world.now, node, &heartbeat);
-                if !world.state.has_format_9() {
-                    self.has_news |=
-                        self.recovery.receipts.hear_in_format_8(world.state, node, &heartbeat);
-                }
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {

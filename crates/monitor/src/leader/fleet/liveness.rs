@@ -293,12 +293,6 @@ impl Liveness {
         self.watches.get(&node).is_some_and(|watch| watch.is_heard_lately(now))
     }
 
-    /// Asks for a heartbeat at once. Unless an inquiry is open, the node keeps the number that it `echoes`.
-    pub fn prompt(&self, world: &mut World, node: NodeId, echoes: u64) {
-        let open = self.watches.get(&node).and_then(|watch| watch.inquiry.as_ref());
-        world.tell_node(node, ToNode::Inquire { inquiry: open.map_or(echoes, |it| it.number) });
-    }
-
     /// Whether a verdict was waiting for an answer that may have come. A roll call that drags on is
     /// looked at only at each tick, since that takes a pass over the groups.
     pub fn is_calling_roll(&self, now: Time) -> bool {
@@ -443,8 +437,7 @@ fn out_of_space(state: &State, node: NodeId, faulty: &[NodeId]) -> Option<NodeCo
     let mut groups = state.groups_of(node).filter_map(|id| state.map.group(id));
     let is_needed = groups
         .any(|it| it.acting.contains(&node) && it.acting.iter().filter(can_write).count() < 2);
-    let verdict = if state.has_format_9() { NodeCommand::OutOfSpace } else { NodeCommand::Faulty };
-    (!is_needed).then_some(verdict)
+    (!is_needed).then_some(NodeCommand::OutOfSpace)
 }
 
 impl Watch {

@@ -41,10 +41,7 @@ impl LongLags {
     pub fn decide(&mut self, now: Time, state: &State) -> Option<Command> {
         let (map, earlier) = (&*state.map, std::mem::take(&mut self.since));
         let (awaited, mut long) = (std::mem::take(&mut self.awaited), Vec::new());
-        let is_awaited = |node| match state.has_format_9() {
-            true => awaited.contains(&node),
-            false => may_be_awaited_in_format_8(map, node),
-        };
+        let is_awaited = |node| awaited.contains(&node);
         let is_short = |node: &NodeId| map.is_alive(*node) && !state.nodes[node].lagged_long;
         for node in map.leaves.open().filter(is_short) {
             let leave = (node, map.leaves.left(node));
@@ -64,9 +61,4 @@ impl LongLags {
 /// Whether `node` is one of only two live nodes in the group.
 fn needs(map: &Map, group: &Group, node: NodeId) -> bool {
     group.involves(node) && group.nodes().filter(|it| map.is_alive(*it)).count() == 2
-}
-
-/// Its primaries cannot say whether they wait.
-fn may_be_awaited_in_format_8(map: &Map, node: NodeId) -> bool {
-    map.groups_of(node).iter().filter_map(|id| map.group(*id)).any(|it| needs(map, it, node))
 }

@@ -11,9 +11,6 @@ use crate::admin::{
     Answer, Error, HostOrder, Key, NodeOrder, Order, Query, Reply, Request, VolumeOrder,
 };
 use crate::forward::AdminMessage;
-use crate::leader::access::holders_in_format_8::{
-    check_in_format_8, obstacles_in_format_8, sequel_in_format_8,
-};
 use crate::leader::recovery::receipts::TOO_FEW_NODES;
 use crate::leader::recovery::vouching::VOUCHING_WAIT;
 use crate::leader::recovery::{outdated, remnants};
@@ -289,7 +286,7 @@ impl Leader {
             return fail_if_overdue("a gateway that holds one of the volumes does not answer");
         }
         // An order that is refused for an open volume first waits to see if it really is open.
-        let obstacles = [state.obstacles(order), obstacles_in_format_8(state, order)].concat();
+        let obstacles = state.obstacles(order);
         if matches!(order, Order::Volume { order: VolumeOrder::Delete, .. }) {
             self.access.gateways.ask_if_deserted(&obstacles);
         }
@@ -310,7 +307,7 @@ impl Leader {
         if commands.iter().any(|command| must_follow(order, command)) {
             return None;
         }
-        if let Err(error) = self.check_order(world, order).and(check_in_format_8(state, order)) {
+        if let Err(error) = self.check_order(world, order) {
             let may_pass_soon = quorum::is_affected_by(order)
                 && world.now - since < quorum::CHANGE_OVER_WAIT
                 && quorum::awaits_change_over(state);
@@ -323,7 +320,6 @@ impl Leader {
             self.orders.operator.order_bytes += serialized_size(order).expect("orders serialize");
             commands.extend(self.recovery.vouching.prelude_to(world, order));
             commands.push(Command::Order(key, given.clone(), self.orders.operator.giver.clone()));
-            commands.extend(sequel_in_format_8(state, order));
             if state.revokes_an_admin(order) {
                 // In the same entry, under a key of the same date.
                 let (key, giver) =
@@ -350,7 +346,6 @@ impl Leader {
             Order::Import {
                 volume, step: crate::admin::ImportStep::Begin { base, .. }, ..
             } => world.state.check_import_can_be_undone(volume, *base),
-            // Format 8 has no such rule of its own.
             Order::Node { name, order: NodeOrder::Salvage } => {
                 world.state.groups_to_salvage(world.state.find_node(name)?).map(drop)
             }

@@ -3,14 +3,12 @@
 //! Until then only the monitors know of it, and a restore, or their going back, would undo it unnoticed.
 //! A *receipt* is a node's word that its disk has the signature of a map that follows the order, and with
 //! it all that a restore must make again. Two failure domains give one, since a restore may do without any one.
-//!
-//! Format 8 has no such message, so a heartbeat that names the map stands in for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{Epoch, NodeId, Time};
-use ballast_wire::control::{Heartbeat, ToNode};
+use ballast_wire::control::ToNode;
 
 use crate::admin::{Error, Key, Order, SnapshotOrder, VolumeOrder};
 use crate::leader::{Leader, World};
@@ -78,8 +76,6 @@ pub struct Receipts {
     given: BTreeMap<NodeId, Epoch>,
     /// The last epoch that nodes were asked for, when, and the last of them.
     asked: (Epoch, Time, NodeId),
-    /// The inquiry that each node last echoed, by which it is asked for a heartbeat in format 8.
-    echoes: BTreeMap<NodeId, u64>,
 }
 
 impl Receipts {
@@ -91,11 +87,6 @@ impl Receipts {
             *given = epoch.max(*given);
         }
         counts
-    }
-
-    pub fn hear_in_format_8(&mut self, state: &State, node: NodeId, heartbeat: &Heartbeat) -> bool {
-        self.echoes.insert(node, heartbeat.inquiry);
-        self.hear(state, node, heartbeat.epoch)
     }
 
     pub fn retain(&mut self, is_waiting: impl Fn(Key) -> bool) {
@@ -145,7 +136,7 @@ impl Leader {
         else {
             return Some(Ok(()));
         };
-        let covering = if state.has_format_9() { state.covering_epoch() } else { state.map.epoch };
+        let covering = state.covering_epoch();
         let (epoch, since) =
             *self.recovery.receipts.awaited.entry(key).or_insert((covering, world.now));
         let wanted = self.domains_in_touch(world);
@@ -180,11 +171,7 @@ impl Leader {
             let in_turn = later.chain(self.nodes_in_touch(world));
             for node in one_of_each_domain(world.state, in_turn, ASKED_AT_ONCE) {
                 self.publisher.hurry(node.into());
-                if world.state.has_format_9() {
-                    world.tell_node(node, ToNode::AskReceipt(latest));
-                } else if let Some(echoes) = self.recovery.receipts.echoes.get(&node) {
-                    self.fleet.liveness.prompt(world, node, *echoes);
-                }
+                world.tell_node(node, ToNode::AskReceipt(latest));
                 self.recovery.receipts.asked = (latest, world.now, node);
             }
         }

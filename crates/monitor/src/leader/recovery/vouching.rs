@@ -141,7 +141,7 @@ impl Vouching {
             commands.retain(|it| !matches!(it, Command::Node(.., NodeCommand::Rebuild)));
         }
         match (self.awaits_all(), &state.tail.unvouched) {
-            (true, None) if state.has_format_9() => {
+            (true, None) => {
                 commands.insert(0, Command::History(HistoryCommand::Unproved));
             }
             (false, Some(_)) => commands.push(Command::History(HistoryCommand::Vouched)),

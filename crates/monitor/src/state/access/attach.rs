@@ -158,7 +158,7 @@ impl State {
     /// Whether this is the owner, and other gateways have opened its volume while it was away.
     fn displaces_readers(&self, volume: &Volume, lane: GatewayId, attachment: Option<u64>) -> bool {
         let is_owner = attachment.is_some() && !volume.is_for_target(attachment);
-        if !self.has_format_9() || !is_owner || volume.is_shared() {
+        if !is_owner || volume.is_shared() {
             return false;
         }
         let rivals = self.rivals(volume, lane);
@@ -409,7 +409,6 @@ impl State {
         }
         self.gateway_mut(id).volumes.remove(&volume);
         self.catalogue.get_mut(volume).expect("it is held").holders.remove(&id);
-        self.review_sides_in_format_8(volume);
     }
 
     pub(crate) fn gateway_mut(&mut self, id: GatewayId) -> &mut Gateway {

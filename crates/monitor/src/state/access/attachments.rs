@@ -67,7 +67,7 @@ pub enum Role {
     Writer,
     /// A migration's target. It reads beside the writer, until the [hand-over](super::handover).
     Target,
-    /// A domain that is a target, and whose source has ended without departing. Only format 8 makes one.
+    /// A domain that is a target, and whose source has ended without departing. Only format 8 made one.
     Heir,
     /// A target that tried to write while its source still ran. It never will.
     Refused,
@@ -139,7 +139,7 @@ impl State {
         if mode == AttachMode::Force {
             let is_refused =
                 own.is_some_and(|it| volume.attachments.standing[&it].role == Role::Refused);
-            if is_refused && self.has_format_9() {
+            if is_refused {
                 return Err(Error::Refused(format!(
                     "{holder} tried to write {name} while its source still ran, so what it knows of \
                      the volume is out of date. End its VM and detach it first"
@@ -190,17 +190,12 @@ impl State {
     pub(crate) fn order_detach(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
         let (id, _) = self.catalogue.find(name)?;
         self.end_readers(id, |_, domain| holder.is_none_or(|one| one == domain));
-        if let Some(holder) = holder.filter(|_| self.has_format_9()) {
+        if let Some(holder) = holder {
             self.detach_holder(id, holder);
             return Ok(());
         }
-        let volume = self.volume_mut(id);
-        let had_owner = volume.attachments.owner().is_some();
-        for number in volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one))) {
+        for number in self.volume_mut(id).attachments.numbers(|_| true) {
             self.evict(id, number, "detached");
-        }
-        if had_owner {
-            self.pass_to_target_in_format_8(id);
         }
         Ok(())
     }
@@ -286,34 +281,14 @@ impl State {
         self.record(EventKind::Ordered, name, detail);
     }
 
-    /// Format 8 passes the volume on at any end of its owner.
-    pub(crate) fn pass_to_target_in_format_8(&mut self, id: VolumeId) {
-        if self.has_format_9() {
-            return;
-        }
-        let attachments = &self.volume_mut(id).attachments;
-        if let [only] = attachments.numbers(|it| it.role != Role::Refused)[..]
-            && let Attachment {
-                role: Role::Target,
-                is_suspended: false,
-                may_be_stale: false,
-                is_domain,
-                ..
-            } = attachments.standing[&only]
-        {
-            self.set_role(id, only, if is_domain { Role::Heir } else { Role::Writer });
-        }
-    }
-
     pub(crate) fn set_role(&mut self, id: VolumeId, number: u64, role: Role) {
-        let has_format_9 = self.has_format_9();
         let is_shared = self.volume_mut(id).is_shared();
         let attachments = &mut self.volume_mut(id).attachments;
         let Some(it) = attachments.standing.get_mut(&number).filter(|it| it.role != role) else {
             return;
         };
         it.role = role;
-        if role == Role::Writer && has_format_9 {
+        if role == Role::Writer {
             it.may_be_stale = false;
         }
         if it.is_owner() {
@@ -322,14 +297,11 @@ impl State {
         self.revise_doors(id);
         self.bar_for_owner(id, number);
         self.note_attachment(id, number);
-        self.review_sides_in_format_8(id);
     }
 
     /// Refuses what would give a holder other data under its name, or leave the volume two writers.
     pub fn check_unattached(&self, order: &Order) -> Result<(), Error> {
-        if self.has_format_9() {
-            self.check_not_migrating(order)?;
-        }
+        self.check_not_migrating(order)?;
         let (name, allowed, or_else) = match order {
             Order::Volume { name, order: VolumeOrder::Delete }
             | Order::Snapshot { volume: name, order: SnapshotOrder::Rollback, .. } => {
@@ -353,13 +325,12 @@ impl State {
         Err(Error::Refused(format!("{name} is attached to {holder}. Detach it first{or_else}")))
     }
 
-    /// Sharing makes targets writers, so none may be stale or a domain's. Format 8 would not wait for the source's lease.
+    /// Sharing makes targets writers, so none may be stale or a domain's.
     pub fn check_not_migrating(&self, order: &Order) -> Result<(), Error> {
         let Order::Volume { name, order: VolumeOrder::Share(true) } = order else { return Ok(()) };
         let Ok((_, volume)) = self.catalogue.find(name) else { return Ok(()) };
         let mut all = volume.attachments.standing.values();
-        let is_fit =
-            |it: &Attachment| it.role == Role::Writer || it.allows_sharing() && self.has_format_9();
+        let is_fit = |it: &Attachment| it.role == Role::Writer || it.allows_sharing();
         let Some(target) = all.find(|it| !is_fit(it) && !volume.is_shared()) else {
             return Ok(());
         };

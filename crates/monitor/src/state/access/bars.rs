@@ -126,23 +126,6 @@ impl Bars {
     pub(crate) fn note_unknown_loss(&mut self, name: &str, gateway: &str) {
         self.edit(name, gateway, |lost| lost.add(Origin::default(), None));
     }
-
-    /// The same for clients that are still served.
-    pub(crate) fn note_unknown_clients(&mut self, volume: VolumeId, lane: GatewayId) {
-        self.present.insert((volume, lane), (0, [Origin::default()].into()));
-    }
-
-    /// For a gateway that may have had a guest replaced before there were bars.
-    pub(crate) fn bar_unknown(&mut self, name: &str, gateway: &str) {
-        self.note_unknown_loss(name, gateway);
-        self.edit(name, gateway, |lost| lost.is_barred = true);
-    }
-
-    /// For a name that had been deleted before there were bars.
-    pub(crate) fn bar_deleted(&mut self, name: &str) {
-        let gateways = self.lost.get_mut(name).into_iter().flat_map(BTreeMap::values_mut);
-        gateways.for_each(|lost| lost.is_barred = true);
-    }
 }
 
 /// A volume's own name and its snapshots', as far as `names` has them.
@@ -160,9 +143,7 @@ impl State {
     /// Whether this step would attach a domain beside a client of the bare name. That client would come
     /// back by the domain's door, and both would write.
     pub fn has_client_in_the_way(&self, id: VolumeId, gateway: u32, step: DomainStep) -> bool {
-        // In format 8 a domain that only reads arrives in the same way.
-        let is_arrival = step == DomainStep::Arrive && self.has_format_9();
-        (is_arrival || step.begins_to_write())
+        (step == DomainStep::Arrive || step.begins_to_write())
             && self.catalogue.get(id).is_some_and(|it| !it.is_shared())
             && self.bars.present_on(id, gateway).next().is_some()
     }
@@ -185,7 +166,7 @@ impl State {
             if let Some(own) = own.filter(|own| doubt.cleared.insert(own.clone())) {
                 self.bars.note_unknown_loss(name, &own);
             }
-            self.note_rewrite_in_format_9(Rewrite::AllBarred { name: hash(name), writer });
+            self.note_rewrite(Rewrite::AllBarred { name: hash(name), writer });
         }
     }
 
@@ -313,14 +294,14 @@ impl State {
         names.extend(family(&self.bars.lost, volume).into_iter().chain([volume.to_owned()]));
         names.extend(family(&self.tail.replaced.clients, volume));
         if self.bars.doubted.get(volume).is_some_and(|doubt| doubt.has_changed) {
-            self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(volume)));
+            self.note_rewrite(Rewrite::Undoubted(hash(volume)));
         }
         found.iter().for_each(|id| self.tail.evicted.forget(*id));
         for name in &names {
             if self.tail.lost_names.forget_replaced(hash(name))
                 || self.tail.replaced.clients.contains_key(name)
             {
-                self.note_rewrite_in_format_9(Rewrite::Undoubted(hash(name)));
+                self.note_rewrite(Rewrite::Undoubted(hash(name)));
             }
         }
         let mut has_forgotten = found.as_ref().is_ok_and(|id| self.forget_recalled_sharers(*id));

@@ -28,13 +28,12 @@ impl State {
     }
 
     /// No gateway is to hold what it has seen acknowledged against these groups, or else against any.
-    /// Format 8 can say that only of all at once.
     pub(crate) fn void_proofs(&mut self, groups: Option<Vec<GroupId>>) {
         let given_up = self.step.epoch;
         if self.map.settings.given_up == given_up {
             return;
         }
-        if let Some(groups) = groups.filter(|_| self.has_format_9()) {
+        if let Some(groups) = groups {
             for id in groups {
                 self.set_caution(id, Caution { given_up, ..self.map.cautions.of(id) });
             }
@@ -45,7 +44,7 @@ impl State {
     }
 
     fn set_caution(&mut self, id: GroupId, caution: Caution) {
-        if self.has_format_9() && caution != self.map.cautions.of(id) {
+        if caution != self.map.cautions.of(id) {
             self.change(Change::Caution(CautionChange::Group(id, caution)));
         }
     }

@@ -66,19 +66,10 @@ impl State {
         if step == DomainStep::Arrive {
             let is_full = all.standing.len() >= MAX_ATTACHMENTS;
             let is_other = |it: &Attachment| !it.is_domain || !it.is_held_by(holder);
-            let is_in_doubt =
-                self.has_format_9() || self.is_barred_elsewhere(&volume.name, gateway);
-            let is_rival = |it: &Attachment| {
-                !it.is_owner() && !is_own(it, gateway, holder) && (is_in_doubt || it.may_be_stale)
-            };
+            let is_rival = |it: &Attachment| !it.is_owner() && !is_own(it, gateway, holder);
             let attachments =
                 all.numbers(|it| is_other(it) || is_rival(it) || is_full && !it.is_owner());
             return Ok(Hindrances { attachments, holders: Vec::new() });
-        }
-        let is_here = all.owner().is_some_and(|it| is_own(it, gateway, holder));
-        if let (DomainStep::Restore { written_ms }, false) = (step, is_here || self.has_format_9())
-        {
-            all.check_image_in_format_8(holder, gateway, written_ms)?;
         }
         let others = volume.holders.iter().filter(|(lane, it)| {
             let is_user = !it.is_beside || self.reader_on(volume, lane.number).is_some();
@@ -205,27 +196,16 @@ impl State {
                 volume.attachments.saved = Saved::Current(holder, gateway, began_ms);
                 // A lane that has it open must ask before it writes again.
                 self.revise_doors(id);
-                if self.has_format_9() {
-                    self.end_targets(id);
-                }
+                self.end_targets(id);
             }
             DomainStep::Depart { was_attached }
                 if was_the_writer(was_attached && may_be_replaced) =>
             {
                 let targets = volume.attachments.standing.values_mut();
                 targets.filter(|it| it.is_held_by(&holder)).for_each(|it| it.may_be_stale = false);
-                if self.has_format_9() {
-                    return self.pass_to_heir(id);
-                }
-                self.pass_to_target_in_format_8(id);
-                // The migration is over, so no copy of the disk can be under way.
-                let heirs = self.volume_mut(id).attachments.numbers(|it| it.role == Role::Heir);
-                return heirs.into_iter().for_each(|it| self.set_role(id, it, Role::Writer));
+                self.pass_to_heir(id);
             }
             _ => {}
-        }
-        if was_owner {
-            self.pass_to_target_in_format_8(id);
         }
     }
 

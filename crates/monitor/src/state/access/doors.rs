@@ -163,8 +163,7 @@ impl State {
             return Vec::from_iter(import.token.map(door));
         }
         let is_beside = volume.is_beside(lane);
-        let may_stay = volume.is_shared() && self.has_format_9();
-        if !is_beside && !may_stay && volume.successor().is_some() {
+        if !is_beside && !volume.is_shared() && volume.successor().is_some() {
             return Vec::new();
         }
         let door = |(&id, it): (&u64, &Attachment)| Door {
@@ -199,7 +198,7 @@ impl State {
 
     /// Those of the bare name that may have doors of their own.
     fn clients_on(&self, volume: &Volume, lane: GatewayId) -> impl Iterator<Item = Origin> {
-        let found = self.catalogue.find(&volume.name).ok().filter(|_| self.has_format_9());
+        let found = self.catalogue.find(&volume.name).ok();
         found.into_iter().flat_map(move |(id, _)| self.bars.present_on(id, lane.number))
     }
 
@@ -277,9 +276,9 @@ impl State {
         match volume.attachments.standing.get(&door).map(|it| it.role) {
             Some(Role::Refused) => return,
             _ if volume.attachments.standing.get(&door).is_some_and(|it| it.may_be_stale) => return,
-            None if volume.is_beside(lane) && self.has_format_9() => return,
+            None if volume.is_beside(lane) => return,
             Some(Role::Writer) | None => {}
-            Some(_) if self.has_format_9() && !self.is_freed_by_close(id, door) => return,
+            Some(_) if !self.is_freed_by_close(id, door) => return,
             Some(Role::Heir) => self.set_role(id, door, Role::Writer),
             Some(_) => self.hand_over(id, door),
         }
@@ -325,18 +324,6 @@ impl State {
         self.watch_source(id, lane);
     }
 
-    /// Format 8 lets a volume be shared while it has sides, and then makes them all writers.
-    pub(crate) fn level_sides_in_format_8(&mut self, id: VolumeId) {
-        if self.has_format_9() {
-            return;
-        }
-        let volume = self.volume_mut(id);
-        volume.holders.values_mut().for_each(|holder| holder.is_beside = false);
-        for number in volume.attachments.numbers(|it| it.role == Role::Target) {
-            self.set_role(id, number, Role::Writer);
-        }
-    }
-
     /// The holders that must go before the volume's sharing changes. One that stands beside has never
     /// waited for a lease, and one that has ended would be spared a bar though it has lost its clients.
     pub fn in_the_way_of_sharing(
@@ -346,8 +333,7 @@ impl State {
     ) -> Vec<(GatewayId, Incarnation)> {
         let will_be_levelled = |lane: GatewayId, life| {
             let mut all = volume.attachments.standing.values();
-            self.has_format_9()
-                && self.is_current(lane, life)
+            self.is_current(lane, life)
                 && all.any(|it| it.allows_sharing() && it.gateway == Some(lane.number))
         };
         let all = volume.holders.iter();

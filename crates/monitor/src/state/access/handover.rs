@@ -122,18 +122,16 @@ impl State {
     }
 
     pub(crate) fn note_evicted(&mut self, id: VolumeId, holder: &str) {
-        if self.has_format_9() {
-            let (holder, after) = (short_hash(&holder), Some(self.volume_mut(id).attachments.last));
-            let evicted = self.tail.evicted.0.entry(id).or_default();
-            evicted.retain(|it| it.holder != holder);
-            push_bounded(evicted, Eviction { holder, after }, MAX_EVICTED);
-        }
+        let (holder, after) = (short_hash(&holder), Some(self.volume_mut(id).attachments.last));
+        let evicted = self.tail.evicted.0.entry(id).or_default();
+        evicted.retain(|it| it.holder != holder);
+        push_bounded(evicted, Eviction { holder, after }, MAX_EVICTED);
     }
 
     /// A domain also lacks an attachment if it has started on a shared volume, or has had its disk plugged in again.
     pub(crate) fn may_have_evicted(&mut self, id: VolumeId, holder: &str) -> bool {
         let is_full = self.tail.evicted.0.get(&id).is_some_and(|all| all.len() >= MAX_EVICTED);
-        !self.has_format_9() || is_full || self.tail.evicted.find(id, holder).is_some()
+        is_full || self.tail.evicted.find(id, holder).is_some()
     }
 
     /// A migration ends with the detach of its source. Unless that is known to have had the volume when
@@ -161,7 +159,7 @@ impl State {
             return Ok(None);
         }
         let is_meant = |it: &Attachment| holder.map_or(it.is_domain, |one| it.is_held_by(one));
-        // Only format 8 lets a domain have several, of which the earlier are of migrations that are over.
+        // Only format 8 let a domain have several, of which the earlier are of migrations that are over.
         let Some(number) = all.numbers(|it| it.is_target() && is_meant(it)).pop() else {
             return Ok(None);
         };
@@ -190,14 +188,12 @@ impl State {
 
     /// Whether the volume's other holders need not be a target's source, and so say nothing about it.
     pub fn has_sharers(&self, volume: &Volume) -> bool {
-        volume.is_shared() && self.has_format_9()
+        volume.is_shared()
     }
 
     pub(crate) fn confirm_target(&mut self, name: &str, holder: Option<&str>) -> Result<(), Error> {
         let (id, volume) = self.catalogue.find(name)?;
-        if self.has_format_9()
-            && let Some(number) = self.freed_by_confirm(volume, holder)?
-        {
+        if let Some(number) = self.freed_by_confirm(volume, holder)? {
             match volume.is_shared() {
                 true => self.set_role(id, number, Role::Writer),
                 false => self.hand_over(id, number),
@@ -237,12 +233,10 @@ impl State {
 
     /// A lane that may serve the source has come, and will say how that source ends.
     pub(crate) fn watch_source(&mut self, id: VolumeId, lane: GatewayId) {
-        if self.has_format_9() {
-            let all = self.volume_mut(id).attachments.standing.values_mut();
-            for target in all.filter(|it| it.role == Role::Target) {
-                target.is_source_lost = false;
-                target.source.get_or_insert(lane.number);
-            }
+        let all = self.volume_mut(id).attachments.standing.values_mut();
+        for target in all.filter(|it| it.role == Role::Target) {
+            target.is_source_lost = false;
+            target.source.get_or_insert(lane.number);
         }
     }
 
@@ -254,7 +248,7 @@ impl State {
         let has_watched = self
             .live_holders(volume)
             .any(|(it, holder)| it == lane && holder.accepted && holder.heeded >= since);
-        if self.has_format_9() && !has_watched {
+        if !has_watched {
             self.lose_source(id, lane);
         }
     }

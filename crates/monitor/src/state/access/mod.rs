@@ -12,7 +12,6 @@ pub(super) mod readers;
 pub(super) mod replaced;
 pub(super) mod review;
 pub(super) mod saves;
-pub(super) mod saves_in_format_8;
 pub(super) mod sharers;
 pub(super) mod takers;
 pub(super) mod unheard;

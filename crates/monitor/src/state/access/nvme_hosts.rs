@@ -11,10 +11,9 @@ use crate::state::{State, Volume};
 
 impl State {
     /// The holder that a gateway must know of: one that is an NVMe host, or after a restore may be.
-    /// A gateway of release 0.3 would admit no host at all to the latter.
     pub(crate) fn host_of(&self, attachment: &Attachment) -> Option<String> {
         let holder = &attachment.holder;
-        let may_be_host = self.has_format_9() && hash_of_unknown(holder).is_some();
+        let may_be_host = hash_of_unknown(holder).is_some();
         (holder.starts_with("nqn.") || may_be_host).then(|| holder.clone())
     }
 

@@ -89,7 +89,7 @@ impl State {
     pub(crate) fn note_readers(&mut self, id: VolumeId, ended: &Attachment) {
         let volume = self.catalogue.get(id).expect("it is in the catalogue");
         let was_alone = ended.is_owner() && !volume.is_shared();
-        let Some(gateway) = ended.gateway.filter(|_| was_alone && self.has_format_9()) else {
+        let Some(gateway) = ended.gateway.filter(|_| was_alone) else {
             return;
         };
         let place = self.name_of_gateway(gateway);
@@ -180,7 +180,7 @@ impl State {
             let (id, _) = self.catalogue.find_export(&volume.name)?;
             self.tail.replaced.preceding.get(&(id, lane.number, writer))
         });
-        let replaces_all = writer.is_none() && !volume.is_shared() && self.has_format_9();
+        let replaces_all = writer.is_none() && !volume.is_shared();
         if preceding.is_none() && !replaces_all {
             return Vec::new();
         }
@@ -195,9 +195,6 @@ impl State {
 
     /// Takes the replaced clients out of a report that is about to be taken, and notes who is new.
     pub(crate) fn sift_report(&mut self, id: VolumeId, lane: GatewayId, report: &mut ClientReport) {
-        if !self.has_format_9() {
-            return;
-        }
         self.recall_replaced(id, lane.number, &report.present);
         let volume = self.catalogue.get(id).expect("it is held");
         let (replaced, is_shared) =
@@ -260,18 +257,15 @@ impl State {
     pub(crate) fn lift_bar_for_domain(&mut self, id: VolumeId, gateway: u32, has_been_here: bool) {
         let volume = self.catalogue.get(id).expect("it is in the catalogue");
         let (name, place) = (volume.name.clone(), self.name_of_gateway(gateway));
-        if self.has_format_9() {
-            // Its lost neighbours on a shared volume may return.
-            if volume.is_shared() && self.check_unbarred(&name, gateway).is_ok() {
-                return;
-            }
-            let lost = self.bars.lost_on(&name, &place).into_iter();
-            let mut lost = Vec::from_iter(
-                lost.map(|it| if it.boot.is_none() { it.without_peer() } else { it }),
-            );
-            lost.retain(|it| it.identity.is_some() || it.boot.is_none() && !has_been_here);
-            lost.into_iter().for_each(|it| self.replace(&name, (place.clone(), it)));
+        // Its lost neighbours on a shared volume may return.
+        if volume.is_shared() && self.check_unbarred(&name, gateway).is_ok() {
+            return;
         }
+        let lost = self.bars.lost_on(&name, &place).into_iter();
+        let mut lost =
+            Vec::from_iter(lost.map(|it| if it.boot.is_none() { it.without_peer() } else { it }));
+        lost.retain(|it| it.identity.is_some() || it.boot.is_none() && !has_been_here);
+        lost.into_iter().for_each(|it| self.replace(&name, (place.clone(), it)));
         self.lift_bar(&name, gateway);
     }
 }

@@ -1,6 +1,6 @@
 //! The one place that draws conclusions from who holds a volume.
 //!
-//! From format 9 on, every command is followed by a review of each volume that it has touched. After that:
+//! Every command is followed by a review of each volume that it has touched. After that:
 //!
 //! - no life that has ended holds the volume beside a live one of the same gateway;
 //! - an owner that has no rival can write;
@@ -16,16 +16,8 @@ use crate::state::{Attachment, Role, State, Volume};
 impl State {
     pub(crate) fn review_touched(&mut self) {
         let touched = self.catalogue.take_touched();
-        if self.has_format_9() {
-            touched.into_iter().for_each(|id| self.review_volume(id));
-            self.catalogue.take_touched();
-        }
-    }
-
-    /// Only a volume that some lane holds can be out of order.
-    pub(crate) fn review_held_volumes(&mut self) {
-        let held = self.gateways.values().flat_map(|gateway| &gateway.volumes);
-        Vec::from_iter(held.copied()).into_iter().for_each(|id| self.review_volume(id));
+        touched.into_iter().for_each(|id| self.review_volume(id));
+        self.catalogue.take_touched();
     }
 
     fn review_volume(&mut self, id: VolumeId) {
@@ -58,18 +50,6 @@ impl State {
     pub fn outlived(&self, volume: &Volume) -> Vec<(GatewayId, Incarnation)> {
         let is_back = |lane: GatewayId| self.users_of(volume).any(|it| it.number == lane.number);
         self.ended_holders(volume).filter(|(lane, _)| is_back(*lane)).collect()
-    }
-
-    /// Format 8 would take one of these for the successor at a hand-over, and cut the guest off.
-    pub fn outlived_targets(&self, volume: &Volume) -> Vec<(GatewayId, Incarnation)> {
-        self.outlived(volume).into_iter().filter(|(lane, _)| volume.is_beside(*lane)).collect()
-    }
-
-    /// Format 8 has no review after each command, and has this in a few places instead.
-    pub(crate) fn review_sides_in_format_8(&mut self, id: VolumeId) {
-        if !self.has_format_9() {
-            self.review_sides(id);
-        }
     }
 
     /// Gives the volume to an owner or a reader that stands beside, once the others have let go.

@@ -238,7 +238,7 @@ impl State {
         domain: &str,
         step: DomainStep,
     ) -> Result<(), AttachError> {
-        let image = Image::of(step).filter(|_| self.has_format_9());
+        let image = Image::of(step);
         image.map_or(Ok(()), |it| volume.attachments.saved.find(domain, it).map(drop))
     }
 
@@ -250,9 +250,6 @@ impl State {
         domain: &str,
         step: DomainStep,
     ) {
-        if !self.has_format_9() {
-            return self.volume_mut(id).attachments.track_images_in_format_8(step, gateway);
-        }
         let volume = self.volume_mut(id);
         if step.begins_to_read() && volume.attachments.lets_write(step, gateway) {
             return self.begin_on_token(id, gateway, domain, Image::of(step));
@@ -343,11 +340,7 @@ impl State {
     pub(crate) fn confirm_image(&mut self, id: VolumeId) {
         let volume = self.catalogue.get(id).expect("it is in the catalogue");
         let all = &volume.attachments.standing;
-        if !self.has_format_9() {
-            if all.is_empty() {
-                self.volume_mut(id).attachments.saved = Saved::Unknown;
-            }
-        } else if all
+        if all
             .values()
             .all(|it| !it.is_suspended && (volume.is_shared() || it.is_owner() && !it.is_domain))
         {

@@ -9,8 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::Rewrite;
-use ballast_wire::holders::hash_of_name;
 use serde::{Deserialize, Serialize};
 
 use super::saves::Saved;
@@ -47,16 +45,6 @@ impl Takers {
 pub type Doubted = BTreeMap<String, BTreeSet<String>>;
 
 impl Volume {
-    /// Whether it has changed hands in format 7, and another gateway has had it last.
-    pub fn has_moved_from(&self, gateway: u32) -> bool {
-        self.takers.0.len() > 1 && self.takers.would_take(gateway) && !self.is_shared()
-    }
-
-    /// By the rules of format 8.
-    pub fn fits_any_image(&self) -> bool {
-        self.attachments.saved == Saved::Unknown && !self.is_shared()
-    }
-
     /// See [`Grant::taken_at`](ballast_wire::control::Grant::taken_at). An import or a rollback notes no
     /// taker. But whatever outdates a saved guest's memory outdates a waiting guest's too.
     pub(crate) fn taken_at(&self, gateway: u32) -> u64 {
@@ -68,24 +56,6 @@ impl Volume {
 }
 
 impl State {
-    pub(crate) fn doubt_taken_volumes(&mut self) {
-        for volume in self.catalogue.after(None).filter(|it| it.takers.0.len() > 1) {
-            let latest =
-                volume.takers.0.keys().copied().filter(|it| !volume.takers.would_take(*it));
-            let users = latest.chain(self.users_of(volume).map(|it| it.number));
-            let users = users.map(|it| self.name_of_gateway(it)).collect();
-            self.tail.doubted.insert(volume.name.clone(), users);
-        }
-        // The nodes must know, for a restore from an earlier backup.
-        for (name, users) in self.tail.doubted.clone() {
-            if self.catalogue.find(&name).is_ok_and(|(_, volume)| volume.is_shared()) {
-                continue;
-            }
-            let writer = users.first().filter(|_| users.len() == 1).map(|it| hash_of_name(it));
-            self.note_rewrite(Rewrite::AllBarred { name: hash_of_name(&name), writer });
-        }
-    }
-
     /// Whether a client at this door may be one that was replaced under release 0.2.
     pub fn is_doubted(&self, volume: &Volume, gateway: u32, door: u64) -> bool {
         let trusted = self.tail.doubted.get(&volume.name);

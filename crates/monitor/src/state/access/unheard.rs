@@ -35,14 +35,12 @@ impl State {
     pub(crate) fn note_given_back(&mut self, lane: GatewayId, volume: VolumeId) {
         let unix_ms = self.step.unix_ms;
         self.gateway_mut(lane).given_back.note(volume, unix_ms);
-        if self.has_format_9() {
-            self.tail.unmarked.0.insert((lane, volume), self.entries);
-        }
+        self.tail.unmarked.0.insert((lane, volume), self.entries);
     }
 
     /// Some group has just been left without a member whose disk is known not to have gone back.
     pub(crate) fn await_writers(&mut self) {
-        if !self.has_format_9() || self.policy.trust_disks {
+        if self.policy.trust_disks {
             return;
         }
         // Or this wait would count as the same one as theirs.

@@ -279,7 +279,7 @@ impl State {
 
     pub(crate) fn withdraw_tokens(&mut self) {
         if !std::mem::take(&mut self.members.tokens).is_empty() {
-            self.note_rewrite_in_format_9(ballast_map::Rewrite::TokensWithdrawn);
+            self.note_rewrite(ballast_map::Rewrite::TokensWithdrawn);
             self.record(EventKind::Ordered, String::new(), "all tokens withdrawn");
         }
     }

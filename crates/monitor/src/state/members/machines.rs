@@ -49,16 +49,6 @@ impl State {
         self.step.homes_outdated |= is_relabelled;
     }
 
-    /// Format 7 took each node's word for its host and rack. The first boot of any node unites them.
-    pub(crate) fn adopt_old_labels(&mut self) {
-        for node in self.nodes.values_mut() {
-            let (host, rack) = (node.host.clone(), node.rack.clone());
-            // One that has been away for so long may have been replaced at its address.
-            node.whereabouts =
-                Whereabouts { host, rack, addresses: Vec::new(), has_yielded: node.out };
-        }
-    }
-
     /// A dead machine's address is often given to its replacement.
     fn note_arrival(&mut self, newcomer: NodeId, boot: &Boot) {
         let holders = self.holders_of_new_addresses(newcomer, boot);

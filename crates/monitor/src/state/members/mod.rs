@@ -7,4 +7,3 @@ pub(super) mod nodes;
 pub(super) mod passes;
 pub(super) mod reinstate;
 pub(super) mod revocation;
-pub(super) mod revocation_in_format_8;

@@ -44,9 +44,8 @@ impl State {
         }
         // A restore forgets the certificates that followed its backup.
         let has_only_one = held.len() == 1 && self.answers.last_restore().is_none();
-        let may_be_meant = |serial: &u64| {
-            has_only_one || !self.has_format_9() || self.tail.pedigree.fenced.contains(serial)
-        };
+        let may_be_meant =
+            |serial: &u64| has_only_one || self.tail.pedigree.fenced.contains(serial);
         let remedy = format!("a new one, with `ballast credential issue {role} {name}`");
         // A leader of release 0.3 records a certificate again each time that a daemon reports it.
         let meant: BTreeSet<_> = present.iter().map(|it| it.serial).filter(may_be_meant).collect();

@@ -188,20 +188,10 @@ impl State {
     }
 
     pub(crate) fn note_parent(&mut self, serial: u64, parent: u64) {
-        if self.has_format_9() {
-            self.tail.pedigree.parents.insert(serial, parent);
-        }
+        self.tail.pedigree.parents.insert(serial, parent);
     }
 
     pub(crate) fn note_issuer(&mut self, serial: u64, issuer: u64) {
         self.tail.pedigree.issuers.insert(serial, issuer);
-    }
-
-    /// Format 8 has not recorded why a certificate was revoked, and would reinstate each holder's last.
-    pub(crate) fn presume_fences(&mut self) {
-        let all = self.certificates();
-        let last: BTreeMap<_, _> = all.iter().map(|it| ((&it.role, &it.name), it)).collect();
-        self.tail.pedigree.fenced =
-            last.values().filter(|it| it.revoked).map(|it| it.serial).collect();
     }
 }

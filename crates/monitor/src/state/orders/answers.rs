@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{Answer, Error, Key, Order};
-use crate::state::convert::old_digest_of;
 use crate::state::short_hash;
 
 /// A dated key is kept for a day, but the latest few are kept longer, and no more than so many.
@@ -43,7 +42,8 @@ struct Taken {
 
 impl Taken {
     fn is_of(&self, order: &Order) -> bool {
-        self.digest == short_hash(order) || Some(self.digest) == old_digest_of(order)
+        self.digest == short_hash(order)
+            || Some(self.digest) == ballast_format8::digest_in_format_7(order)
     }
 }
 

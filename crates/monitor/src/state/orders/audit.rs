@@ -52,10 +52,7 @@ impl State {
 
     /// It names the node's host and rack, by which its events can then still be found.
     pub(crate) fn record_removal(&mut self, Node { name, host, rack, .. }: Node) {
-        let detail = match self.has_format_9() {
-            true => format!("{REMOVED_FROM}host={host}, rack={rack}"),
-            false => "removed".into(),
-        };
+        let detail = format!("{REMOVED_FROM}host={host}, rack={rack}");
         self.record(EventKind::Ordered, name, detail);
     }
 

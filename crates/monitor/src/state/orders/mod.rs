@@ -79,9 +79,7 @@ impl State {
                 self.order_detach(&name, holder.as_deref())?
             }
             Order::Volume { name, order: VolumeOrder::Vacate } => self.order_vacate(&name)?,
-            Order::Volume { name, order: VolumeOrder::Confirm(None) }
-                if self.has_format_9() && name.contains('@') =>
-            {
+            Order::Volume { name, order: VolumeOrder::Confirm(None) } if name.contains('@') => {
                 self.confirm_snapshot(&name)?
             }
             Order::Volume { name, order: VolumeOrder::Confirm(holder) } => {
@@ -134,13 +132,6 @@ impl State {
                 }
                 self.certify(certificate);
             }
-            Order::Revoke { serial } if !self.has_format_9() => self.revoke_in_format_8(serial),
-            Order::RevokeHolder { name } if !self.has_format_9() => {
-                self.revoke_holder_in_format_8(name)?
-            }
-            Order::Reinstate { name } if !self.has_format_9() => {
-                self.reinstate_in_format_8(name)?
-            }
             Order::Revoke { .. }
             | Order::RevokeExcept { .. }
             | Order::RevokeHolder { .. }
@@ -164,17 +155,15 @@ impl State {
             VolumeOrder::Rename(_) => true,
             // Its clients have no attachment, and may be a VM's.
             VolumeOrder::Attach { mode: AttachMode::Plain, .. } => {
-                !volume.is_shared()
-                    && volume.attachments.standing.is_empty()
-                    && !(holder.is_beside && self.has_format_9())
+                !volume.is_shared() && volume.attachments.standing.is_empty() && !holder.is_beside
             }
             // Its end would lose its clients afterwards.
             VolumeOrder::ForgetGuests => self.is_current(**id, holder.incarnation),
             VolumeOrder::Share(false) if volume.is_shared() && volume.holders.len() > 1 => true,
-            VolumeOrder::Share(is_shared) if self.has_format_9() => {
+            VolumeOrder::Share(is_shared) => {
                 self.in_the_way_of_sharing(volume, *is_shared).contains(&(**id, holder.incarnation))
             }
-            VolumeOrder::Confirm(meant) if self.has_format_9() => self
+            VolumeOrder::Confirm(meant) => self
                 .in_the_way_of_confirm(volume, meant.as_deref())
                 .contains(&(**id, holder.incarnation)),
             VolumeOrder::Grant(Some(names)) => !names.contains(&self.gateways[id].name),
@@ -267,7 +256,6 @@ impl State {
         let volume = self.catalogue.get_mut(id).expect("it has just been changed");
         volume.revision += 1;
         if volume.is_shared() {
-            self.level_sides_in_format_8(id);
             self.forest.pause(id);
         }
         self.review_passes(id);
@@ -360,10 +348,8 @@ impl State {
     /// in these `groups` or else in all.
     pub(super) fn give_up_writes(&mut self, groups: Option<Vec<ballast_map::GroupId>>) {
         self.void_proofs(groups);
-        if self.has_format_9() {
-            self.restart_flattenings();
-            self.fail_imports();
-        }
+        self.restart_flattenings();
+        self.fail_imports();
     }
 
     fn remove_node(&mut self, id: NodeId) -> Result<(), String> {

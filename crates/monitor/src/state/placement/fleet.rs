@@ -122,7 +122,6 @@ impl State {
 
     fn fleet(&mut self) -> Fleet {
         let mut fleet = Fleet { trust_disks: self.policy.trust_disks, ..Fleet::default() };
-        fleet.has_format_9 = self.has_format_9();
         fleet.detours.clone_from(&self.detours);
         let mut shunned = FxHashMap::<NodeId, BTreeSet<u32>>::default();
         for &(from, to) in self.cuts.iter().filter(|cut| self.map.is_alive(cut.1)) {

@@ -103,9 +103,7 @@ impl State {
         self.note_former_holders(id, &mut group, fleet);
         doubts.last_hopes.retain(|node| group.former_holders.contains(node));
         let is_let_go = |node| !group.informs(node) || doubts.last_hopes.contains(&node);
-        doubts
-            .former
-            .take_if(|it| fleet.has_format_9 && group.acting.is_full() && is_let_go(it.node));
+        doubts.former.take_if(|it| group.acting.is_full() && is_let_go(it.node));
         self.review_caution(id, &group, &doubts);
         group.emergency = self.is_emergency(&group, &doubts);
         let old = &self.map.groups[id.0 as usize];
@@ -244,11 +242,7 @@ impl State {
     }
 
     fn note_members(&self, doubts: &mut Doubts, before: &Members, acting: &Members) {
-        if self.has_format_9() {
-            doubts.note_members_and_replaced(before, acting, self.step.epoch);
-        } else {
-            doubts.note_members(before, acting, self.step.epoch);
-        }
+        doubts.note_members_and_replaced(before, acting, self.step.epoch);
     }
 
     /// Whether a member is alive, and nothing is known against its copy.

@@ -109,7 +109,7 @@ impl State {
         Ok(())
     }
 
-    /// What the nodes hold, and the copies that rebuilds have yet to make. Format 8 forgets those.
+    /// What the nodes hold, and the copies that rebuilds have yet to make.
     fn segments_once_rebuilt(&self) -> u64 {
         let is_gone = |node: &Node| node.out && !node.state().is_alive();
         let (gone, holders): (Vec<_>, Vec<_>) = self.nodes.values().partition(|it| is_gone(it));
@@ -123,7 +123,7 @@ impl State {
         let vacated = BTreeSet::from_iter(gone.iter().flat_map(|node| &node.vacated));
         let missing: usize = vacated.into_iter().map(copies_missing).sum();
         let held = (self.map.groups.len() * COPIES - missing).max(1);
-        if self.has_format_9() { used + used * missing as u64 / held as u64 } else { used }
+        used + used * missing as u64 / held as u64
     }
 
     pub fn groups_wanted(&self) -> usize {
@@ -168,10 +168,7 @@ impl State {
     }
 
     pub(crate) fn rebuild(&mut self, id: NodeId) {
-        let has_room = match self.has_format_9() {
-            true => self.check_room_for_rebuild(id).is_ok(),
-            false => self.check_room(Some(id)).is_ok(),
-        };
+        let has_room = self.check_room_for_rebuild(id).is_ok();
         if !self.nodes[&id].out && has_room {
             self.vacate(id);
             self.node_mut(id).out = true;

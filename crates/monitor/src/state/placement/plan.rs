@@ -9,7 +9,7 @@
 //! No two members share a failure domain, since a learner takes the place of the member in its own.
 //! So whichever two remain, one fault cannot take both. Only new labels can crowd a set, and its
 //! last member of another domain then stays until a learner has taken some member's place. So can the
-//! finding that two labels are one [machine](crate::state::members::machines), which in format 8 keeps no group waiting.
+//! finding that two labels are one [machine](crate::state::members::machines).
 //!
 //! Within that, a group leaves out its worst member. Lagging makes a node worse for the moment, and
 //! decides who acts and who leads. It moves no data, unless it has gone on for seconds and leaves a
@@ -77,7 +77,6 @@ pub struct Fleet {
     pub last_resorts: Vec<NodeId>,
     /// Two members are as good as a witness.
     pub trust_disks: bool,
-    pub has_format_9: bool,
 }
 
 impl Fleet {
@@ -197,7 +196,7 @@ impl Draft<'_> {
     fn is_stalled(&self) -> bool {
         let usable: Members = self.members().filter(|&node| self.is_usable(node)).collect();
         let is_crowded = || usable.iter().all(|node| self.fleet.share_domain(*node, usable[0]));
-        usable.len() < 2 || self.fleet.has_format_9 && is_crowded()
+        usable.len() < 2 || is_crowded()
     }
 
     fn is_sound(&self, node: NodeId) -> bool {
@@ -277,15 +276,10 @@ impl Draft<'_> {
         (unwanted && rest().count() >= 2 && (witnessed || no_use_waiting)).then_some(worst)
     }
 
-    /// Whether it alone keeps the group from lying within one failure domain. Format 8 goes by the operator's own labels.
+    /// Whether it alone keeps the group from lying within one failure domain.
     fn is_last_apart(&self, member: NodeId) -> bool {
         let rest: Members = self.members().filter(|&node| node != member).collect();
-        let label = |node| self.fleet.standing(node).label;
-        let is_crowded = |one, other| {
-            self.fleet.share_domain(one, other)
-                && (self.fleet.has_format_9 || label(one) == label(other))
-        };
-        matches!(rest[..], [one, other] if is_crowded(one, other))
+        matches!(rest[..], [one, other] if self.fleet.share_domain(one, other))
             && !self.fleet.share_domain(member, rest[0])
     }
 
@@ -311,7 +305,7 @@ impl Draft<'_> {
         }
         self.recruit(id, &mut learners, is_prompt);
         self.recruit(id, &mut learners, |_| true);
-        if fleet.has_format_9 && self.is_stalled() {
+        if self.is_stalled() {
             self.put_off_third_copy(&mut learners, is_prompt);
         }
         learners
@@ -322,7 +316,7 @@ impl Draft<'_> {
     fn is_making_second_copy(&self, node: NodeId) -> bool {
         let is_target =
             self.group.learner(node).is_some_and(|it| it.wanted) && !self.may_have_copy(node);
-        self.fleet.has_format_9 && self.is_stalled() && (is_target || node == self.group.primary())
+        self.is_stalled() && (is_target || node == self.group.primary())
     }
 
     fn may_have_copy(&self, node: NodeId) -> bool {
@@ -418,7 +412,7 @@ impl Draft<'_> {
             self.group.learners.push(Learner { node, wanted: false });
         }
         // Another member may have been replaced just before that one.
-        for node in others.filter(|_| self.fleet.has_format_9) {
+        for node in others {
             if !self.group.involves(node) && self.fleet.reaches(self.group.primary(), node) {
                 _ = self.group.learners.try_push(Learner { node, wanted: false });
             }
@@ -428,7 +422,7 @@ impl Draft<'_> {
     /// A copy that was dropped as stale may still show that the members have gone back further, or have
     /// the writes that they lack. So a group that has no witness waits for that one too.
     fn recall_stale(&mut self) {
-        let Some(node) = self.doubts.dropped_stale.filter(|_| self.fleet.has_format_9) else {
+        let Some(node) = self.doubts.dropped_stale else {
             return;
         };
         let has_witness = self.members().any(|member| !self.doubts.unproved.contains(&member));
@@ -471,8 +465,7 @@ impl Draft<'_> {
         });
         let roomy = all.clone().filter(|node| self.fleet.standing(*node).spare_copies > 0);
         // One that has begun is kept though it lags, so it had better not lag already.
-        let keeps_up =
-            |node: &NodeId| self.fleet.has_format_9 && !self.fleet.standing(*node).lagging;
+        let keeps_up = |node: &NodeId| !self.fleet.standing(*node).lagging;
         begun.chain(roomy.clone().filter(keeps_up)).chain(roomy).chain(all).find(is_fit)
     }
 }
@@ -520,7 +513,7 @@ mod tests {
         fleet.substitutes = [0, 3, 4].map(NodeId).into();
         let planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
         let learners: Vec<_> = planned.learners.iter().map(|it| (it.node.0, it.wanted)).collect();
-        assert_eq!(learners, [(3, false), (4, true)]);
+        assert_eq!(learners, [(4, true)]);
         assert_eq!(promoted(&planned, &fleet), None);
     }
 

@@ -27,10 +27,10 @@ impl State {
         Ok((ChunkKey::at(id, offset), span))
     }
 
-    /// For a clone: its own layers, and then those that it reads of each ancestor. Format 8 cannot ask for those.
+    /// For a clone: its own layers, and then those that it reads of each ancestor.
     pub fn levels_of_clone(&self, volume: VolumeId) -> Vec<(VolumeId, LayerSet)> {
         let (trees, mut ancestors) = (&self.forest.trees, self.forest.ancestors(volume).peekable());
-        if ancestors.peek().is_none() || !self.has_format_9() {
+        if ancestors.peek().is_none() {
             return Vec::new();
         }
         let frozen =

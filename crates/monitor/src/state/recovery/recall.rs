@@ -115,7 +115,7 @@ impl State {
         let meant = volume.attachments.numbers(|it| holder.is_none_or(|one| it.is_held_by(one)));
         let has_rival_owners =
             !volume.is_shared() && volume.attachments.numbers(Attachment::is_owner).len() > 1;
-        if has_rival_owners && self.has_format_9() {
+        if has_rival_owners {
             return Err(Error::Refused(format!(
                 "{name} is not shared, so at most one of its holders still has it. Detach the others \
                  first"

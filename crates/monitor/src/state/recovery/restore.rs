@@ -13,8 +13,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ballast_map::{
-    COPIES, Change, Epoch, Group, GroupId, Incarnation, LEAP, MAX_REWRITES, Members, NodeId,
-    Rewrite, Rewrites, VolumeId, VolumeSet,
+    COPIES, Change, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES, Members,
+    NodeId, Rewrite, Rewrites, VolumeId, VolumeSet,
 };
 use ballast_wire::control::Boot;
 pub use ballast_wire::inventory::{Inventory, TopLayers};
@@ -127,7 +127,8 @@ impl State {
             }
         }
         Arc::make_mut(&mut self.map).rewrites.merge(&heard);
-        let are_names_unlisted = !self.has_format_9()
+        // A backup of format 7 or 8 has been brought into line, but still has its number.
+        let are_names_unlisted = self.map.settings.format < Format::NINE
             && (inventories.iter().any(|it| it.last_volume > self.catalogue.last_id())
                 || missed.rewrites.iter().any(|it| matches!(it, Rewrite::Renamed(_))));
         let given_up = self.map.settings.given_up;
@@ -152,10 +153,8 @@ impl State {
         renamed.extend(self.set_unchecked_imports_aside(&missed));
         renamed.retain(|name| self.catalogue.find(name).is_ok());
         self.doubt_all_names(&missed.rewrites);
-        self.raise_format(format);
-        if self.has_format_9() {
-            self.recall_lost_names(&missed.rewrites, are_names_unlisted);
-        }
+        self.raise_format(format.max(Format::OLDEST));
+        self.recall_lost_names(&missed.rewrites, are_names_unlisted);
         missed.marks().into_iter().for_each(|it| self.note_rewrite(Rewrite::Restored(it)));
         self.cancel_leaves();
         if !missing.is_empty() {
@@ -782,9 +781,9 @@ mod tests {
         });
         let name = state.name_of(NodeId(0).into());
         give(&mut state, [Order::Node { name, order: NodeOrder::DeclareLost }]);
-        assert!(state.map.settings.given_up > backup.map.settings.given_up);
+        assert!(state.map.epoch > backup.map.settings.given_up);
         let (restored, _) = restore(backup, &state).unwrap();
-        assert_eq!(restored.map.settings.given_up, state.map.settings.given_up);
+        assert_eq!(restored.map.settings.given_up, state.map.epoch);
     }
 
     #[test]

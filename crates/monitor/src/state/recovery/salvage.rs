@@ -102,11 +102,11 @@ impl State {
         ranked.into_iter().map(|(_, node)| node).collect()
     }
 
-    /// The live nodes that have yet to say what they hold of a stranded group. Format 8 cannot ask.
+    /// The live nodes that have yet to say what they hold of a stranded group.
     pub fn unasked(&self, id: GroupId, group: &Group) -> BTreeSet<NodeId> {
         let is_due = |node: &NodeId| self.map.is_alive(*node) && self.remnant(id, *node).is_none();
         let all = self.salvageable(id, group).chain(group.informed());
-        all.filter(|node| self.has_format_9() && is_due(node)).collect()
+        all.filter(is_due).collect()
     }
 
     pub(crate) fn note_remnants(&mut self, node: NodeId, remnants: Vec<(GroupId, Remnant)>) {
@@ -244,24 +244,11 @@ impl State {
         Ok(groups)
     }
 
-    /// Groups of which another node is known to have more are left, until they are all that is.
-    fn groups_to_salvage_in_format_8(&self, node: NodeId) -> Vec<GroupId> {
-        let held =
-            self.stranded().filter(|(id, it)| self.salvageable(*id, it).any(|it| it == node));
-        let (outdone, best): (Vec<_>, Vec<_>) =
-            held.map(|(id, _)| id).partition(|id| self.is_outdone(*id, node));
-        if best.is_empty() { outdone } else { best }
-    }
-
     pub(crate) fn salvage(&mut self, node: NodeId) -> Result<(), Error> {
         if !self.map.is_alive(node) {
             return Err(self.refuse_salvage(node, "it is down"));
         }
-        let groups = if self.has_format_9() {
-            self.groups_to_salvage(node)?
-        } else {
-            self.groups_to_salvage_in_format_8(node)
-        };
+        let groups = self.groups_to_salvage(node)?;
         if groups.is_empty() {
             let why = "each of its groups has a member that may be current; \
                        start those that are down, or declare them lost";

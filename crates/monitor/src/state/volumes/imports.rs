@@ -84,8 +84,7 @@ impl State {
             return Ok(Cow::Borrowed(order));
         }
         let (id, found) = self.catalogue.find(volume)?;
-        if self.has_format_9()
-            && found.import.is_some_and(|import| import.token.is_none())
+        if found.import.is_some_and(|import| import.token.is_none())
             && let Some(remedy) = self.import_remedy(found)
         {
             return Err(Error::Refused(format!(
@@ -104,7 +103,7 @@ impl State {
         };
         Ok(Cow::Owned(match (step, import.base) {
             // No other order shrinks a volume but a rollback. Nobody else has this one open.
-            (ImportStep::Resize(size), _) if *size < found.size && self.has_format_9() => {
+            (ImportStep::Resize(size), _) if *size < found.size => {
                 return check_size(*size).map(|()| Cow::Borrowed(order));
             }
             (ImportStep::Resize(size), _) => change(VolumeOrder::Resize(*size)),

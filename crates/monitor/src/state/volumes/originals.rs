@@ -1,4 +1,4 @@
-//! A flattened clone's parent is kept until the copy is as safe as the parent was. From format 9 on.
+//! A flattened clone's parent is kept until the copy is as safe as the parent was.
 //!
 //! While a node is away the copy is made on two disks. If a block rots on both, the one good copy is
 //! that node's of the parent. No view has such a parent in it, and to keep it only puts off its freeing.

@@ -280,7 +280,7 @@ impl State {
         self.finish_flattening(clone, self.map.settings.format);
     }
 
-    /// The cluster runs in `format`, which during a restore may be later than the backup's.
+    /// The cluster ran in `format`. In a restore that may be one that kept no originals.
     pub(crate) fn finish_flattening(&mut self, clone: VolumeId, format: Format) {
         let export = self.flattening_of(clone);
         let gives_up_lost = export.is_some_and(|it| self.forest.giving_up_lost.contains(&it));
@@ -319,7 +319,7 @@ impl State {
     /// Nodes must not take the layers that a deleted volume gives up for merged ones.
     pub(crate) fn note_if_headless(&mut self, id: VolumeId) {
         let is_headless = self.forest.trees.get(&id).is_some_and(|tree| tree.head.is_none());
-        if self.has_format_9() && is_headless != self.map.cautions.headless.contains(&id) {
+        if is_headless != self.map.cautions.headless.contains(&id) {
             self.change(Change::Caution(CautionChange::Headless(id, is_headless)));
         }
     }

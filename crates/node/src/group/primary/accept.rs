@@ -7,7 +7,7 @@
 //! Each step is taken as the monitor repeats the order. So none is taken once it has given up, and a
 //! new primary just begins again.
 
-use ballast_map::{ChunkKey, Format, NodeId, NodeState, SEGMENT_BLOCKS, Span};
+use ballast_map::{ChunkKey, NodeId, NodeState, SEGMENT_BLOCKS, Span};
 use ballast_store::{Segment, Want};
 use ballast_wire::accept::{Accept, Accepted, Sight};
 use ballast_wire::buffer::Buffer;
@@ -294,9 +294,8 @@ impl Acceptances {
         };
         if is_sound {
             let is_member = cx.layout(cx.map().group_of(poll.key)).acting.contains(&poll.node);
-            let may_ask = !is_member && cx.map().settings.format >= Format::NINE;
             (poll.found, poll.climbed) =
-                (Some((version, blocks)), may_ask.then_some(poll.key.layer));
+                (Some((version, blocks)), (!is_member).then_some(poll.key.layer));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{Format, NodeId, Time};
+use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Stall, Trouble};
 
 use super::Primary;
@@ -70,7 +70,7 @@ impl Primary {
         let Some(stall) = self.stall.as_mut().filter(is_due) else { return };
         stall.next_complaint += Stall::ON_LEAVE / 4;
         for node in self.awaited(cx, replica, Stall::ON_LEAVE) {
-            if cx.map().is_lagging(node) && cx.map().settings.format >= Format::NINE {
+            if cx.map().is_lagging(node) {
                 cx.complain(node, Trouble::HoldsUp(replica.id));
             }
         }

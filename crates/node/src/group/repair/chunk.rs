@@ -18,16 +18,15 @@
 //! reads as damaged unless the bytes are here already, and says later which bytes are the right ones.
 //! A mend does the same for a block whose checksum only another member still has.
 //! Where no member has even that, the block is marked as damaged. What it held is *kept*, for an
-//! operator to accept. In format 8 the store may have no room to note that. The catch-up then leaves the block as it is, and
-//! waits until it has been accepted or written. Only a group that is stalled for this copy goes first.
+//! operator to accept.
 
 mod merged;
 
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Format, Members, NodeId, NodeState, Span, Time};
-use ballast_store::{NotInPlace, Segment, Want, is_veil, veil};
+use ballast_map::{CHUNK_BLOCKS, COPIES, ChunkKey, Members, NodeId, NodeState, Span, Time};
+use ballast_store::{Segment, Want, is_veil, veil};
 use ballast_wire::replica::{Question, Urgency};
 use ballast_wire::{Blocks, Checksum, Entry, MAX_BLOCKS, Position};
 use smallvec::SmallVec;
@@ -113,8 +112,6 @@ pub(super) struct ChunkRepair {
     /// While we wait for a member that is down, stale or failing: when the others are asked again.
     stuck: Option<Time>,
     search: Search,
-    /// The blocks that could be marked only by giving up what they hold.
-    pub unkept: BlockSet,
     pending: Vec<Pending>,
     pub tally: Tally,
 }
@@ -172,7 +169,6 @@ impl ChunkRepair {
             given_up: BlockSet::default(),
             stuck: None,
             search: Search::default(),
-            unkept: BlockSet::default(),
             pending: Vec::new(),
             tally: Tally::default(),
         }
@@ -439,7 +435,7 @@ impl ChunkRepair {
         }
         if !nowhere.is_empty()
             && self.purpose == Purpose::Mend
-            && self.searches_others_layers(cx, holders, nowhere)
+            && self.searches_others_layers(holders, nowhere)
         {
             return None;
         }
@@ -629,51 +625,13 @@ impl ChunkRepair {
         let is_copy =
             |sum: Checksum| sum.has_bytes() || sum.is_blank() && self.version.is_of_an_entry();
         let copies = BlockSet::where_sum(&ours, is_copy).and(unproved);
-        if cx.store.format_in_use() < Format::NINE {
-            if !self.may_mark_in_format_8(cx, &ours, copies, blocks) {
-                return;
-            }
-        } else {
-            if copies.runs(MAX_BLOCKS).any(|run| cx.store.put_in_place(self.key, run).is_err()) {
-                return;
-            }
-            let veils = Blocks { sums: ours.sums.iter().copied().map(veil).collect(), ..ours };
-            self.needed = self.needed.without(self.veiled.and(unproved));
-            self.install(cx, copies, |run| veils.slice(run));
+        if copies.runs(MAX_BLOCKS).any(|run| cx.store.put_in_place(self.key, run).is_err()) {
+            return;
         }
+        let veils = Blocks { sums: ours.sums.iter().copied().map(veil).collect(), ..ours };
+        self.needed = self.needed.without(self.veiled.and(unproved));
+        self.install(cx, copies, |run| veils.slice(run));
         self.install(cx, blocks, |run| expected.slice(run));
-    }
-
-    /// Sets the `blocks` aside instead, if the `copies` among them cannot be kept and the group can wait.
-    fn may_mark_in_format_8(
-        &mut self,
-        cx: &mut Context,
-        ours: &Blocks,
-        copies: BlockSet,
-        blocks: BlockSet,
-    ) -> bool {
-        let Ok(are_kept) = self.keep_in_format_8(cx, ours, copies) else { return false };
-        let layout = cx.layout(cx.map().group_of(self.key));
-        let may_mark = are_kept || layout.emergency || layout.acting.contains(&cx.id);
-        if !may_mark {
-            self.unkept = blocks;
-        }
-        may_mark
-    }
-
-    /// Notes the checksums that we have for these blocks. Returns whether there was room for all.
-    fn keep_in_format_8(
-        &self,
-        cx: &mut Context,
-        ours: &Blocks,
-        copies: BlockSet,
-    ) -> Result<bool, NotInPlace> {
-        for run in copies.runs(MAX_BLOCKS) {
-            if !cx.store.keep(self.key, ours.slice(run))? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     fn is_outvoted(&self, cx: &Context) -> bool {

@@ -1,7 +1,7 @@
 //! Answering another node's repair, as slowly as our own tenants require.
 
 use ballast_cast::Cast;
-use ballast_map::{Format, NodeId, Peer, Span, Time};
+use ballast_map::{NodeId, Peer, Span, Time};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Envelope, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Checksum, MAX_BLOCKS, Message, Position};
@@ -174,8 +174,7 @@ impl SourceRead {
             let version = if version == Position::UNSYNCED { version } else { self.version };
             let finding = match self.want {
                 _ if self.is_above => Finding::Above { layer: self.key.layer, blocks },
-                Want::Kept => found(cx, version, blocks),
-                _ => found(cx, version, replica.work.unkept(self.key).withhold(blocks)),
+                _ => found(cx, version, blocks),
             };
             return self.asker.answer(cx, replica, commit, finding);
         }
@@ -185,8 +184,7 @@ impl SourceRead {
             replica.mend(cx, self.key, &blocks);
         }
         let damaged = BlockSet::damaged_in(&blocks);
-        let is_given_up = cx.map().settings.format >= Format::NINE
-            && self.want == Want::Data
+        let is_given_up = self.want == Want::Data
             && !damaged.is_empty()
             && damaged.without(replica.work.damage.lost_of(self.key)).is_empty()
             && !replica.work.damage.was_unread(self.key);

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ballast_map::{ChunkKey, GroupId, Time};
 use ballast_wire::Position;
 
-use super::block_set::BlockSet;
 use super::chunk::{ChunkRepair, Purpose};
 use crate::context::Context;
 
@@ -18,10 +17,6 @@ pub(super) struct Survey {
     pub todo: VecDeque<ChunkKey>,
     /// Those that wait until there is room for them.
     pub roomless: BTreeSet<ChunkKey>,
-    /// Those that wait for these blocks to be written. Only an operator is shown what they hold.
-    pub unkept: BTreeMap<ChunkKey, BlockSet>,
-    /// When those are tried again in any case.
-    pub next_look: Time,
     pub page: Page,
     /// The token of the request for the next page, and when it was sent.
     pub asked: Option<(u64, Time)>,
@@ -40,18 +35,13 @@ impl Survey {
             is_new_copy: false,
             todo: VecDeque::new(),
             roomless: BTreeSet::new(),
-            unkept: BTreeMap::new(),
-            next_look: Time::NEVER,
             page: Page::After(None),
             asked: None,
         }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.page == Page::End
-            && self.todo.is_empty()
-            && self.roomless.is_empty()
-            && self.unkept.is_empty()
+        self.page == Page::End && self.todo.is_empty() && self.roomless.is_empty()
     }
 
     /// Takes the next chunk to look at. A layer that we hold waits while a lower one is being caught up,

@@ -22,8 +22,6 @@ const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 const LIST_AGAIN: Duration = Duration::from_millis(500);
 /// How many chunks of a group may wait for a member that is down before the rest wait too.
 const MAX_STUCK: usize = 16;
-/// A member may come to read the checksums for want of which chunks have been set aside.
-const LOOK_AGAIN: Duration = Duration::from_secs(60);
 
 pub(crate) struct Work {
     pub(super) survey: Option<Survey>,
@@ -194,11 +192,6 @@ impl Work {
         self.survey.as_ref().is_some_and(|survey| !survey.roomless.is_empty())
     }
 
-    /// The blocks that a catch-up would have marked as damaged, had it been able to keep them.
-    pub(super) fn unkept(&self, key: ChunkKey) -> BlockSet {
-        self.survey.as_ref().and_then(|survey| survey.unkept.get(&key)).copied().unwrap_or_default()
-    }
-
     pub fn is_scrubbing(&self) -> bool {
         self.survey.as_ref().is_some_and(|survey| survey.purpose == Purpose::Scrub)
     }
@@ -233,9 +226,6 @@ impl Work {
         // It may have been trimmed, and need no room after all.
         if let Some(survey) = &mut self.survey {
             survey.todo.extend(survey.roomless.take(&entry.key));
-            if let Some(blocks) = survey.unkept.get_mut(&entry.key) {
-                *blocks = blocks.without(span.into());
-            }
         }
         self.damage.note_written(entry.key, span);
         if matches!(&entry.op, Op::Write(blocks) if blocks.data.is_empty()) {
@@ -314,14 +304,6 @@ impl Work {
             }
         }
         if let Some(survey) = &mut self.survey {
-            let is_urgent = cx.layout(group).emergency;
-            let is_over = |key: &ChunkKey, blocks: &mut BlockSet| {
-                is_urgent
-                    || blocks.is_empty()
-                    || cx.map().deleted.contains(key.volume)
-                    || cx.now >= survey.next_look
-            };
-            survey.todo.extend(survey.unkept.extract_if(.., is_over).map(|(key, _)| key));
             survey.asked.take_if(|(_, sent)| cx.now - *sent >= LIST_AGAIN);
         }
         cx.repairs.reorder();
@@ -346,10 +328,6 @@ impl Work {
     /// with the rest. Comparing those is what frees room.
     pub(super) fn set_aside_roomless(&mut self, cx: &mut Context) {
         let Some(survey) = &mut self.survey else { return };
-        for chunk in self.chunks.extract_if(.., |it| !it.unkept.is_empty()) {
-            survey.unkept.insert(chunk.key, chunk.unkept);
-            survey.next_look = cx.now + LOOK_AGAIN;
-        }
         let is_log_stuck = |key| self.log_lacks_room && !cx.can_repair(key);
         let waits = |it: &mut ChunkRepair| {
             it.lacks_room(cx) || is_log_stuck(it.key) && it.has_been_compared()

@@ -218,11 +218,11 @@ impl State {
                 self.bar_losers(name, super::Changer::Other);
             }
             if names.len() <= MAX_NAMES_LISTED {
-                self.note_rewrite_in_format_9(Rewrite::Named { volume, name: hash(name) });
+                self.note_rewrite(Rewrite::Named { volume, name: hash(name) });
             }
         }
         if names.len() > MAX_NAMES_LISTED {
-            self.note_rewrite_in_format_9(Rewrite::ManyNamed);
+            self.note_rewrite(Rewrite::ManyNamed);
         }
     }
 

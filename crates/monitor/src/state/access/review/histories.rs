@@ -65,13 +65,10 @@ impl History {
         self.state.apply(Proposal { unix_ms: 0, commands: vec![command] });
         // An operator has shared the volume, which takes effect once no holder has a lease.
         held_back.retain(|it| !(self.volume().1.is_shared() && sharers.contains(it)));
-        if self.state.has_format_9() {
-            self.check();
-            let all = &self.volume().1.attachments.standing;
-            if held_back.iter().any(|it| all.get(it).is_some_and(|it| it.is_owner())) {
-                self.faults
-                    .insert("a target has the volume by no act of its source or an operator");
-            }
+        self.check();
+        let all = &self.volume().1.attachments.standing;
+        if held_back.iter().any(|it| all.get(it).is_some_and(|it| it.is_owner())) {
+            self.faults.insert("a target has the volume by no act of its source or an operator");
         }
     }
 
@@ -216,7 +213,7 @@ impl History {
         let user = state.users_of(volume).next();
         let spared = user.map_or(Changer::Other, |it| Changer::Bare(it.number));
         let is_unshared = was_shared && !volume.is_shared();
-        if state.has_format_9() && is_unshared && state.would_bar(NAME, spared) {
+        if is_unshared && state.would_bar(NAME, spared) {
             self.faults.insert("unsharing has spared a gateway that has no client");
         }
     }
@@ -257,15 +254,13 @@ impl History {
 }
 
 /// Fails with the shortest history of each fault.
-fn search(seeds: u64, steps_in_format_8: usize) {
+fn search(seeds: u64, steps_in_format_9: usize) {
     let mut found = BTreeMap::<_, Vec<Command>>::new();
     for seed in 0..seeds {
         let mut history = History::new(seed);
-        (0..steps_in_format_8).for_each(|_| _ = history.step());
-        // Format 8 may have let a lane write under these already.
-        history.leased.clear();
-        history.order(Order::RaiseFormat { format: Format::NINE, without: Vec::new() });
-        for _ in steps_in_format_8..STEPS {
+        (0..steps_in_format_9).for_each(|_| _ = history.step());
+        history.order(Order::RaiseFormat { format: Format::TEN, without: Vec::new() });
+        for _ in steps_in_format_9..STEPS {
             history.step();
             for fault in std::mem::take(&mut history.faults) {
                 if found.get(fault).is_none_or(|it| it.len() > history.commands.len()) {
@@ -287,6 +282,6 @@ fn the_holders_are_in_order_after_every_command() {
 }
 
 #[test]
-fn and_from_the_moment_that_format_8_is_left() {
+fn and_from_the_moment_that_format_9_is_left() {
     search(10_000, STEPS / 2);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{Format, GatewayId, Incarnation};
+use ballast_map::{GatewayId, Incarnation};
 use ballast_wire::control::Token;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -32,7 +32,6 @@ struct History {
 impl History {
     fn new(shared: bool) -> Self {
         let mut history = Self::default();
-        history.state.change_settings(|it| it.format = Format::NINE);
         let new = NewVolume { name: "a".into(), size: 1 << 20, shared };
         history.order(Order::CreateVolumes(vec![new]));
         for number in 0..3 {

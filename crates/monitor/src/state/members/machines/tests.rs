@@ -3,7 +3,7 @@ use std::net::Ipv4Addr;
 use ballast_wire::Mark;
 
 use super::*;
-use crate::state::convert::{by_name, convert};
+use crate::applier::tests::by_name;
 use crate::state::tests::boot_of;
 use crate::state::{Command, NodeCommand, Progress, Proposal};
 
@@ -41,8 +41,9 @@ impl Fleet {
         let mut old: ballast_format7::State = postcard::from_bytes(&[0; 1024]).unwrap();
         old.policy.max_copies_per_node = 32;
         std::sync::Arc::make_mut(&mut old.map).settings.format.0 = 7;
-        old.apply(by_name(&Proposal { unix_ms: 0, commands }).unwrap());
-        let fleet = Self { state: convert(&old), nonce: 0 };
+        old.apply(by_name(&Proposal { unix_ms: 0, commands }));
+        let record = crate::durable::encode_as(ballast_map::Format::FROZEN, &old);
+        let fleet = Self { state: crate::applier::view_backup(&record).unwrap(), nonce: 0 };
         assert!(fleet.share_a_home(1, 4));
         fleet
     }

@@ -9,7 +9,7 @@
 //!
 //! A holder that has been replaced never catches up, so a mend goes through its higher layers for it.
 
-use ballast_map::{ChunkKey, Format, NodeId};
+use ballast_map::{ChunkKey, NodeId};
 use ballast_wire::replica::{Finding, Question};
 use ballast_wire::{Blocks, Checksum, MAX_BLOCKS};
 
@@ -48,12 +48,7 @@ impl Search {
 
 impl ChunkRepair {
     /// Returns whether some other holder's higher layers may yet supply any of the `missing` blocks.
-    pub(super) fn searches_others_layers(
-        &mut self,
-        cx: &Context,
-        holders: &Holders,
-        missing: BlockSet,
-    ) -> bool {
+    pub(super) fn searches_others_layers(&mut self, holders: &Holders, missing: BlockSet) -> bool {
         let (missing, search) = (missing.without(self.unproved(missing)), &mut self.search);
         let mut others = holders.outsiders.iter().chain(&holders.strays).copied();
         let Some(holder) = others.find(|it| !search.finished.contains(it)) else { return false };
@@ -64,7 +59,6 @@ impl ChunkRepair {
         }
         let (key, span) =
             (self.key.in_layer(search.passed), missing.without(search.tried).first_run(MAX_BLOCKS));
-        let span = span.filter(|_| cx.map().settings.format >= Format::NINE);
         search.next = span.map(|span| Step::Ask(holder, Question::Above { key, span }));
         search.next.is_some()
     }

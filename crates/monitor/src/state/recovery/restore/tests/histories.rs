@@ -200,13 +200,14 @@ impl History {
 }
 
 /// Which of the first `seeds` fail, and how many restores the others have had.
-fn search(seeds: u64, format: Format) -> (Vec<u64>, usize) {
+fn search(seeds: u64, format: Format, after_step: fn(&mut State)) -> (Vec<u64>, usize) {
     let (mut failed, mut restores) = (Vec::new(), 0);
     for seed in 0..seeds {
         let play = || {
             let mut history = History::new(seed, format);
             for count in 1..150 {
                 history.step(count);
+                after_step(&mut history.state);
                 history.check_bytes();
             }
             history.restores
@@ -221,12 +222,13 @@ fn search(seeds: u64, format: Format) -> (Vec<u64>, usize) {
 
 #[test]
 fn volumes_keep_their_bytes_and_their_writers_through_restores_and_salvages() {
-    let (failed, restores) = search(500, Format::NINE);
+    let (failed, restores) = search(500, Format::NINE, |_| {});
     assert_eq!(failed, [0; 0]);
     assert!(restores > 1000, "only {restores} restores were not refused");
 }
 
 #[test]
-fn that_search_finds_what_the_rules_of_format_8_lose() {
-    assert!(!search(10, Format::OLDEST).0.is_empty());
+fn that_search_finds_what_is_lost_if_the_nodes_keep_no_rewrites() {
+    let forget = |state: &mut State| Arc::make_mut(&mut state.map).rewrites = Rewrites::default();
+    assert!(!search(10, Format::NINE, forget).0.is_empty());
 }

@@ -9,6 +9,8 @@ fn a_flattening_that_is_made_again_keeps_the_parent_whatever_the_backup_knows() 
     give(&mut state, [snapshot("a", "s", SnapshotOrder::Clone(vec!["vm".into()]))]);
     let [parent, clone] = ["a", "vm"].map(|name| state.catalogue.find(name).unwrap().0);
     let mut backups = vec![state.clone()];
+    // As one of format 8 comes to a restore.
+    Arc::make_mut(&mut backups[0].map).settings.format = Format(8);
     let upgrade = Order::RaiseFormat { format: Format::NINE, without: Vec::new() };
     for order in [upgrade, change("vm", VolumeOrder::Flatten)] {
         give(&mut state, [order]);

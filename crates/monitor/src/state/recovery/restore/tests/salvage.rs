@@ -5,11 +5,6 @@ use ballast_wire::old_disks::{Former, Remnant};
 use super::*;
 use crate::state::NodeCommand;
 
-fn in_format_9(mut state: State) -> State {
-    give(&mut state, [Order::RaiseFormat { format: Format::NINE, without: Vec::new() }]);
-    state
-}
-
 fn tell(state: &mut State, node: u32, command: NodeCommand) {
     let life = state.incarnation_of(NodeId(node)).unwrap();
     state
@@ -35,7 +30,7 @@ pub fn strand_a_group(state: &mut State) {
 
 #[test]
 fn a_better_copy_that_is_away_is_waited_for_until_it_is_declared_lost() {
-    let mut state = in_format_9(restore_with_two_remnants(cluster()));
+    let mut state = restore_with_two_remnants(cluster());
     tell(&mut state, 2, NodeCommand::Down { reason: String::new() });
     order_node(&mut state, 0, NodeOrder::Salvage);
     assert_eq!(state.stranded().count(), 2);
@@ -49,7 +44,7 @@ fn a_better_copy_that_is_away_is_waited_for_until_it_is_declared_lost() {
 
 #[test]
 fn holders_are_ranked_by_what_they_have_though_the_best_is_no_member() {
-    let mut state = in_format_9(cluster());
+    let mut state = cluster();
     boot(&mut state, NodeId(3), FOUND);
     let mut group = state.map.groups[0].clone();
     group.former_holders.extend(Some(NodeId(3)).filter(|it| !group.informs(*it)));
@@ -68,7 +63,7 @@ fn holders_are_ranked_by_what_they_have_though_the_best_is_no_member() {
 
 #[test]
 fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
-    let mut state = in_format_9(cluster());
+    let mut state = cluster();
     let import = |step| Order::Import { volume: "image".into(), token: 7, step };
     give(&mut state, [snapshot("a", "s", SnapshotOrder::Create)]);
     give(&mut state, [snapshot("a", "s", SnapshotOrder::Clone(vec!["vm".into()]))]);
@@ -92,7 +87,7 @@ fn a_salvage_begins_each_flattening_again_and_fails_each_import() {
 
 /// Node 0 has the most of the first group, and node 1 of the second.
 fn with_two_best_nodes() -> State {
-    let mut state = in_format_9(cluster());
+    let mut state = cluster();
     for at in 0..2 {
         let mut group = state.map.groups[at].clone();
         group.pin();
@@ -148,7 +143,7 @@ fn tell_remnant(state: &mut State, node: u32, last: Position) {
 
 #[test]
 fn old_copies_that_have_led_for_a_moment_do_not_outrank_the_node_that_they_dropped() {
-    let mut state = in_format_9(cluster());
+    let mut state = cluster();
     strand_a_group(&mut state);
     let (node, dropped_in) = (NodeId(2), Epoch(1));
     state.doubts[0].former = Some(Former { node, dropped_in, may_be_needed: true });
@@ -159,7 +154,7 @@ fn old_copies_that_have_led_for_a_moment_do_not_outrank_the_node_that_they_dropp
 
 #[test]
 fn a_disk_that_was_put_back_keeps_no_longer_log_from_being_salvaged() {
-    let mut state = in_format_9(restore_with_two_remnants(cluster()));
+    let mut state = restore_with_two_remnants(cluster());
     boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
     (0..).zip([1, 1, 5]).for_each(|(node, sequence)| tell_remnant(&mut state, node, at(sequence)));
     assert_eq!(state.groups_to_salvage(NodeId(2)).unwrap().len(), 2);
@@ -167,7 +162,7 @@ fn a_disk_that_was_put_back_keeps_no_longer_log_from_being_salvaged() {
 
 #[test]
 fn a_member_that_is_down_and_was_never_asked_is_waited_for() {
-    let mut state = in_format_9(cluster());
+    let mut state = cluster();
     strand_a_group(&mut state);
     tell(&mut state, 2, NodeCommand::Down { reason: String::new() });
     (0..2).for_each(|node| tell_remnant(&mut state, node, at(5)));
@@ -177,7 +172,7 @@ fn a_member_that_is_down_and_was_never_asked_is_waited_for() {
 #[test]
 fn a_disk_that_is_put_back_after_a_restore_comes_first_only_if_it_has_a_later_write() {
     for (sequence, best) in [(4, 2), (5, 2), (6, 0)] {
-        let mut state = in_format_9(restore_with_two_remnants(cluster()));
+        let mut state = restore_with_two_remnants(cluster());
         boot(&mut state, NodeId(0), Mark { incarnation: Incarnation(40), ..FOUND });
         (0..).zip([sequence, 1]).for_each(|(node, it)| tell_remnant(&mut state, node, at(it)));
         let last = Position { interval: Epoch(9), sequence: 7 };

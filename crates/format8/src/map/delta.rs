@@ -1,0 +1,110 @@
+//! The difference between one epoch of the map and the next.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::{
+    CautionChange, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo,
+    Reclaim, Rewrite, Settings, VolumeId,
+};
+
+/// All that changes from one epoch to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The epoch that this delta leads to.
+    pub epoch: Epoch,
+    /// The changes, in the order in which they apply.
+    pub changes: Vec<Change>,
+}
+
+/// One change to the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// A monitor has this address, or has been removed.
+    Monitor(MonitorId, Option<SocketAddr>),
+    /// A node has a new entry, or has been removed.
+    Node(NodeId, Option<NodeInfo>),
+    /// A gateway's lane has this incarnation, or has ended.
+    Gateway(GatewayId, Option<Incarnation>),
+    /// The first groups of a new cluster.
+    Found(Vec<Group>),
+    /// A group has a new entry.
+    Group(GroupId, Group),
+    /// Every group becomes two with the same members, and both begin an interval.
+    Split,
+    /// The volume is deleted, and its chunks may be freed.
+    DeleteVolume(VolumeId),
+    /// The cluster has new settings.
+    Settings(Settings),
+    /// The node goes on leave, or has stalled again while it was coming back.
+    Leave(NodeId),
+    /// Its leave is over.
+    Back(NodeId),
+    /// It is now one of the [unsteady](crate::map::Leaves::unsteady), or no longer.
+    Unsteady(NodeId, bool),
+    /// The next round of merging and freeing layers, in place of the last.
+    Reclaim(Reclaim),
+    /// The volume is new, or its layers have changed. That is not in the map, but it moves the epoch
+    /// on, so that monitors which have all forgotten it are found out.
+    Layers(VolumeId),
+    /// The volume has a new snapshot, whose highest layer is this.
+    Frozen(VolumeId, u32),
+    /// Only the gateways with these numbers have good passes for the volume or snapshot.
+    Bearers(VolumeId, BTreeSet<u32>),
+    /// A volume's layers were rewritten in this epoch.
+    Rewrite(Epoch, Rewrite),
+    /// Only from format 9 on.
+    Caution(CautionChange),
+}
+
+impl Map {
+    /// Makes one trusted change within the present epoch.
+    pub fn change(&mut self, change: &Change) {
+        match change {
+            Change::Monitor(id, Some(address)) => drop(self.monitors.insert(*id, *address)),
+            Change::Monitor(id, None) => drop(self.monitors.remove(id)),
+            Change::Node(id, Some(info)) => drop(self.nodes.insert(*id, info.clone())),
+            Change::Node(id, None) => {
+                self.nodes.remove(id);
+                self.leaves.forget(*id);
+            }
+            Change::Leave(id) => self.open_leave(*id),
+            Change::Back(id) => self.close_leave(*id),
+            Change::Unsteady(id, is_unsteady) => self.set_unsteady(*id, *is_unsteady),
+            Change::Gateway(id, incarnation) => {
+                self.gateways.remove(id);
+                self.gateways.extend(incarnation.map(|incarnation| (*id, incarnation)));
+            }
+            Change::Bearers(volume, gateways) => {
+                drop(self.bearers.insert(*volume, gateways.clone()))
+            }
+            Change::Found(groups) => {
+                self.groups.clone_from(groups);
+                self.derive_all();
+            }
+            Change::Group(id, new) => {
+                let group = &mut self.groups[id.0 as usize];
+                self.index.replace(*id, group, new);
+                group.clone_from(new);
+                group.derive(&self.leaves);
+            }
+            Change::Split => {
+                self.cautions.split(1 << self.group_bits());
+                self.split();
+            }
+            Change::Caution(change) => self.cautions.change(self.epoch, change.clone()),
+            Change::DeleteVolume(volume) => {
+                self.deleted.insert(*volume);
+                self.frozen.remove(volume);
+                self.bearers.remove(volume);
+            }
+            Change::Frozen(volume, layer) => drop(self.frozen.insert(*volume, *layer)),
+            Change::Reclaim(reclaim) => self.reclaim.clone_from(reclaim),
+            Change::Layers(_) => {}
+            Change::Rewrite(epoch, rewrite) => self.rewrites.insert(*epoch, *rewrite),
+            Change::Settings(settings) => self.settings.clone_from(settings),
+        }
+    }
+}

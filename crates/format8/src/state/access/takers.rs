@@ -1,0 +1,74 @@
+//! Goes on refusing the guests that were replaced under release 0.2.
+//!
+//! Format 7 did not record which gateways had lost a guest, so no [bar](super::bars) can stand for
+//! this. Instead a vhost guest's keeper knows the revision at which it was first served, and its volume
+//! knows when another gateway last took it. A keeper forgets that revision once this release serves it.
+//!
+//! An NBD or NVMe client knows no revision. So from format 9 on, a volume that has changed hands in
+//! format 7 is *doubted*: until its guests are forgotten, its bare name writes only where it last did.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::Rewrite;
+use crate::state::{State, Volume};
+use crate::wire::holders::hash_of_name;
+
+/// The last two gateways that may have written to a volume, by number, each with the revision at which
+/// it began. Whichever gateway asks, one of them is the latest other. A volume of format 8 has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Takers(BTreeMap<u32, u64>);
+
+impl Takers {
+    /// See [`Grant::taken_at`](crate::wire::control::Grant::taken_at).
+    pub(crate) fn taken_from(&self, gateway: u32) -> u64 {
+        let others = self.0.iter().filter(|(number, _)| **number != gateway);
+        others.map(|(_, at)| *at).max().unwrap_or(0)
+    }
+
+    /// Whether this gateway has yet to be noted as the latest, before it writes.
+    pub(crate) fn would_take(&self, gateway: u32) -> bool {
+        self.taken_from(gateway) > self.0.get(&gateway).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn note(&mut self, gateway: u32, revision: u64) {
+        let latest = self.0.entry(gateway).or_default();
+        *latest = revision.max(*latest);
+        if self.0.len() > 2 {
+            let oldest = self.0.values().copied().min();
+            self.0.retain(|_, at| Some(*at) != oldest);
+        }
+    }
+}
+
+/// The doubted volumes by name, each with the gateways on which it may be written.
+pub type Doubted = BTreeMap<String, BTreeSet<String>>;
+
+impl State {
+    pub(crate) fn doubt_taken_volumes(&mut self) {
+        for volume in self.catalogue.after(None).filter(|it| it.takers.0.len() > 1) {
+            let latest =
+                volume.takers.0.keys().copied().filter(|it| !volume.takers.would_take(*it));
+            let users = latest.chain(self.users_of(volume).map(|it| it.number));
+            let users = users.map(|it| self.name_of_gateway(it)).collect();
+            self.tail.doubted.insert(volume.name.clone(), users);
+        }
+        // The nodes must know, for a restore from an earlier backup.
+        for (name, users) in self.tail.doubted.clone() {
+            if self.catalogue.find(&name).is_ok_and(|(_, volume)| volume.is_shared()) {
+                continue;
+            }
+            let writer = users.first().filter(|_| users.len() == 1).map(|it| hash_of_name(it));
+            self.note_rewrite(Rewrite::AllBarred { name: hash_of_name(&name), writer });
+        }
+    }
+
+    /// Whether a client at this door may be one that was replaced under release 0.2.
+    pub fn is_doubted(&self, volume: &Volume, gateway: u32, door: u64) -> bool {
+        let trusted = self.tail.doubted.get(&volume.name);
+        trusted.is_some_and(|it| !it.contains(&self.name_of_gateway(gateway)))
+            && !volume.is_shared()
+            && !volume.attachments.standing.contains_key(&door)
+    }
+}

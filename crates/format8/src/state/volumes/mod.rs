@@ -1,0 +1,8 @@
+//! Volumes, their snapshots and clones, and the layers that hold their data.
+
+pub(super) mod catalogue;
+pub(super) mod imports;
+pub(super) mod originals;
+pub(super) mod settle;
+pub(super) mod snapshots;
+pub(super) mod tree;

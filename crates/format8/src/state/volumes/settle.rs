@@ -1,0 +1,206 @@
+//! Ending a change to a volume's layers, once nobody can still be acting on how they were.
+//!
+//! Two kinds of gateway could be. A holder says when it has finished all that it sent under an
+//! older view, by *heeding* the volume's revision. One that has ended says nothing, so a change
+//! waits until the map that ended it has *spread* to every acting member, each of which then
+//! refuses it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::tree::{Pending, Snapshot};
+use crate::admin::{Error, Reply};
+use crate::map::{Change, Epoch, GatewayId, Incarnation, Reclaim, ReclaimPlan, VolumeId};
+use crate::state::{LayerCommand, State, Volume};
+
+/// How many volumes the map asks the primaries to work on at once.
+pub const MAX_PLANS: usize = 512;
+
+/// The next thing to do to a tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Move {
+    /// Name the pending snapshot.
+    Publish,
+    /// Free all of a deleted volume, which no clone reads.
+    Remove,
+    /// Let go of the parent of a clone that has been flattened.
+    Unlink,
+    /// Let go of the layers of a deleted snapshot, which no clone reads.
+    Forget(VolumeId),
+    /// Have the primaries win back the space.
+    Plan,
+    /// Nothing is left.
+    Rest,
+}
+
+impl State {
+    pub(crate) fn command_layers(&mut self, command: LayerCommand) {
+        match command {
+            LayerCommand::Spread(epoch) => self.forest.spread = self.forest.spread.max(epoch),
+            LayerCommand::Settle(volume) => self.settle(volume),
+            LayerCommand::GiveUp { volume, key, reason } => {
+                if self.pending_of(volume).is_some_and(|pending| pending.key == key) {
+                    self.abandon_snapshot(volume, &reason);
+                }
+            }
+            LayerCommand::Reclaim { finished } => self.begin_round(finished),
+            LayerCommand::ReleaseOriginal(clone) => self.release_original(clone),
+        }
+    }
+
+    /// The holders that a change to the volume's layers waits for, each with what it holds.
+    pub fn unheeding(&self, volume: VolumeId) -> Vec<(VolumeId, (GatewayId, Incarnation))> {
+        let Some(tree) = self.forest.trees.get(&volume) else { return Vec::new() };
+        let exports = match tree.parent {
+            _ if tree.pending.is_some() => vec![volume],
+            Some(parent) if parent.is_copied => {
+                self.forest.family(volume).into_iter().flat_map(|it| self.exports_of(it)).collect()
+            }
+            _ => vec![volume],
+        };
+        let exports = exports.into_iter().filter_map(|id| Some((id, self.catalogue.get(id)?)));
+        let behind = exports.flat_map(|(id, export)| {
+            let holders = self.users_of(export).map(|gateway| (gateway, export.holders[&gateway]));
+            let behind = holders.filter(|(_, holder)| holder.heeded < export.revision);
+            behind.map(move |(gateway, holder)| (id, (gateway, holder.incarnation)))
+        });
+        behind.collect()
+    }
+
+    fn next_move(&self, volume: VolumeId) -> Option<Move> {
+        let tree = self.forest.trees.get(&volume)?;
+        let is_heeded = || self.unheeding(volume).is_empty();
+        let has_spread = self.forest.last_fence <= self.forest.spread;
+        let is_unused = |id, snapshot: &Snapshot| {
+            snapshot.clones.is_empty()
+                && self.catalogue.get(id).is_none()
+                && !self.tail.originals.include(id)
+        };
+        if tree.pending.is_some() {
+            let fence = self.catalogue.get(volume)?.fence;
+            (fence <= self.forest.spread && is_heeded()).then_some(Move::Publish)
+        } else if tree.head.is_none() && tree.snapshots.iter().all(|(id, it)| is_unused(*id, it)) {
+            Some(Move::Remove)
+        } else if let Some((&id, _)) = tree.snapshots.iter().find(|(id, it)| is_unused(**id, it)) {
+            has_spread.then_some(Move::Forget(id))
+        } else if !is_heeded() {
+            None
+        } else if tree.parent.is_some_and(|parent| parent.is_copied) {
+            has_spread.then_some(Move::Unlink)
+        } else if tree.has_garbage {
+            has_spread.then_some(Move::Plan)
+        } else {
+            Some(Move::Rest)
+        }
+    }
+
+    /// Takes the volume's changes as far as they can go now.
+    pub(crate) fn settle(&mut self, volume: VolumeId) {
+        self.forest.unsettled.extend(self.forest.trees.contains_key(&volume).then_some(volume));
+        while let Some(next) = self.next_move(volume) {
+            match next {
+                Move::Publish => self.publish(volume),
+                Move::Remove => {
+                    self.unlink(volume);
+                    self.release_original(volume);
+                    self.forest.trees.remove(&volume);
+                    self.forest.plans.remove(&volume);
+                    self.forest.unsettled.remove(&volume);
+                    self.change(Change::DeleteVolume(volume));
+                    self.note_if_headless(volume);
+                }
+                Move::Unlink => self.unlink(volume),
+                Move::Forget(snapshot) => {
+                    self.forest.tree_mut(volume).snapshots.remove(&snapshot);
+                    self.note_garbage(volume);
+                }
+                Move::Plan => {
+                    let tree = self.forest.tree_mut(volume);
+                    tree.has_garbage = false;
+                    let plan = Some(tree.plan()).filter(|plan| *plan != ReclaimPlan::default());
+                    self.forest.plans.extend(plan.map(|plan| (volume, plan)));
+                }
+                Move::Rest => {
+                    self.forest.unsettled.remove(&volume);
+                    return;
+                }
+            }
+        }
+    }
+
+    fn publish(&mut self, id: VolumeId) {
+        let pending = self.forest.tree_mut(id).pending.take();
+        let Pending { key, name, layers, is_paused } = pending.expect("one is pending");
+        let volume = self.catalogue.get(id).expect("its deletion gives the snapshot up");
+        let (name, size) = (format!("{}@{name}", volume.name), volume.size);
+        let fence = self.step.epoch;
+        let export = Volume { name, size, shared_since: Some(0), ..Volume::default() };
+        let top = layers.top().expect("every view has a layer");
+        let answer = self.catalogue.add_export(id, export).map(|export| {
+            let (unix_ms, clones) = (self.step.unix_ms, BTreeSet::new());
+            let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
+            self.forest.tree_mut(id).snapshots.insert(export, snapshot);
+            Reply::Done
+        });
+        // The last number has gone while this snapshot waited, so its layer is merged again.
+        if answer.is_err() {
+            self.note_garbage(id);
+        }
+        if is_paused {
+            self.revise(id);
+        }
+        self.answers.give(key, answer);
+        self.change(Change::Frozen(id, top));
+    }
+
+    /// The new layer stays, since it may have been written, and is merged with the old one.
+    pub(crate) fn abandon_snapshot(&mut self, id: VolumeId, reason: &str) {
+        let pending = self.forest.trees.get_mut(&id).and_then(|tree| tree.pending.take());
+        let Some(Pending { key, .. }) = pending else { return };
+        let error = Error::Refused(format!("no snapshot was taken: {reason}"));
+        let volume = self.catalogue.get(id).map(|it| it.name.clone()).unwrap_or_default();
+        self.record(crate::admin::EventKind::Ordered, volume, error.to_string());
+        self.answers.give(key, Err(error));
+        self.note_garbage(id);
+        self.change(Change::Layers(id));
+    }
+
+    fn unlink(&mut self, clone: VolumeId) {
+        let Some(parent) = self.forest.tree_mut(clone).parent.take() else { return };
+        let snapshot = self.forest.tree_mut(parent.volume).snapshots.get_mut(&parent.snapshot);
+        snapshot.expect("a snapshot outlives its clones").clones.remove(&clone);
+        self.note_garbage(clone);
+        self.settle(parent.volume);
+    }
+
+    /// A view has gone, so the volume's floor may have dropped.
+    pub(crate) fn note_garbage(&mut self, volume: VolumeId) {
+        self.forest.tree_mut(volume).has_garbage = true;
+        self.revise(volume);
+    }
+
+    /// A new round takes over whatever the last has left, so that a group that is stalled, or a
+    /// disk that is full, does not keep other volumes' space from being won back.
+    ///
+    /// What was left of a `finished` round goes to the back of the queue.
+    fn begin_round(&mut self, finished: Option<(Epoch, BTreeSet<VolumeId>)>) {
+        let old = &self.map.reclaim;
+        let left = finished.filter(|(round, _)| *round == old.round).map(|(_, left)| left);
+        let mut plans = old.plans.clone();
+        plans.retain(|id, _| self.forest.trees.contains_key(id));
+        let mut unfinished = BTreeMap::new();
+        if let Some(left) = &left {
+            unfinished = std::mem::take(&mut plans);
+            unfinished.retain(|id, _| left.contains(id) && !self.forest.plans.contains_key(id));
+        }
+        while plans.len() < MAX_PLANS
+            && let Some((volume, plan)) =
+                self.forest.plans.pop_first().or_else(|| unfinished.pop_first())
+        {
+            plans.insert(volume, plan);
+        }
+        self.forest.plans.append(&mut unfinished);
+        if plans != old.plans || left.is_some() {
+            self.change(Change::Reclaim(Reclaim { round: self.step.epoch, plans }));
+        }
+    }
+}
