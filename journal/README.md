@@ -80,6 +80,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [register](register.md) | a gateway remembers its clients for restored monitors | |
 | | [commands](commands.md) | what each command says of its outcome, and what it may replace | |
 | | [own-doors](own-doors.md) | each client of a shared volume has a door of its own | |
+| | [refusals](refusals.md) | refuse what cannot be told apart | in part, [replaced-clients](replaced-clients.md) |
 | | [replaced-clients](replaced-clients.md) | single clients are refused where a bar will not do | |
 | | [saved-images](saved-images.md) | a saved image is restored only on a record | |
 | | [older-connections](older-connections.md) | an older NBD connection yields to a newer one | |

@@ -9,7 +9,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-77, k-78](k-77-a-gateway-far-behind-needs-a-monitor.md) | two waits that are the price of a guard | **open** | `a_gateway_that_reaches_no_monitor_gets_the_map_from_a_node_however_far_behind_it_is` | A signed tree over the map was rejected for its cost. k-78 is the price of the guard against old disks, but for one case that was not tried. |
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
-| [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **open** | `nor_on_that_of_a_successor_on_another_gateway` | No default can tell these from rightful use. |
+| [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **partly** | `a_host_that_is_allowed_again_brings_no_old_controller_back` | X47 is left, since it is also one program with two connections. |
 | [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `a_late_departure_frees_no_target_of_the_next_migration` | No fix was built. The one sure rule would stall a migration that must end unaided. |
 | [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer takes its successor's departure | **open** | `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` | Nothing has been tried. |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
@@ -62,7 +62,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [record-3b](record-3b-an-owed-write-without-its-trail.md) | a vhost guest's owed write can still take effect twice | **partly** | `nor_if_its_guest_migrates_while_its_gateway_is_dead` | Two cases are narrowed. Four fixes for the migration were weighed, and none was built. |
 | [k-60](k-60-a-shut-down-source-freed-its-target.md) | a failed migration's target wrote once its source was shut down | **partly** | `an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save` | What is left [cannot be told from rightful use](../source-lets-go.md#a-close-is-no-proof). |
 | [k-61b](k-61b-a-paused-client-wrote-beside-its-successor.md) | a paused client wrote beside its successor | mended | `a_paused_client_never_writes_again_once_another_machine_has_even_with_no_monitor` | |
-| [k-61](k-61-a-replaced-client-on-tcp.md) | a replaced client on TCP overwrote its successor | **partly** | `and_a_client_on_the_same_machine_as_its_successor` | What is left looks like a guest that has outlived two restarts. |
+| [k-61](k-61-a-replaced-client-on-tcp.md) | a replaced client on TCP overwrote its successor | mended | `and_a_client_on_the_same_machine_as_its_successor` | |
 | [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md) | sharers that fail over replace each other | **open** | `leads/sharers-that-fail-over-replace-each-other.py` | A fix would let a replaced client write. |
 | [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md) | a lost reader still stopped a migrated sharer | **partly** | `a_replaced_reader_stops_no_migration_of_an_instance_that_its_gateway_cannot_name` | mends15-4b is left, where a gateway cannot see processes. Nothing was tried for it. |
 | [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md) | a neighbour's migration shut an idle sharer out | **partly** | `a_confirmed_target_does_not_replace_its_sources_neighbour` | fronts3-9b is left, and nothing was tried for it. |

@@ -11,3 +11,6 @@
 **Test.** `a_lost_process_on_tcp_is_refused_too…` and the three tests after it.
 
 **Cost.** A second process's first connection to an open volume now needs the monitors, and a lookup in `/proc`. A machine whose lost client has been replaced is refused until `volume forget-guests`.
+
+**The rest** was an old client on the same machine as its successor. In format 10 [a bare name is read-only from another machine](../refusals.md), unless `trust-bare-names` accepts that risk.
+Its tests are `and_a_client_on_the_same_machine_as_its_successor` and `from_another_machine_a_bare_name_is_read_only…`.

@@ -262,6 +262,12 @@ pub struct GatewayConfig {
     // journal/bugs/guests-8b-a-proxy-hides-a-death.md shows that no default is right for both.
     #[serde(default)]
     pub behind_proxy: bool,
+    /// Lets a client on another machine write a volume by its bare name, with no attachment.
+    // Off by default. Gain: such a client needs no `volume attach`; nothing is faster. It is off
+    // because a replaced VM can look just like its successor there, and overwrite its data. Turn it
+    // on only if something else makes sure that an old client has ended. See journal/refusals.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_bare_names: bool,
     /// The directory in which vhost-user-blk sockets appear.
     // Off if left out, though `join` and `up` set it. Gain: a read at depth 1 took 169 µs at the
     // median, against 307 over NBD's Unix socket; at depth they are alike. What a VM saves in

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 /// The most [`Identity`]s that are told apart among one name's clients on one gateway.
 pub const MAX_IDENTIFIED: usize = 32;
@@ -35,6 +36,14 @@ pub enum Identity {
         /// Its process, or zero if that cannot be seen.
         pid: u32,
     },
+}
+
+impl Identity {
+    /// That of the NVMe host with this name.
+    pub fn of_host(nqn: &str) -> Self {
+        let digest = Sha256::digest(nqn);
+        Self::NvmeHost(u64::from_le_bytes(*digest.first_chunk().expect("a whole hash is longer")))
+    }
 }
 
 /// Some clients, as far as they can be told apart.

@@ -259,6 +259,7 @@ impl Member<'_> {
             nvme_secrets: None,
             nvme_insecure: false,
             behind_proxy: false,
+            trust_bare_names: false,
             vhost: self.socket("vhost"),
             vhost_memory_slots: false,
             lanes: self.plan.lanes,

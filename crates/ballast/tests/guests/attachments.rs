@@ -265,6 +265,7 @@ target.poll(2000)"
 #[test]
 fn a_vm_from_afar_cannot_mirror_a_bare_name_onto_itself() {
     let cluster = &start();
+    cluster.trust_bare_names().unwrap();
     drop(Raw::open_from_afar(&cluster.uri(0, "disk")));
     let port = cluster.uri(0, "disk").split([':', '/']).nth(4).unwrap().to_owned();
     let script = format!(

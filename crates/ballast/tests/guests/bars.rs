@@ -8,7 +8,7 @@ use std::time::Duration;
 use ballast_verify::cluster::{Cluster, Error, Options};
 
 use crate::hypervisor::{example, hook_without_libvirt};
-use crate::initiator::Entry;
+use crate::initiator::{Entry, Host};
 use crate::raw::{self, Raw, header};
 use crate::reload::{configure, reload};
 use crate::restart::{READ, await_log, boot};
@@ -374,6 +374,7 @@ fn a_lost_process_on_tcp_is_refused_too_once_another_has_written_through_its_gat
 #[test]
 fn so_is_another_machine_until_its_guests_are_forgotten() {
     let cluster = with_volume();
+    cluster.trust_bare_names().unwrap();
     let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
     let _old = from_afar().unwrap();
     restart(&cluster, Cluster::kill);
@@ -386,18 +387,44 @@ fn so_is_another_machine_until_its_guests_are_forgotten() {
     from_afar().unwrap().assert_holds(0, b"new");
 }
 
-/// That is just how a guest looks that outlives two restarts of its gateway.
+/// It would look just like a guest that outlives two restarts of its gateway, so both need attachments.
 #[test]
-#[should_panic = "known issue k-61"]
 fn and_a_client_on_the_same_machine_as_its_successor() {
     let cluster = with_volume();
-    let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
-    let _old = from_afar().unwrap();
+    let from_afar = |name: &str| Raw::open_from_afar(&cluster.uri(0, name.trim()));
+    let attach = |holder| cluster.run(&format!("volume attach disk --force --holder {holder}"));
+    let old = attach("old").unwrap();
+    let _old = from_afar(&old).unwrap();
     restart(&cluster, Cluster::kill);
-    let mut successor = from_afar().unwrap();
-    assert_eq!(successor.write(0, b"new"), 0);
+    assert_eq!(from_afar(&attach("new").unwrap()).unwrap().write(0, b"new"), 0);
     restart(&cluster, Cluster::kill);
-    assert!(from_afar().is_err(), "known issue k-61: the old client is served");
+    assert!(from_afar(&old).is_err());
+    cluster.run("volume detach disk --holder new").unwrap();
+    let mut bare = from_afar("disk").unwrap();
+    assert_eq!(bare.write(0, b"old"), raw::EPERM);
+    bare.assert_holds(0, b"new");
+}
+
+#[test]
+fn from_another_machine_a_bare_name_is_read_only_on_nbd_and_nvme_until_the_gateway_trusts_it() {
+    let cluster = start();
+    let local = nvme::export(&cluster, MIB);
+    let (uri, address) = (format!("nbd://{}/disk", raw::AFAR), format!("{}:4420", raw::AFAR));
+    sh(&cluster, &format!("ip address add {} dev lo", raw::AFAR));
+    let ports = format!("nbd = '{}:10809'\nnvme = '{address}'", raw::AFAR);
+    configure(&cluster, &format!("{ports}\nnbd-insecure = true\nnvme-insecure = true"));
+    reload(&cluster);
+    let host = Host { address, ..local };
+    sh(&cluster, &format!("nbdinfo {uri} | grep 'is_read_only: true'"));
+    await_log(&cluster, "trust-bare-names = true");
+    let (_admin, mut queue) = host.open().unwrap();
+    for _ in 0..2 {
+        assert!(nvme::write(&mut queue, 0, &[1; 512]).is_err());
+        nvme::assert_holds(&mut queue, 0, &[0; 512]);
+        reload(&cluster);
+    }
+    cluster.trust_bare_names().unwrap();
+    sh(&cluster, &format!("nbdinfo {uri} | grep 'is_read_only: false'"));
 }
 
 #[test]

@@ -291,6 +291,7 @@ fn a_local_client_with_two_connections_overwrites_through_the_first_what_it_wrot
 #[test]
 fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successors() {
     let cluster = start();
+    cluster.trust_bare_names().unwrap();
     let successors = [Raw::open_from_afar as fn(&str) -> _, Raw::open];
     let cases = successors.into_iter().flat_map(|open| [(open, false), (open, true)]);
     for (number, (open, is_reloaded)) in cases.enumerate() {
@@ -309,21 +310,22 @@ fn a_proxy_that_nobody_has_declared_lands_no_dead_clients_write_on_its_successor
     }
 }
 
-/// A live sharer's write looks the same.
+/// A live sharer's write looks the same, so neither is taken.
 #[test]
-#[should_panic = "known issue X48"]
 fn nor_on_that_of_a_successor_on_another_gateway() {
     let cluster = Options { gateways: 2, ..options() }.start().unwrap();
     cluster.run("volume create disk --size 1M --shared").unwrap();
     let mut proxy = Raw::open_from_afar(&cluster.uri(0, "disk")).unwrap();
     assert_eq!(Raw::open(&cluster.uri(1, "disk")).unwrap().write(0, b"new"), 0);
     proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
-    assert!(proxy.receive(16).is_err(), "known issue X48: the late write was answered");
+    assert_eq!(proxy.reply(), raw::EPERM);
+    proxy.assert_holds(0, b"new");
 }
 
 #[test]
 fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
     let cluster = start();
+    cluster.trust_bare_names().unwrap();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
     for is_same_machine in [true, false] {
         let open = if is_same_machine { Raw::open_from_afar } else { Raw::open };
@@ -347,6 +349,7 @@ fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
 #[test]
 fn connections_from_afar_that_write_their_own_parts_stay_open_and_are_not_offered_multi_conn() {
     let cluster = start();
+    cluster.trust_bare_names().unwrap();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
     sh(&cluster, &format!("nbdinfo {uri} | grep 'can_multi_conn: true'"));
     drop(Raw::open_from_afar(&uri));
@@ -385,6 +388,7 @@ fn a_first_write_closes_the_older_connections_of_its_token_and_a_look_does_not()
 #[test]
 fn a_tunnel_on_loopback_lands_no_dead_clients_write_on_that_of_a_successor_from_elsewhere() {
     let cluster = start();
+    cluster.trust_bare_names().unwrap();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
     let config = crate::config_of(&cluster, "gateway-0");
     let text = std::fs::read_to_string(&config).unwrap();
@@ -415,6 +419,7 @@ fn a_tunnel_on_loopback_lands_no_dead_clients_write_on_that_of_a_successor_from_
 #[test]
 fn a_paused_client_never_writes_again_once_another_machine_has_even_with_no_monitor() {
     let cluster = start();
+    cluster.trust_bare_names().unwrap();
     let uri = cluster.create_volume("disk", 64 * MIB).unwrap();
     let mut old = Raw::open_from_afar(&uri).unwrap();
     assert_eq!(old.write(4096, b"kept"), 0);

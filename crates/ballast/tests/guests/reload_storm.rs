@@ -38,6 +38,7 @@ pub fn write_and_check_ring(disk: &mut Disk, round: u64) {
 #[test]
 fn no_client_notices_a_storm_of_reloads() {
     let cluster = &Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.trust_bare_names().unwrap();
     let host = nvme::export(cluster, MIB);
     cluster.run("volume create attached wandering ring --size 1M").unwrap();
     cluster.run("volume create shared --size 1M --shared").unwrap();

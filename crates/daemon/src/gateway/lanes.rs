@@ -18,6 +18,7 @@ use ballast_wire::origin::{Origin, Origins};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::access::bare_names::BareNames;
 use super::access::domains::clients::{self, Relation};
 use super::access::domains::departures::Departures;
 use super::access::domains::plugged;
@@ -63,6 +64,7 @@ pub struct Lanes {
     pub gate: Gate,
     pub ledgers: Ledgers,
     pub route: Route,
+    pub bare_names: BareNames,
     pub historian: Historian,
     keyring: Keyring,
     /// Where libvirt's hook leaves its notes.
@@ -128,6 +130,7 @@ impl Lanes {
         Ok(Self {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
+            bare_names: BareNames::open(config.trust_bare_names, keyring, path),
             ledgers: Ledgers::new(&keyring.identity(), path, config.vhost.as_deref()),
             keyring: keyring.clone(),
             vhost: config.vhost.clone(),
@@ -541,6 +544,13 @@ impl Claim {
             self.place
                 .lane_handle
                 .tell(move |lane, _| lane.gateway.note_queue(client, host.identity));
+        }
+    }
+
+    /// Its client only reads.
+    pub fn forbid_writes(&self) {
+        if let Some(client) = self.place.client {
+            self.place.lane_handle.tell(move |lane, _| lane.gateway.note_reader(client));
         }
     }
 

@@ -346,6 +346,12 @@ async fn negotiate(
             }
             Step::Describe(name) => {
                 let size = lanes.describe(name.clone(), None).await.map(|listing| listing.size);
+                if size.is_ok() && caller.doubt.is_some() {
+                    let origin = caller.identify(&name).await;
+                    if lanes.bare_names.objection(&name, origin, caller.doubt).is_some() {
+                        handshake.set_read_only(true);
+                    }
+                }
                 handshake.handle_volume(size.map_err(|error| refusal(&name, error.into())))
             }
             Step::Open(name) => {
@@ -360,6 +366,13 @@ async fn negotiate(
                 let mut size = size.map_err(|error| refusal(split_token(&name).0, error));
                 if let Some(volume) = claim.as_ref().and_then(Claim::volume) {
                     handshake.set_description(export_description(lanes.identity.cluster, volume));
+                }
+                if let Some(claim) = claim.as_ref().filter(|_| size.is_ok())
+                    && let Some(doubt) = lanes.bare_names.objection(&name, origin, caller.doubt)
+                {
+                    tracing::warn!(volume = name, "{doubt}");
+                    handshake.set_read_only(true);
+                    claim.forbid_writes();
                 }
                 if let Some(old) = handshake.changes_wanted().filter(|_| size.is_ok()) {
                     match fetch_changes(lanes, &name, &old).await {

@@ -278,7 +278,7 @@ impl Gateway {
         }
         let volume = &self.lane.volumes[self.lane.volumes.clients.get(&client)?.volume];
         if volume.precedence.readers.contains(&client) {
-            return Some("the volume is attached, or has been while this client had its bare name");
+            return Some("this client of the bare name only reads. Give it an attachment");
         }
         let is_copy = volume.doors.suspects.get(&client) == Some(&Suspicion::Copy);
         is_copy.then_some("a migration would copy a volume onto itself")

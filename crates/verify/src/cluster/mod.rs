@@ -410,6 +410,20 @@ impl Cluster {
         self.with_process(name, |_, handle| handle.signal(Signal::USR2))
     }
 
+    /// Lets any client write a bare name on every gateway, and returns once they have been reloaded.
+    pub fn trust_bare_names(&self) -> Result<()> {
+        for name in self.names("gateway") {
+            let path = self.process(&name)?.config();
+            let text = std::fs::read_to_string(&path)?;
+            std::fs::write(path, format!("trust-bare-names = true\n{text}"))?;
+            let starts = || self.log(&name).matches("starting").count();
+            let before = starts();
+            self.reload(&name)?;
+            self.wait_until("the reload", Duration::from_secs(60), |_| starts() > before)?;
+        }
+        Ok(())
+    }
+
     /// Chooses the program that the next [`Cluster::restart`] of this process runs.
     pub fn set_program(&self, name: &str, program: &Path) -> Result<()> {
         self.with_process(name, |process, _| {

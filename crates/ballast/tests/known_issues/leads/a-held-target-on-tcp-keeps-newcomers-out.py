@@ -14,6 +14,7 @@ from rig import Cluster, Later, block, call, peek, poke, sleep, verdict
 
 is_dead = "dead" in sys.argv
 cluster = Cluster(2)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "data", "--size", "1M", "--shared")
 with socket.socket(socket.AF_UNIX) as hook:
     hook.connect(f"{cluster.all['gateway-1']['vhost']}/control")

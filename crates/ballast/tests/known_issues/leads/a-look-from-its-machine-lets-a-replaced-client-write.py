@@ -25,6 +25,7 @@ def open_from(machine, gateway):
 
 is_shared, fails_over = "shared" in sys.argv, "failover" in sys.argv and not CONTROL
 cluster = Cluster(2)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "vm1", "--size", "1M", *["--shared"] * is_shared)
 cluster.run("volume", "create", "other", "--size", "1M")
 old = open_from(1, 0)

@@ -24,6 +24,7 @@ def write_from(machine):
 
 
 cluster = Cluster(1)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "vm1", "--size", "1M", *["--shared"] * ("shared" in sys.argv))
 cluster.run("volume", "create", "other", "--size", "1M")
 first = write_from(1)

@@ -24,6 +24,7 @@ def connect_from(machine: int, gateway: int) -> nbd.NBD:
 
 
 cluster = Cluster(2)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "data", "--size", "1M", "--shared")
 cluster.run("volume", "create", "other", "--size", "1M")
 cluster.run("monitor", "backup", "backup")

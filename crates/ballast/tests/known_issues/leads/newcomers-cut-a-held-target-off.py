@@ -10,6 +10,7 @@ import nbd
 from rig import CONTROL, Cluster, Later, block, now, poke, say, verdict
 
 cluster = Cluster(2)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "data", "--size", "1M", "--shared")
 with socket.socket(socket.AF_UNIX) as hook:
     hook.connect(f"{cluster.all['gateway-1']['vhost']}/control")

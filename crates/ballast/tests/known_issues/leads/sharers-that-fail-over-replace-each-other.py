@@ -23,6 +23,7 @@ def connect_from(machine, gateway):
 
 
 cluster = Cluster(2)
+cluster.trust_bare_names()
 cluster.run("volume", "create", "data", "--size", "1M", "--shared")
 both = [connect_from(it, 0) for it in (1, 2)]
 [it.pwrite(block("before"), 0) for it in both]

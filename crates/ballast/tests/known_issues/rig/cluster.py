@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .clients import Load, connect
-from .script import BALLAST, DIR, KIB, MIB, Failed, call, now, output_of, sh, sleep, spawn, until, within
+from .script import BALLAST, DIR, KIB, MIB, Failed, call, now, output_of, patiently, sh, sleep, spawn, until, within
 
 
 class Commands:
@@ -189,6 +189,15 @@ class Cluster(Commands):
         handle.set_export_name(name)
         handle.connect_unix(f"{self.dir}/gateway-{gateway}.sock")
         return handle
+
+    def trust_bare_names(self):
+        """Restarts every gateway so that a client from afar can write a bare name."""
+        self.run("volume", "create", "trusted", "--size", "1M", "--shared")
+        for number, name in enumerate(self.gateways):
+            config = Path(self.config(name))
+            config.write_text(f"trust-bare-names = true\n{config.read_text()}")
+            self.terminate(name), self.start(name)
+            patiently(lambda number=number: self.read("trusted", number))
 
     def from_afar(self, gateway=0):
         """A socket that reaches a gateway's NBD port from an address beyond loopback, within this namespace."""

@@ -1,5 +1,6 @@
 //! Who a client is, and what this machine knows about its right to write.
 
+pub(super) mod bare_names;
 pub mod domains;
 mod finder;
 pub mod handover;

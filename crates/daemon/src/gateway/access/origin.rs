@@ -38,7 +38,7 @@ pub fn of(socket: &impl AsFd, route: Route) -> Origin {
 
 /// The same for the NVMe host with this name.
 pub fn of_host(socket: &impl AsFd, route: Route, host: &str) -> Origin {
-    Origin { identity: Some(Identity::NvmeHost(hash(host))), ..of(socket, route) }
+    Origin { identity: Some(Identity::of_host(host)), ..of(socket, route) }
 }
 
 /// The command line of its process, if that can be seen.

@@ -14,6 +14,7 @@ use socket2::{Domain, Protocol, SockRef, Socket, Type};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
+use super::bare_names::Doubt;
 use super::finder::Finder;
 use super::origin::{self, hash};
 use super::probe::Route;
@@ -38,6 +39,7 @@ static FINDER: Mutex<Finder> = Mutex::const_new(Finder::new());
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub origin: Origin,
+    pub doubt: Option<Doubt>,
     /// The inode of its end of the connection, if that is a Unix socket.
     pub socket: Option<u32>,
     /// Its end of the connection and ours, if that is TCP and no declared proxy's.
@@ -58,6 +60,7 @@ impl Caller {
         };
         Self {
             origin: origin::of(socket, route),
+            doubt: Doubt::at(socket),
             socket: ends().is_none().then(|| far_inode(socket)).flatten(),
             ends: ends().filter(|_| route == Route::Direct),
         }

@@ -35,6 +35,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::access::bare_names::Doubt;
 use super::access::origin;
 use super::lanes::{Claim, Lanes, OpenError, Unseated};
 use super::lobby::spawn_logged;
@@ -265,8 +266,13 @@ impl Target {
         let named =
             timeout(NEWS_LIMIT, claim.grant.wait_for(|grant| allows(grant, host, volume))).await;
         let grant = named.ok().and_then(|grant| grant.ok()?.clone()).ok_or(Status::Busy)?;
+        let objection = lanes.bare_names.objection(volume, origin, Doubt::at(socket));
+        if let Some(doubt) = objection {
+            tracing::warn!(volume, host, "{doubt}");
+            claim.forbid_writes();
+        }
         // Only a snapshot's name has one.
-        let is_read_only = name.contains('@');
+        let is_read_only = name.contains('@') || objection.is_some();
         let (cluster, volume, serial) = (self.cluster.0, grant.volume.0, grant.serial.to_string());
         let token = split_token(&name).1.unwrap_or_default().to_owned();
         Ok((claim, Namespace { serial, size: grant.size, is_read_only, cluster, volume, token }))

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::{Inheritance, Kept};
+use crate::gateway::access::bare_names::Doubt;
 use crate::gateway::access::peer::Caller;
 use crate::gateway::access::probe::Route;
 use crate::gateway::lanes::{Claim, Lanes, Unseated};
@@ -107,6 +108,10 @@ impl Resumption {
             standing.origin = Some(if exact.without_peer() == origin { exact } else { origin });
         }
         let claim = self.lanes.resume(guest.volume.clone(), standing).await?;
+        if let (Some(origin), Some(socket)) = (standing.origin, guest.files.first()) {
+            // It keeps its rights in any case. This notes one from release 0.4, for when it reconnects.
+            self.lanes.bare_names.objection(&guest.volume, origin, Doubt::at(socket));
+        }
         let size = claim.size;
         Ok(Some(match guest.transport.as_str() {
             nbd::TRANSPORT => {

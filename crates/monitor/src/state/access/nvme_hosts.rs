@@ -5,8 +5,10 @@
 
 use ballast_wire::control::with_token;
 use ballast_wire::holders::{admits_host, hash_of_unknown};
+use ballast_wire::origin::Identity;
 
 use super::attachments::Attachment;
+use crate::admin::Error;
 use crate::state::{State, Volume};
 
 impl State {
@@ -21,6 +23,22 @@ impl State {
     pub fn allows_host(&self, volume: &Volume, attachment: Option<u64>, host: &str) -> bool {
         let holder = attachment.and_then(|it| self.host_of(&volume.attachments.standing[&it]));
         admits_host(holder.as_deref(), self.catalogue.hosts_of(volume), host)
+    }
+
+    /// A controller that has been cut off keeps its writes, and reconnects just as a new one connects.
+    pub(crate) fn check_no_old_controller(&self, name: &str, host: &str) -> Result<(), Error> {
+        let (id, volume) = self.catalogue.find(name)?;
+        let lost = self.bars.recognisable(name).into_iter().map(|(_, origin)| origin);
+        let present = volume.holders.keys().flat_map(|it| self.bars.present_on(id, it.number));
+        let may_run = lost.chain(present).any(|it| it.identity == Some(Identity::of_host(host)));
+        if self.has_format_10() && may_run && !volume.hosts.iter().any(|it| it == host) {
+            return Err(Error::Refused(format!(
+                "{host} was cut off from {name}, and its old controller could come back with old \
+                 writes. Run `nvme disconnect` there and then `ballast volume forget-guests {name}`, \
+                 or give it an attachment instead"
+            )));
+        }
+        Ok(())
     }
 
     /// The name that discovery on `gateway` gives `host` for the volume, if it gives one.

@@ -184,6 +184,9 @@ impl State {
 
     fn order_volume(&mut self, name: &str, order: VolumeOrder) -> Result<(), Error> {
         let (id, _) = self.catalogue.find(name)?;
+        if let VolumeOrder::AllowHost(host) = &order {
+            self.check_no_old_controller(name, host)?;
+        }
         let snapshots = self.snapshots_changed_by(id, &order);
         let volume = self.catalogue.get_mut(id).expect("just found");
         let (old_size, was_shared) = (volume.size, volume.is_shared());

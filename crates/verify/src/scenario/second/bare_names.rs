@@ -132,6 +132,11 @@ fn older(trial: &Trial) -> Result {
     require(first_byte(&mut new)? == 2, "WRONG ANSWER: a write on loopback was lost")?;
 
     let open_from_afar = |uri: &str| Connection::open_from(IpAddr::V4(AFAR), uri);
+    _ = write(&mut open_from_afar(uri)?, 0, 3);
+    require(first_byte(&mut new)? == 2, "WRONG ANSWER: a bare name was written from afar")?;
+    drop((old, new));
+
+    trial.cluster.trust_bare_names()?;
     let late = [
         (Command::Write, BLOCK),
         (Command::Write, 1),

@@ -1,0 +1,26 @@
+# Refuse what cannot be told apart
+
+## The problem
+
+Release 0.4 listed about twenty ways to lose data. Most pages ended alike: the gateway sees just what it would in a rightful case. Each earlier fix had inferred one more thing from a process, an address or a file's time, and the code that decides who may write had doubled.
+
+The wrong guess was that the rightful case had to be served by default. It has a safe form, which is an attachment or a confirmation. So a writer now presents a token, or is the one client that nothing else could be mistaken for, or is refused.
+
+## Bare names from other machines
+
+| option | outcome |
+| --- | --- |
+| Refuse the name altogether | Not built. Backups and `qemu-img info` would need attachments, and they harm nobody. |
+| Take writes and fail them | Not built. A guest would boot, and then get I/O errors. |
+| **Offer the export read-only, and fail any write that comes all the same** | Chosen. NBD and NVMe have no place for a reason there, so the gateway's log names the setting. |
+| A setting of the cluster | Not built. Who can reach a gateway is already in that gateway's file. |
+
+`behind-proxy` changes nothing here. The address decides, so a tunnel that ends on loopback still writes.
+
+A guest that runs during the upgrade must keep its disk, also when it reconnects. The refusal begins at `upgrade finish`, and until then the gateway notes each such client in shared memory, whether it connects or comes through a reload.
+The register of clients would have outlived a reboot, but it lists readers too, and they would have become writers by connecting twice.
+So two guests still need the setting: one whose gateway's machine reboots, and one that stays disconnected from the gateway's restart until `finish`.
+
+## What it did not remove
+
+We hoped to delete what the refusals made needless. But each has a setting that allows the old use, and release 0.4's guests go on until they end. Both need the old guards, so those stay.
