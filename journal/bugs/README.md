@@ -21,7 +21,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [fronts5-4](fronts5-4-a-disk-that-is-plugged-back-spoils-an-image.md) | a disk that is plugged back spoils a saved image | **open** | `leads/a-disk-that-is-plugged-back-spoils-a-saved-image.py` | Nothing has been tried. |
 | [fronts5-3](fronts5-3-a-slow-cluster-fails-an-nvme-host.md) | a slow cluster fails an NVMe host's writes | **open** | `leads/an-nvme-host-gets-errors-from-a-slow-cluster.py` | Nothing has been tried. |
 | [fronts5-2](fronts5-2-a-reboot-loses-a-save.md) | a hypervisor's reboot loses a save that the monitors missed | **open** | `leads/a-reboot-loses-a-save-that-the-monitors-missed.py` | Nothing has been tried. |
-| [fronts3-5b](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md) | a sharer's target wrote at once under Cinder | **partly** | `field/a-failed-migrations-target-writes-a-multiattach-volume.py` | fronts3-5c is left, since a host's instances are one client. |
+| [fronts3-5b, fronts3-5c](fronts3-5b-a-sharers-target-wrote-at-once-under-cinder.md) | a sharer's target wrote at once under Cinder | mended | `field/a-failed-migrations-target-writes-a-multiattach-volume.py` | |
 | [k-91, k-92, k-93, k-94, k-95, k-96, k-100](k-91-tests-and-promises-of-03-that-had-been.md) | tests and promises of 0.3 that had been loosened | **partly** | none by name | k-92's tenant cannot tell a right bar from a wrong one, so it stays as it is. |
 | [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md) | leads of 0.3 that needed no fix of their own | not ours | none by name | k-102 has not been run again. |
 | [k-87](k-87-volumes-from-02-can-share-a-serial-number.md) | volumes from 0.2 can share a serial number | **open** | `volumes_of_format_7_whose_names_begin_alike_have_different_serial_numbers` | Nothing has been tried. |

@@ -15,5 +15,8 @@ To make `--migrating` itself wait on a shared volume was not built: no detach sh
 **Cost.** A sharer's writes now wait on its target until Nova has disconnected the source, as a private volume's do. If that call of Nova's is lost, they wait for the `volume confirm` that `status` names, or until the leftover record is deleted.
 The scripts of field-3, mends3-4 and mends3-5 had prepared their cases with a target's write beside its source, which is this bug. They now give that command first, and check what they did before. Format 9 has another role and another mode of attaching.
 
-**What is left** is fronts3-5c, which that script shows with `several beside`. If another instance has the volume on the target's host, both write through one connection of that host's kernel.
-No gateway can hold one back without the other. The driver could only refuse every such migration, or stop a sound instance's writes for as long as one lasts, and it does neither.
+**The rest** was fronts3-5c. If another instance has the volume on the target's host, both write through one connection of that host's kernel, and no gateway can hold one back without the other.
+The driver now refuses whichever of the two comes second, unless `ballast_trust_migrations` is on. That script shows it with `several beside`, and with `several beside later`.
+
+The first plan refused only the migration. But an instance that attaches beside a waiting target frees it too. The other way was to stop the sound instance's writes for as long as the migration lasts, and it was not built.
+Cinder does not say which pending record a call is for, so a reservation that is left over can have a rightful attachment refused.

@@ -42,6 +42,13 @@ OPTIONS = [
         help="The IP address at which a host finds its gateway. By default each host has its own.",
     ),
     cfg.PortOpt("ballast_gateway_port", default=4420, help="The gateways' port for NVMe/TCP."),
+    # Gain: a volume's instances can migrate to one host. It is off because both sides of a failed migration can then write.
+    # Turn it on only if something else ends such a target at once. See journal/refusals.md.
+    cfg.BoolOpt(
+        "ballast_trust_migrations",
+        default=False,
+        help="Let a live migration's target share its host's connection to a multiattach volume with another instance.",
+    ),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
@@ -267,9 +274,14 @@ class BallastDriver(driver.VolumeDriver):
         named, holders = self._hosts(volume, host)
         others = (named | holders) - {host}
         is_migration = bool(others) and _is_migration(volume, host)
+        records = Records(volume)
+        if not self.configuration.ballast_trust_migrations and records.would_join_target(host, host in self._targets(volume)):
+            raise client.Conflict(
+                f"a migration's target would share {volume.name} with another instance on {host}, and could write beside its source. "
+                "Choose another host, delete any attachment that is left over, or set ballast_trust_migrations"
+            )
         if host in named:
             return volume.name
-        records = Records(volume)
         can_wait = volume.multiattach and self._client.get("status")["format"] >= WAITING_SINCE
         if others and not is_migration and not (host in holders and records.are_of_one_instance()):
             # Sharing would free the target of a migration that began while the volume had one instance.

@@ -4,6 +4,7 @@ A record that has no connector is pending, unless it is attached. Cinder's older
 """
 
 import uuid
+from itertools import product
 from typing import Any, TypeAlias
 
 from cinder import context, objects
@@ -46,6 +47,13 @@ class Records:
         """Those that are pending while their instances are still on another host than this."""
         elsewhere = {_instance(it) for it in self.placed if it.connector.get("nqn") != host}
         return [it for it in self.pending if _instance(it) in elsewhere]
+
+    def would_join_target(self, host: str, is_waiting: bool) -> bool:
+        """Whether a pending record could put a migration's target and another instance on this host, whose writes may be waiting."""
+        here = self.on(host)
+        targets = [it for it in here if is_waiting and len(self.hosts_of(it)) > 1]
+        pairs = [*product(self.arriving(host), here), *product(self.pending, targets)]
+        return any(_instance(one) != _instance(other) for one, other in pairs)
 
     def settled_hosts(self, host: str | None = None, leaving: Connector | None = None) -> set[str]:
         """Those with an instance that is on no other, after a detach from `host` with the connector `leaving`."""

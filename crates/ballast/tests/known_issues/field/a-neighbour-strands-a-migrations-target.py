@@ -7,10 +7,12 @@ Afterwards host 1 should be able to write. With `control`, the second instance a
 import sys
 import uuid
 
-from openstack import attach, connect, create, detach, holders, make_type, start_nova
+from openstack import attach, connect, create, detach, holders, make_type, start_nova, trust_migrations
 from rig import CONTROL, verdict
 
 start_nova()
+if "abort" in sys.argv:
+    trust_migrations()
 host = 1 if "abort" in sys.argv else 2 if "third" in sys.argv else 0
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=True))
 source = attach(volume, 0, instance)

@@ -143,3 +143,8 @@ def start_nova(*moves):
 
 def holders(volume):
     return [(it["holder"][-1], it["state"]) for it in cluster.get(f"volume info {volume.name}")["attachments"]]
+
+
+def trust_migrations():
+    """Lets a migration's target and another instance have one host."""
+    config.CONF.set_override("ballast_trust_migrations", True, "backend_defaults")
