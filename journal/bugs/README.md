@@ -10,8 +10,8 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **partly** | `a_host_that_is_allowed_again_brings_no_old_controller_back` | X47 is left, since it is also one program with two connections. |
-| [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure frees the next migration's target | **open** | `a_late_departure_frees_no_target_of_the_next_migration` | No fix was built. The one sure rule would stall a migration that must end unaided. |
-| [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer takes its successor's departure | **open** | `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` | Nothing has been tried. |
+| [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure freed the next migration's target | mended | `a_late_departure_frees_no_target_of_the_next_migration` | |
+| [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer took its successor's departure | mended | `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` | |
 | [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [mends23-1](mends23-1-a-host-that-died-in-a-migration-stalls-the-next.md) | a host that died in a migration stalls the next | **open** | `a_source_whose_end_was_never_reported_stalls_no_later_migration` | The wait stays, since the rule behind it prevents a loss. `status` now names its cause and its cure. |

@@ -1,6 +1,6 @@
 # mends24-1: a forgotten idle sharer takes its successor's departure
 
-**Found by** [an attempt to break](../checks/mends24.md) the fix of [mends23-2](mends23-2-a-restore-hides-an-idle-stranded-sharer.md), under real libvirt. It loses a confirmed write, is open, and is older than that fix.
+**Found by** [an attempt to break](../checks/mends24.md) the fix of [mends23-2](mends23-2-a-restore-hides-an-idle-stranded-sharer.md), under real libvirt. It lost a confirmed write, and was older than that fix.
 
 **How it shows.** A domain ran idle on a shared volume, over NBD. The monitors were restored from a backup that was older than its start. Its gateway stayed away, so the domain was started on another hypervisor, and then the gateway returned.
 The successor began to migrate, and then so did the replaced instance, which should have been refused. The replaced guest made a read, and the successor a write, which was confirmed.
@@ -12,9 +12,9 @@ The replaced instance also wrote if its successor had written nothing, in 1 of 1
 **Cause,** by reading. The nodes hear only of holds, so the restored monitors do not know the old instance until it connects. `check_sharers_arrival` counts only one held instance, and `target_awaits` lets the second target await a departure.
 When the old instance connects, `connect_sharer` holds it, but leaves that target as it is.
 
-**A fix to try.** When `connect_sharer` finds a forgotten instance, have the domain's target await a confirmation. That would not cover a departure that comes before the connection. Nothing has been tried.
+**Fix.** The rule for [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) covers it: the second target arrives beside a held one, so both await a confirmation. It needs no knowledge of the forgotten instance.
 
-**Test.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` is expected to fail.
+**Test.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot`.
 
 **Script.** This shows it on real processes, and is not in CI. It belongs in `leads/`.
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Under libvirt and the hook, a failed migration leaves its target running. The volume is shared. Both hypervisors are then emptied:
-the source begins to migrate, and then so does the stranded target. The source's guest should write, and the stranded one should not.
+the source begins to migrate, and then so does the stranded target.
+The source's guest should write once it is confirmed, and the stranded one should not.
 
 With `control`, the stranded target stays where it is.
 """
@@ -50,7 +51,12 @@ def begin(origin, goal):
 
 rightful, stale = begin(here, third), CONTROL or begin(there, fourth)
 here.run("migrate-setspeed vm1 1000"), rightful.wait().check_returncode()
-has_written = third.console().attempt(write("source"), 10)
+arrived = third.console()
+if arrived.attempt(write("source"), 3):
+    verdict(True, "a target beside a stranded one has written with no confirmation")
+cluster.run("volume", "confirm", "vm1", "--holder", third.run("domuuid vm1"))
+arrived.status(10)
+has_written = arrived.attempt(write("source"), 10)
 there.run("migrate-setspeed vm1 1000")
 (there if CONTROL or stale.wait().returncode else fourth).console().attempt(write("target"), 10)
 found = peek(cluster.unix("vm1"))

@@ -179,20 +179,20 @@ impl State {
         freed.into_iter().for_each(|it| self.inherit_predecessors(id, &it));
     }
 
-    /// A departure may be late, and names no target. Beside an instance that awaits confirmation, the rightful
-    /// one may already have left for a target that has since ended, and this one may come from the other.
+    /// A departure may be late, and names no target. Beside any other held instance, this target may come
+    /// from that one, and a departure that is still on its way may be that of an earlier migration.
     fn target_awaits(&self, volume: &Volume, gateway: u32, domain: &str) -> Awaits {
         let is_in_doubt = !self.unconfirmed_beside(volume, gateway, domain).is_empty();
         if is_in_doubt { Awaits::Confirmation } else { Awaits::Departure }
     }
 
-    /// The other gateways on which an instance of the domain awaits confirmation, and may still run.
+    /// The other gateways on which an instance of the domain is held, and may still run.
     pub fn unconfirmed_beside(&self, volume: &Volume, gateway: u32, domain: &str) -> Vec<String> {
         let all = volume.attachments.saved.sharers().into_iter().flat_map(|it| &it.0);
         let others = all.filter(|it| {
             it.is_of(domain)
                 && it.gateway != gateway
-                && it.awaits == Awaits::Confirmation
+                && (it.awaits == Awaits::Confirmation || self.has_format_10() && it.is_held())
                 && self.may_still_run(volume, it)
         });
         others.map(|it| self.name_of_gateway(it.gateway)).collect()

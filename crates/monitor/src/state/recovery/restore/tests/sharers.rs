@@ -28,7 +28,7 @@ impl Hosts {
     /// The domain runs on the first. Its process on each gateway has that gateway's number.
     fn new() -> Self {
         let mut hosts = Self(cluster());
-        hosts.0.change_settings(|it| it.format = Format::NINE);
+        hosts.0.change_settings(|it| it.format = Format::TEN);
         hosts.order(VolumeOrder::Share(true));
         (0..4).for_each(|it| hosts.boot(it));
         hosts.begin(0, Start);
@@ -132,6 +132,8 @@ fn a_departure_frees_no_target_that_may_have_come_from_a_stranded_one() {
     assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
     assert!(!hosts.begin(3, Arrive));
     hosts.end(0, DEPART);
+    assert_eq!(hosts.held(), [1, 2]);
+    hosts.confirm();
     assert_eq!(hosts.held(), [1]);
     assert!(hosts.begin(3, Arrive));
     hosts.end(1, DEPART);
@@ -216,6 +218,8 @@ fn stranded_targets_hinder_a_migration_until_they_are_destroyed_or_forgotten() {
     assert!(hosts.begin(3, Arrive));
     hosts.end(0, DEPART);
     hosts.connect(1);
+    assert_eq!(hosts.held(), [1, 2, 3]);
+    hosts.confirm();
     assert_eq!(hosts.held(), [1, 2]);
 }
 
@@ -429,14 +433,15 @@ fn a_confirmed_target_does_not_replace_its_sources_neighbour() {
 }
 
 #[test]
-#[should_panic = "known issue mends22-4"]
 fn a_late_departure_frees_no_target_of_the_next_migration() {
     let mut hosts = Hosts::new();
     assert!(hosts.begin(1, Arrive));
     hosts.boot(0);
     assert!(hosts.begin(2, Arrive));
     hosts.end(0, DEPART);
-    assert!(hosts.held().contains(&2), "known issue mends22-4");
+    assert_eq!(hosts.held(), [1, 2]);
+    hosts.confirm();
+    assert_eq!(hosts.held(), [1]);
 }
 
 #[test]
@@ -461,7 +466,6 @@ fn a_source_whose_end_was_never_reported_stalls_no_later_migration() {
 }
 
 #[test]
-#[should_panic = "known issue mends24-1"]
 fn a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot() {
     let is_freed = |is_restored: bool| {
         let mut hosts = Hosts::new();
@@ -479,7 +483,7 @@ fn a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot() {
         has_arrived && !hosts.held().contains(&3)
     };
     assert!(!is_freed(false));
-    assert!(!is_freed(true), "known issue mends24-1");
+    assert!(!is_freed(true));
 }
 
 #[test]
