@@ -59,7 +59,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [fronts2-5](fronts2-5-a-container-hid-its-clients.md) | a gateway in a container let a replaced VM write | **partly** | `leads/a-gateway-in-a-container-lets-a-replaced-vm-write.py` | Before Linux 6.9 the old client looks like a guest that has outlived two restarts. |
 | [fronts2-6](fronts2-6-a-bitmap-froze-a-migration.md) | a domain cannot migrate if QEMU itself writes on the target | **partly** | `leads/a-bitmap-freezes-a-migration.py` | The guest goes on at its source. To let the write through would give the target the volume too soon. |
 | [k-75](k-75-writes-were-held-after-a-keepers-death.md) | a domain's writes were held after its keeper had been killed | **partly** | `a_domain_whose_keeper_was_killed_writes_unaided_though_its_volume_has_been_changed` | The wait remains where a source could outlive its migration. |
-| [record-3b](record-3b-an-owed-write-without-its-trail.md) | a vhost guest's owed write can still take effect twice | **partly** | `nor_if_its_guest_migrates_while_its_gateway_is_dead` | Two cases are narrowed. Four fixes for the migration were weighed, and none was built. |
+| [record-3b](record-3b-an-owed-write-without-its-trail.md) | a vhost guest's owed write can still take effect twice | **partly** | `nor_if_its_guest_migrates_while_its_gateway_is_dead` | The keeper holds a migration. What is left takes a second fault. |
 | [k-60](k-60-a-shut-down-source-freed-its-target.md) | a failed migration's target wrote once its source was shut down | **partly** | `an_older_image_is_refused_though_its_file_has_the_time_of_the_last_save` | What is left [cannot be told from rightful use](../source-lets-go.md#a-close-is-no-proof). |
 | [k-61b](k-61b-a-paused-client-wrote-beside-its-successor.md) | a paused client wrote beside its successor | mended | `a_paused_client_never_writes_again_once_another_machine_has_even_with_no_monitor` | |
 | [k-61](k-61-a-replaced-client-on-tcp.md) | a replaced client on TCP overwrote its successor | mended | `and_a_client_on_the_same_machine_as_its_successor` | |

@@ -2,7 +2,7 @@
 
 **Found by** the work on [record-3](record-3-a-vhost-write-landed-twice.md), of which it is [the rest](../repeated-writes.md#what-is-left).
 
-**How it shows.** A guest on a shared volume has a write owed when its gateway dies. That write is done again, on top of another client's. There were three ways to that. Two are now much narrower, and one is open.
+**How it shows.** A guest on a shared volume has a write owed when its gateway dies. That write is done again, on top of another client's. There were three ways to that. Each now takes a second fault.
 
 ## Without the trail, no answer is right
 
@@ -39,7 +39,7 @@ To offer it only in format 9 fails too, since QEMU reconnects before a new gatew
 
 ## A migration while the gateway is dead
 
-**This case is open.** The trail stays on the source, and only the guest's memory reaches the target. These ways were weighed, and none was built.
+The trail stays on the source, and only the guest's memory reaches the target. These ways were weighed, and at first none was built.
 
 | way | why not |
 | --- | --- |
@@ -48,4 +48,15 @@ To offer it only in format 9 fails too, since QEMU reconnects before a new gatew
 | Have that keeper hold the migration until a gateway is back. | A guest could no longer leave a host whose gateway cannot start, and would stay paused meanwhile. The lone guest's test demands that it leaves. The keeper cannot know that it is alone, since a sharer may arrive after the death. |
 | Have each group remember the ring's stamp with the request. | It needs a new field in every entry, checkpoint and transfer of a log, and room for as many stamps as guests have requests. Two sharers' stamps can also be equal, and that would skip a write which never landed. It is the only way that could work, given a wider name for the guest than the ring now carries. |
 
-**Test.** `nor_if_its_guest_migrates_while_its_gateway_is_dead` is expected to fail.
+**Fix.** The third way was built after all, for shared volumes alone: a wait is better than a wrong block. The gateway tells the keeper whether the volume is shared, in a fourth word that release 0.4 passes on unread.
+While a ring lists a write with a stamp, the keeper does not answer QEMU's request to stop it. The next gateway takes those writes, though QEMU has disabled the queue by then, and answers once they have ended.
+
+**A wrong guess.** Holding only while QEMU logs dirty pages looked enough. But `virsh save`, and the migration of a paused guest, stop the rings first.
+
+**Cost.** So a pause or a reset of such a guest waits for the gateway too, and its QEMU answers nothing meanwhile. Killing QEMU still works.
+
+**Tests.** `nor_if_its_guest_migrates_while_its_gateway_is_dead` now stops the ring as QEMU does, and `a_sharers_migration_ends_only_once…` uses QEMU itself. The tests in which a guest leaves a dead gateway now share their volume only after the crash.
+
+## What is left
+
+A keeper cannot hold what it does not know of. It may have been killed, be of release 0.4, or have lost its gateway before the volume was shared. The two narrowed cases above remain too.

@@ -1,6 +1,6 @@
 //! What a front end says over the control socket, and what it is told.
 
-use std::io;
+use std::io::{self, ErrorKind::UnexpectedEof};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
@@ -113,8 +113,10 @@ impl Device {
     }
 
     /// Has the keeper, if there is one, remember which volume the front end is about to be served.
-    pub fn bind_to(&self, cluster: u64, volume: u64) -> io::Result<()> {
-        let body = [volume, NO_REVISION, cluster].map(u64::to_ne_bytes);
+    /// Call it again if that is shared or unshared.
+    pub fn bind_to(&mut self, cluster: u64, volume: u64, is_shared: bool) -> io::Result<()> {
+        self.is_shared |= is_shared;
+        let body = [volume, NO_REVISION, cluster, is_shared.into()].map(u64::to_ne_bytes);
         self.holder.kept.iter().try_for_each(|_| self.reply(kind::SERVE, body.as_flattened()))
     }
 
@@ -143,8 +145,13 @@ impl Device {
         if self.memory.report_more() {
             return Ok(true);
         }
-        if self.is_asked_for_size() || !self.finish_stopping()? {
+        if self.is_asked_for_size() {
             return Ok(false);
+        }
+        if !self.finish_stopping()? {
+            // An unopened device may wait for ever, and nothing else would see its front end leave.
+            let has_left = self.size.is_none() && message::has_ended(&self.socket);
+            return if has_left { Err(io::Error::from(UnexpectedEof).into()) } else { Ok(false) };
         }
         let message = match self.postponed.take() {
             None => self.inbox.receive(&self.socket)?,
@@ -214,7 +221,8 @@ impl Device {
 
     /// Whether [`Device::handle_message`] has work that no event on the socket will announce.
     pub fn has_drained_a_queue(&self) -> bool {
-        self.stopping.is_some_and(|queue| self.queues[queue].is_drained())
+        self.stopping
+            .is_some_and(|queue| self.queues[queue].is_drained() && !self.must_settle(queue))
     }
 
     /// Gives the disk a new size in bytes, and tells the guest.
@@ -265,6 +273,7 @@ impl Device {
                 self.served = body.try_get_u64_ne().ok();
                 self.served_at = body.try_get_u64_ne().ok().filter(|it| *it != NO_REVISION);
                 self.served_in = body.try_get_u64_ne().ok();
+                self.is_shared = says_shared(&message.body);
             }
             kind::SET_OWNER => self.begin_session()?,
             kind::SET_PROTOCOL_FEATURES => self.has_negotiated = true,
@@ -435,7 +444,8 @@ impl Device {
 
     /// Returns false while a queue is still draining.
     fn finish_stopping(&mut self) -> Result<bool, ControlError> {
-        if let Some(index) = self.stopping.take_if(|index| self.queues[*index].is_drained()) {
+        let is_due = self.has_drained_a_queue();
+        if let Some(index) = self.stopping.take_if(|_| is_due) {
             self.withheld.forget(index);
             let base = self.queues[index].stop(&self.memory);
             let body = [index.exact::<u32>(), base.into()].map(u32::to_ne_bytes);
@@ -454,6 +464,11 @@ impl Device {
     fn reply(&self, kind: u32, body: &[u8]) -> io::Result<()> {
         message::send(&self.socket, kind, VERSION | IS_REPLY, body, &[])
     }
+}
+
+/// Whether the volume is shared, by what [`Device::bind_to`] has told a keeper.
+pub(crate) fn says_shared(served: &[u8]) -> bool {
+    served.chunks(size_of::<u64>()).nth(3) == Some(&1_u64.to_ne_bytes())
 }
 
 /// A ring that is running keeps the layout that it started with.

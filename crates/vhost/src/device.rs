@@ -40,6 +40,8 @@ pub struct Device {
     pub(crate) served_at: Option<u64>,
     /// See [`Device::bound_in`].
     pub(crate) served_in: Option<u64>,
+    /// Its volume is shared, or was when a keeper last heard. See [`Device::must_settle`].
+    pub(crate) is_shared: bool,
     pub(crate) inbox: Inbox,
     /// Carries our messages to the front end.
     pub(crate) back_channel: Option<OwnedFd>,
@@ -148,6 +150,7 @@ impl Device {
             served: None,
             served_at: None,
             served_in: None,
+            is_shared: false,
             inbox: Inbox::default(),
             back_channel: None,
             features: None,
@@ -292,13 +295,22 @@ impl Device {
         self.queues.iter().flat_map(|queue| &queue.ring).any(Ring::has_been_served)
     }
 
+    /// Whether the queue may not stop yet. Only this machine has the trail of a write that a dead gateway
+    /// has left. A migration's target would do it again, on top of whatever a sharer has written since.
+    pub(crate) fn must_settle(&self, index: usize) -> bool {
+        let queue = self.queues.get(index).filter(|it| self.is_shared && !it.broken);
+        queue.and_then(|it| it.ring.as_ref()).is_some_and(Ring::has_write_in_doubt)
+    }
+
     fn take_from(
         &mut self,
         index: usize,
         mut admits: impl FnMut(Offer) -> bool,
     ) -> Result<Taken, RingError> {
+        let Queue { enabled, broken, .. } = self.queues[index];
+        let is_open =
+            if self.stopping == Some(index) { self.must_settle(index) } else { enabled && !broken };
         let (queue, memory) = (&mut self.queues[index], &self.memory);
-        let is_open = queue.enabled && !queue.broken && self.stopping != Some(index);
         let (Some(ring), Some(size)) = (queue.ring.as_mut().filter(|_| is_open), self.size) else {
             return Ok(Taken::Nothing);
         };

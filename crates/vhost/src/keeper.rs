@@ -6,6 +6,7 @@
 //!
 //! The keeper passes each control message to the gateway, and records it. When the gateway has gone, it
 //! answers with a device of its own, which serves no ring. It repeats the record to the next gateway.
+//! It stops no ring of a shared volume while a write in it is in doubt, which holds a migration up.
 //! Requests never pass through it. It outlives upgrades, so any later gateway must understand it.
 
 use std::cell::RefCell;
@@ -14,10 +15,11 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use bytes::Buf;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 
-use crate::control::{ControlError, Slots};
+use crate::control::{ControlError, Slots, says_shared};
 use crate::device::Device;
 use crate::message::{self, IS_REPLY, Inbox, Message, NEEDS_REPLY, VERSION, kind};
 use crate::record::Record;
@@ -84,7 +86,7 @@ impl Keeper {
             let deadline = Instant::now() + RECONNECT_EVERY;
             while let Some(left) = deadline.checked_duration_since(Instant::now()) {
                 self.answer_alone()?;
-                wait(&mut [PollFd::new(&self.front_end, PollFlags::IN)], Some(left))?;
+                wait(&mut [PollFd::new(&self.front_end, self.awaited())], Some(left))?;
             }
             gateway = connect();
         }
@@ -166,9 +168,14 @@ impl Keeper {
 
     /// Says whether it was the gateway that spoke.
     fn wait_for_either(&self, gateway: BorrowedFd) -> io::Result<bool> {
-        let mut both = self.both(gateway, PollFlags::IN);
+        let mut both = self.both(gateway, self.awaited());
         wait(&mut both, None)?;
         Ok(!both[0].revents().is_empty())
+    }
+
+    /// The front end's next message must wait for the answer to its last.
+    fn awaited(&self) -> PollFlags {
+        if self.unanswered.is_some() { PollFlags::HUP } else { PollFlags::IN }
     }
 
     fn both<'a>(&'a self, gateway: BorrowedFd<'a>, of_front_end: PollFlags) -> [PollFd<'a>; 2] {
@@ -187,6 +194,17 @@ impl Keeper {
             return Ok(self.reply(message.kind, &known.ok_or(ControlError::Refused)?.1)?);
         }
         let mut device = self.stand_in.take().map_or_else(|| self.make_stand_in(), Ok)?;
+        if message.kind == kind::GET_VRING_BASE
+            && device.must_settle((&message.body[..]).try_get_u32_ne()? as usize)
+        {
+            (self.stand_in, self.unanswered) = (Some(device), Some(message));
+            let has_left = message::has_ended(&self.front_end);
+            return if has_left {
+                Err(io::Error::from(io::ErrorKind::UnexpectedEof).into())
+            } else {
+                Ok(())
+            };
+        }
         device.answer_at_once(message.try_clone()?)?;
         self.stand_in = Some(device);
         self.record.note(message);
@@ -196,6 +214,7 @@ impl Keeper {
     fn make_stand_in(&self) -> Result<Device, ControlError> {
         let mut device =
             Device::unopened(self.front_end.try_clone()?, self.volume.clone(), self.slots);
+        device.is_shared = says_shared(&self.served.borrow());
         let messages = self.record.messages().map(Message::try_clone);
         device.rebuild(messages.collect::<io::Result<Vec<_>>>()?)?;
         Ok(device)

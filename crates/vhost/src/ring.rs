@@ -9,7 +9,7 @@ use bytes::Buf;
 use smallvec::SmallVec;
 
 use crate::memory::{BadAddress, Memory};
-use crate::used::{Owed, UsedRing};
+use crate::used::{ANSWERED, Owed, UsedRing};
 
 pub const MAX_RING_SIZE: u16 = 1024;
 pub const DESCRIPTOR_LEN: u64 = 16;
@@ -90,6 +90,11 @@ impl Ring {
         let untaken = places.flat_map(move |at| memory.load(available + 4 + 2 * u64::from(at)));
         let inherited = self.inherited.iter().map(|owed| owed.head);
         inherited.chain(untaken).flat_map(|head| self.chain(head, memory))
+    }
+
+    /// Whether a previous life may have sent some write that this one has yet to take.
+    pub fn has_write_in_doubt(&self) -> bool {
+        self.inherited.iter().any(|it| !it.is_done && (1..ANSWERED).contains(&it.stamp))
     }
 
     /// Whether any device has taken a request from it. For one moment in 65,536 this is not seen.

@@ -120,19 +120,45 @@ fn finish_reading(source: &mut Machine, migration: &mut Migration) {
 }
 
 /// Kills the source's gateway with a write in hand, and migrates. Returns the source and the target.
+/// The volume is shared only then, since a keeper would otherwise hold the migration.
 fn migrate_with_a_write_owed(meanwhile: fn(&Cluster)) -> (Cluster, Machine, Machine) {
-    let (cluster, mut source) = boot();
-    signal_nodes(&cluster, Signal::STOP);
+    let (cluster, source) = boot();
+    cluster.run("volume unshare disk").unwrap();
+    let source = crash_with_a_write_owed(&cluster, source, meanwhile);
+    eventually("the sharing", || cluster.run("volume share disk").ok());
+    let mut target = Migration::begin(&cluster).finish(&cluster);
+    target.run("until [ -e /written ]; do sleep 0.1; done");
+    (cluster, source, target)
+}
+
+#[test]
+fn a_sharers_migration_ends_only_once_a_gateway_has_settled_the_write_that_it_owes() {
+    let (cluster, source) = boot();
+    let _source = crash_with_a_write_owed(&cluster, source, |_| ());
+    let mut migration = Migration::begin(&cluster);
+    writeln!(migration.monitor, "migrate_set_parameter downtime-limit 100000").unwrap();
+    migration.socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    assert!(migration.socket.read_to_end(&mut migration.sent).is_err(), "the guest has left");
+    migration.socket.set_read_timeout(None).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    let mut target = migration.finish(&cluster);
+    target.run(&format!("until [ -e /written ]; do sleep 0.1; done; {COMPARE} && {NO_ERRORS}"));
+}
+
+fn crash_with_a_write_owed(
+    cluster: &Cluster,
+    mut source: Machine,
+    meanwhile: fn(&Cluster),
+) -> Machine {
+    signal_nodes(cluster, Signal::STOP);
     let write = "taskset 1 dd if=/bin/busybox of=/dev/vda bs=1M count=1 oflag=direct";
     source.run(&format!("({write} && touch /written) & {AWAIT_REQUEST}"));
     // This overtakes it, on the same queue.
     source.run("taskset 1 cat /sys/block/vda/serial");
     cluster.kill("gateway-0").unwrap();
-    meanwhile(&cluster);
-    signal_nodes(&cluster, Signal::CONT);
-    let mut target = Migration::begin(&cluster).finish(&cluster);
-    target.run("until [ -e /written ]; do sleep 0.1; done");
-    (cluster, source, target)
+    meanwhile(cluster);
+    signal_nodes(cluster, Signal::CONT);
+    source
 }
 
 #[test]

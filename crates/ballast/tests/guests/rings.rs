@@ -1,13 +1,14 @@
 //! A guest's rings pass from one vhost connection to another, with a write owed.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
 use ballast_verify::cluster::{Cluster, Injector, Options, has_namespaces};
-use ballast_vhost::front_end::{AVAILABLE, FrontEnd, USED, request};
+use ballast_vhost::front_end::{AVAILABLE, FrontEnd, USED, message, request, tell};
 use rustix::process::Signal;
 
 use crate::keeper::{ask_for_size, await_keepers, signal_keepers};
@@ -204,7 +205,6 @@ fn nor_if_the_next_gateway_has_lost_the_last_ones_shared_memory() {
 }
 
 #[test]
-#[should_panic = "known issue record-3b"]
 fn nor_if_its_guest_migrates_while_its_gateway_is_dead() {
     let (cluster, guest, source, mut other) = share();
     crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
@@ -212,11 +212,31 @@ fn nor_if_its_guest_migrates_while_its_gateway_is_dead() {
     let path = cluster.run(&format!("vhost add disk --dir {there}")).unwrap();
     let target = UnixStream::connect(path.trim()).unwrap();
     ask_for_size(&target);
+    assert_ring_does_not_stop(&source);
+    cluster.restart("gateway-0").unwrap();
+    source.set_read_timeout(Some(crate::LIMIT)).unwrap();
+    (&source).read_exact(&mut [0; 20]).unwrap();
     drop(source);
     guest.introduce(&target);
     await_answers(&guest);
-    assert_eq!(other.ask(READ, 0, 0, 3), 0);
-    assert!(other.receive(3).unwrap() == b"new", "known issue record-3b: the write landed twice");
+    other.assert_holds(0, b"new");
+}
+
+/// QEMU asks this at the end of a migration, and hands its guest over only when it has the answer.
+fn assert_ring_does_not_stop(mut socket: &UnixStream) {
+    tell(socket, message::SET_VRING_ENABLE, &[0; 8], None);
+    tell(socket, message::GET_VRING_BASE, &[0; 8], None);
+    socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    assert!(socket.read_exact(&mut [0; 20]).is_err(), "the ring has stopped with a write in doubt");
+}
+
+#[test]
+fn a_keeper_that_holds_a_migration_ends_with_its_front_end() {
+    let (cluster, guest, source, mut other) = share();
+    crash_with_an_overwritten_write_owed(&cluster, &guest, &mut other);
+    assert_ring_does_not_stop(&source);
+    drop(source);
+    await_keepers(&cluster, 0);
 }
 
 #[test]

@@ -121,10 +121,9 @@ impl Resumption {
                 let guard = self.tls.as_ref().context("NBD is no longer served with TLS")?;
                 (claim, Box::new(nbd::Connection::restore_with_tls(guest, guard)?))
             }
-            vhost::TRANSPORT => (
-                claim,
-                Box::new(vhost::Connection::restore(guest, size, self.lanes.ledgers.clone())?),
-            ),
+            vhost::TRANSPORT => {
+                (claim, Box::new(vhost::Connection::restore(guest, size, &self.lanes)?))
+            }
             other => bail!("this program cannot take over a connection of the kind {other:?}"),
         }))
     }

@@ -58,9 +58,10 @@ pub async fn admit(
     }
     let opened = open(&socket, &mut device, volume, lanes, place).await;
     let claim = opened.inspect_err(|_| device.refuse())?;
-    device.bind_to(lanes.identity.cluster.0, number(&claim))?;
+    let is_shared = claim.grant.borrow().as_ref().is_some_and(|it| !it.exclusive);
+    device.bind_to(lanes.identity.cluster.0, number(&claim), is_shared)?;
     device.resize(claim.size);
-    claim.seat(Connection::new(device, lanes.ledgers.clone())?);
+    claim.seat(Connection::new(device, lanes)?);
     Ok(())
 }
 

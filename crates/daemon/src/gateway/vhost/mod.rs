@@ -14,10 +14,12 @@ use std::thread;
 
 use anyhow::{Context, ensure};
 use ballast_gateway::{Answer, Command, CommandError, Parting, Trail};
+use ballast_map::ClusterId;
 use ballast_runtime::{Interest, Reactor, Ready};
 use ballast_vhost::{ControlError, Device, Offer, Step, Taken, Watch};
 
 use super::guest::{Guest, Intake, Pulled, TOKENS, TURN_BYTES, TURN_REQUESTS};
+use super::lanes::Lanes;
 use super::memory::spare::Reach;
 use super::nbd::stream::{FarEnd, far_end};
 use super::reload::SavedGuest;
@@ -54,6 +56,9 @@ enum Succession {
 pub struct Connection {
     device: Device,
     note: Note,
+    cluster: ClusterId,
+    /// What its keeper has been told on this lane.
+    is_shared: Option<bool>,
     ledgers: Ledgers,
     /// Nothing until its first write.
     ledger: Option<Ledger>,
@@ -66,12 +71,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(mut device: Device, ledgers: Ledgers) -> io::Result<Self> {
+    pub fn new(mut device: Device, lanes: &Lanes) -> io::Result<Self> {
         device.last_stamp = rand::random();
         let (note, succession) = (Note::of(&device)?, Succession::Due);
         Ok(Self {
             note,
-            ledgers,
+            cluster: lanes.identity.cluster,
+            is_shared: None,
+            ledgers: lanes.ledgers.clone(),
             ledger: None,
             device,
             readable: true,
@@ -81,7 +88,7 @@ impl Connection {
         })
     }
 
-    pub fn restore(guest: SavedGuest, size: u64, ledgers: Ledgers) -> anyhow::Result<Self> {
+    pub fn restore(guest: SavedGuest, size: u64, lanes: &Lanes) -> anyhow::Result<Self> {
         let mut files = guest.files.into_iter();
         let mut device = Device::new(files.next().context("no socket")?, guest.volume, size);
         let steps = serde_json::from_value::<Vec<_>>(guest.state)?.into_iter();
@@ -92,7 +99,7 @@ impl Connection {
         };
         device.restore(steps.map(step).collect())?;
         let succession = if device.is_running() { Succession::Done } else { Succession::Due };
-        Ok(Self { succession, ..Self::new(device, ledgers)? })
+        Ok(Self { succession, ..Self::new(device, lanes)? })
     }
 
     /// The trail of the request that has just been taken, if it is a write.
@@ -177,6 +184,9 @@ impl Guest for Connection {
         }
         if let Some(grant) = intake.gateway.grant_of(intake.client) {
             self.device.serial = grant.serial.0;
+            if self.is_shared.replace(!grant.exclusive) != self.is_shared {
+                self.device.bind_to(self.cluster.0, grant.volume.0, !grant.exclusive)?;
+            }
             if let Err(error) = self.note.update(&self.device, grant) {
                 tracing::error!("cannot note which vhost-user-blk guest has a volume: {error}");
             }
