@@ -21,6 +21,13 @@ A guest that runs during the upgrade must keep its disk, also when it reconnects
 The register of clients would have outlived a reboot, but it lists readers too, and they would have become writers by connecting twice.
 So two guests still need the setting: one whose gateway's machine reboots, and one that stays disconnected from the gateway's restart until `finish`.
 
+## Clients that cannot be seen
+
+A gateway in a PID namespace of its own cannot read its clients' arguments, and before Linux 6.9 cannot even tell them apart. They get the same rule and the same setting.
+A vhost front end is refused instead, since it may have been told its disk's features before the volume opens.
+
+A TCP port on loopback is left out. The packaged gateway sees no other user's process there, so the rule would refuse `qemu-img` and fio, which scripts rely on. A joined gateway has no such port unless an operator adds one.
+
 ## What it did not remove
 
 We hoped to delete what the refusals made needless. But each has a setting that allows the old use, and release 0.4's guests go on until they end. Both need the old guards, so those stay.

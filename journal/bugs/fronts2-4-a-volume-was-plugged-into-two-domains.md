@@ -10,4 +10,6 @@
 
 **Test.** `leads/two-domains-write-one-plugged-volume.py`, which failed before the fix. So did `two-qemus-write-one-private-volume.py tcp`, until the rule also covered a process that can be seen on loopback.
 
-**What is left.** The gateway must see both processes' arguments. Otherwise they are just two processes with one private volume, like two jobs of fio, and P29 promises to serve those. [A default that closed such connections](../replaced-clients.md#clients-on-tcp) was built, and killed three of four jobs. The second script is expected to fail with `container`.
+**In a container** the gateway cannot see those arguments. So in format 10 such a client of its Unix sockets [does not write a bare name](../refusals.md#clients-that-cannot-be-seen). The second script shows that with `container`.
+
+**What is left.** On a TCP port on loopback, two processes that cannot be seen are like two jobs of fio, and P29 promises to serve those. [A default that closed such connections](../replaced-clients.md#clients-on-tcp) was built, and killed three of four jobs.

@@ -8,6 +8,8 @@
 
 **Fix.** It knows each by the inode of its `SO_PEERPIDFD`.
 
-**What is left.** That is unique only from Linux 6.9 on. On an older kernel the container needs the host's PID namespace. Without it, an old client's return looks just like that of a guest which outlives two restarts, as in k-61, and to refuse it would break P116. The script is expected to fail with `old-kernel`.
+That is unique only from Linux 6.9 on. So in format 10 such a client [does not write a bare name](../refusals.md#clients-that-cannot-be-seen) at all, unless `trust-bare-names` is on. The script shows that with `old-kernel`.
+
+**What is left** is a client on a TCP port on loopback whose process cannot be seen, and which changes its user or control group.
 
 **Test.** `leads/a-gateway-in-a-container-lets-a-replaced-vm-write.py`, which failed before the fix.

@@ -14,6 +14,9 @@
 
 **A wrong guess.** The first fix asked for an exclusive grant, which a migration's target lacks. So it missed an owner that had arrived by migration. That case was checked by hand, and has no test.
 
-**What is left.** The bug is open if the new owner uses TCP, since `clients::meet` never takes such a client for a domain's QEMU. The script is expected to fail with `tcp`. Replacing the notes at the attach might mend it, if the gateway knew there that the volume is private. That has not been tried.
+**Over TCP** no client is taken for a domain's QEMU, so the notes stayed. They are now replaced by whoever comes through a private volume's attachment while its domain starts. The script shows that with `tcp`.
+To replace them at the attach itself was not built. The gateway does not know there whether the volume is private, and on a shared one that would shut the first domain out after an unshare.
+
+**What is left.** If both domains use TCP, they look alike.
 
 The gateway must see its clients' processes, as for [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md). By reading, a domain that was started beside the owner while the volume was shared still passes for that owner, if its disk is unplugged, made private and plugged back.

@@ -262,7 +262,8 @@ pub struct GatewayConfig {
     // journal/bugs/guests-8b-a-proxy-hides-a-death.md shows that no default is right for both.
     #[serde(default)]
     pub behind_proxy: bool,
-    /// Lets a client on another machine write a volume by its bare name, with no attachment.
+    /// Lets a client write a volume by its bare name, with no attachment, though it is on another
+    /// machine or outside the gateway's PID namespace.
     // Off by default. Gain: such a client needs no `volume attach`; nothing is faster. It is off
     // because a replaced VM can look just like its successor there, and overwrite its data. Turn it
     // on only if something else makes sure that an old client has ended. See journal/refusals.md.

@@ -348,8 +348,25 @@ fn a_gateway_that_is_its_containers_first_process_starts_no_keeper() {
     }
     let cluster = options().start().unwrap();
     let path = export(&cluster, MIB);
-    restart_through(&cluster, "exec unshare --map-root-user --pid --kill-child --mount-proc");
+    configure(&cluster, "trust-bare-names = true");
+    restart_through(&cluster, IN_A_CONTAINER);
     let socket = eventually("the gateway", || UnixStream::connect(&path).ok());
     ask_for_size(&socket);
     assert_eq!(keepers(&cluster), []);
+}
+
+const IN_A_CONTAINER: &str = "exec unshare --map-root-user --pid --kill-child --mount-proc";
+
+#[test]
+fn by_default_it_gives_no_bare_name_to_a_front_end_whose_process_it_cannot_see() {
+    if !has_namespaces() {
+        return needs::skip("it needs a namespace of processes");
+    }
+    let cluster = options().start().unwrap();
+    let path = export(&cluster, MIB);
+    restart_through(&cluster, IN_A_CONTAINER);
+    let mut socket = eventually("the gateway", || UnixStream::connect(&path).ok());
+    tell(&socket, message::GET_CONFIG, &[0, 8, 0, 0, 0].map(u32::to_ne_bytes).concat(), None);
+    assert!(socket.read_exact(&mut [0]).is_err());
+    await_log(&cluster, "trust-bare-names");
 }

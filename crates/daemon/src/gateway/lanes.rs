@@ -298,7 +298,7 @@ impl Lanes {
                 Some(Relation::MayBeIt) | None => {}
             });
             if let (Some(notes), Some(origin)) = (notes, origin) {
-                if relation == Some(Relation::IsIt) {
+                if let Some(relation @ (Relation::IsIt | Relation::MayBeIt)) = relation {
                     let is_attached = place.lane_handle.ask(move |lane, _| {
                         let is_private =
                             lane.gateway.grant_of(client).is_some_and(|it| it.exclusive);
@@ -307,7 +307,7 @@ impl Lanes {
                         door.is_some_and(|it| is_private || it.is_target)
                     });
                     if is_attached.await.unwrap_or(false) {
-                        clients::supersede(notes, &name, origin.without_peer());
+                        clients::supersede(notes, &name, origin.without_peer(), relation);
                     }
                 }
                 let earlier = place

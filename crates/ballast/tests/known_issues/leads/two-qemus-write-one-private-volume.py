@@ -2,6 +2,7 @@
 """Two QEMUs with different UUIDs open one private volume, as if it had been plugged into both. Only the first should write it.
 
 With `tcp`, they connect over loopback. With `container`, the gateway has a PID namespace of its own.
+It cannot tell them apart then, so neither should write.
 """
 
 import signal
@@ -17,8 +18,9 @@ if "container" in sys.argv:
     cluster.stop("gateway-0", number=signal.SIGTERM)
     spawn("gateway", "unshare", "--pid", "--mount-proc", "--kill-child", BALLAST, "daemon", "gateway", DIR / "c/config/gateway-0.toml")
     patiently(lambda: peek(uri))
+drive = f"if=none,id=disk,format=raw,file={uri},auto-read-only=on"
 for number in (1, 2):
-    guest = Qemu(f"vm{number}", "-uuid", f"00000000-0000-4000-8000-{number:012}", "-drive", f"if=none,id=disk,format=raw,file={uri}")
+    guest = Qemu(f"vm{number}", "-uuid", f"00000000-0000-4000-8000-{number:012}", "-drive", drive)
     guest.ask("human-monitor-command", command_line=f'qemu-io disk "write -P {number} 0 4k"')
 found = connect(uri).pread(1, 0)[0]
-verdict(found != 1, f"the block holds {['no', 'the first', 'the second'][found]} domain's bytes")
+verdict(found != (0 if "container" in sys.argv else 1), f"the block holds {['no', 'the first', 'the second'][found]} domain's bytes")

@@ -1,7 +1,8 @@
 //! Who may write a volume by its bare name, which carries no token.
 //!
 //! A client that has been replaced sends the same name as its successor. The gateway can tell the two
-//! apart only on its own machine, so any other client only reads, unless `trust-bare-names` is on.
+//! apart only by their processes. So a client on another machine, or one on a Unix socket whose process is
+//! hidden, only reads, unless `trust-bare-names` is on. A port on loopback promises to serve anyone.
 //!
 //! Release 0.4 let them all write, and a guest that runs must not lose its disk. So one that has had a
 //! volume before `upgrade finish` may write it until this machine reboots.
@@ -17,6 +18,9 @@ use ballast_wire::control::split_token;
 use ballast_wire::origin::Origin;
 use socket2::SockRef;
 
+use super::origin;
+use super::probe::Route;
+
 const FILE: &str = "earlier-writers-1";
 
 /// Why a client could be mistaken for another.
@@ -27,6 +31,12 @@ pub enum Doubt {
          attach` prints, or set trust-bare-names = true on this gateway"
     )]
     Remote,
+    #[error(
+        "a client whose process the gateway cannot see does not write a bare name. Give the gateway \
+         the host's PID namespace, use the name that `ballast volume attach` prints, or set \
+         trust-bare-names = true on this gateway"
+    )]
+    Hidden,
 }
 
 impl Doubt {
@@ -34,7 +44,9 @@ impl Doubt {
     pub fn at(socket: &impl AsFd) -> Option<Self> {
         match SockRef::from(socket).peer_addr().map(|it| it.as_socket()) {
             Ok(Some(address)) if address.ip().to_canonical().is_loopback() => None,
-            Ok(None) => None,
+            Ok(None) => {
+                origin::pid_of(origin::of(socket, Route::Direct)).is_none().then_some(Self::Hidden)
+            }
             Ok(Some(_)) | Err(_) => Some(Self::Remote),
         }
     }

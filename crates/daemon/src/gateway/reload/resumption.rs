@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use super::{Inheritance, Kept};
 use crate::gateway::access::bare_names::Doubt;
+use crate::gateway::access::origin::pid_of;
 use crate::gateway::access::peer::Caller;
 use crate::gateway::access::probe::Route;
 use crate::gateway::lanes::{Claim, Lanes, Unseated};
@@ -108,9 +109,14 @@ impl Resumption {
             standing.origin = Some(if exact.without_peer() == origin { exact } else { origin });
         }
         let claim = self.lanes.resume(guest.volume.clone(), standing).await?;
-        if let (Some(origin), Some(socket)) = (standing.origin, guest.files.first()) {
+        if let Some(origin) = standing.origin {
             // It keeps its rights in any case. This notes one from release 0.4, for when it reconnects.
-            self.lanes.bare_names.objection(&guest.volume, origin, Doubt::at(socket));
+            // A vhost guest's socket leads only to its keeper.
+            let doubt = match &*guest.transport {
+                vhost::TRANSPORT => pid_of(origin).is_none().then_some(Doubt::Hidden),
+                _ => guest.files.first().and_then(Doubt::at),
+            };
+            self.lanes.bare_names.objection(&guest.volume, origin, doubt);
         }
         let size = claim.size;
         Ok(Some(match guest.transport.as_str() {

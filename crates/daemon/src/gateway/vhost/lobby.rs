@@ -31,6 +31,7 @@ use super::exports::Export;
 use super::keeper::{self, Keepers};
 use super::note::Note;
 use super::{Connection, handle_message};
+use crate::gateway::access::bare_names::Doubt;
 use crate::gateway::access::origin;
 use crate::gateway::access::probe::Route;
 use crate::gateway::lanes::{Claim, Lanes, OpenError};
@@ -96,6 +97,7 @@ async fn open(
 ) -> anyhow::Result<Claim> {
     let (mut place, mut logged, mut is_in_doubt) = (Some(place), String::new(), false);
     let origin = origin::of(&device.kept_socket().unwrap_or(socket.as_fd()), Route::Direct);
+    let doubt = Doubt::at(&device.kept_socket().unwrap_or(socket.as_fd()));
     let loss = loop {
         if device.bound_in().is_some_and(|it| it != lanes.identity.cluster.0) {
             break "is in another cluster than this gateway";
@@ -117,7 +119,14 @@ async fn open(
                 is_in_doubt = true;
                 continue;
             }
-            Ok(claim) => return Ok(claim),
+            Ok(mut claim) => {
+                let Some(doubt) = lanes.bare_names.objection(volume, origin, doubt) else {
+                    return Ok(claim);
+                };
+                // Its front end may already have been told that the disk can be written.
+                claim.set_left(device.bound_to().is_none());
+                return Err(doubt.into());
+            }
             // The next volume of that name is somebody else's.
             Err(refusal @ OpenError::Attach(Unknown)) if device.bound_to().is_none() => {
                 return Err(refusal.into());

@@ -28,15 +28,19 @@ pub fn meet(directory: &Path, name: &str, origin: Option<Origin>) -> Option<Rela
     domains.flat_map(|it| it.meet(directory, origin)).max()
 }
 
-/// A domain's QEMU has come through a private volume's attachment. If it is to write, any other domain's
-/// note has outlived its attachment, and must lead no client to this one.
-pub fn supersede(directory: &Path, name: &str, origin: Origin) {
-    let domains = Vec::from_iter(Use::noted(directory, HELD).filter(|it| it.volume == name));
-    let uuid = domain_of(origin).flatten();
-    if domains.iter().any(|it| Some(&it.uuid) == uuid.as_ref() && it.is_attached(directory)) {
-        let notes = domains.iter().flat_map(|it| it.note(directory, CLIENTS));
-        notes.for_each(|it| write(&it, &Origins::from_iter([origin])));
-    }
+/// A client has come through a private volume's attachment. If that is a domain's QEMU, or the domain is
+/// starting, any other domain's note has outlived its attachment, and must lead no client to this one.
+pub fn supersede(directory: &Path, name: &str, origin: Origin, relation: Relation) {
+    let uuid = domain_of(origin).flatten().filter(|_| relation == Relation::IsIt);
+    let is_owner = |it: &Use| {
+        let is_starting = it.note(directory, STARTING).is_ok_and(|it| it.is_symlink());
+        (is_starting || Some(&it.uuid) == uuid.as_ref()) && it.is_attached(directory)
+    };
+    let domains = Use::noted(directory, HELD).filter(|it| it.volume == name);
+    let (owners, others): (Vec<_>, Vec<_>) = domains.partition(is_owner);
+    let notes =
+        others.iter().filter(|_| !owners.is_empty()).flat_map(|it| it.note(directory, CLIENTS));
+    notes.for_each(|it| write(&it, &Origins::from_iter([origin])));
 }
 
 impl Use {
