@@ -14,7 +14,9 @@ When the old instance connects, `connect_sharer` holds it, but leaves that targe
 
 **Fix.** The rule for [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) covers it: the second target arrives beside a held one, so both await a confirmation. It needs no knowledge of the forgotten instance.
 
-**Test.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot`.
+That left the forgotten instance migrating alone, and departing before it had ever connected. Its departure now frees nothing if another instance has started since the restore.
+
+**Tests.** `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot`, and `the_departure_of_an_instance_that_a_restore_forgot…`.
 
 **Script.** This shows it on real processes, and is not in CI. It belongs in `leads/`.
 

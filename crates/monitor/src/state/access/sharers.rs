@@ -96,6 +96,12 @@ impl Sharers {
         self.0.iter().filter(|it| it.is_held())
     }
 
+    /// Whether an instance on this gateway would be one that a restore has forgotten, and another has replaced.
+    fn has_forgotten(&self, domain: &str, gateway: u32) -> bool {
+        let mut own = self.0.iter().filter(|it| it.is_of(domain));
+        own.clone().all(|it| it.gateway != gateway) && own.any(|it| it.follows_restore)
+    }
+
     /// One that is not known has had its disk plugged in, or began in format 8.
     fn place_of(&mut self, domain: &str, gateway: u32) -> usize {
         self.0.iter_mut().filter(|it| it.is_of(domain)).for_each(|it| it.domain = domain.into());
@@ -165,8 +171,12 @@ impl State {
         }
         let awaits =
             if is_held { self.target_awaits(volume, gateway, domain) } else { Awaits::Nothing };
-        let mut freed = None;
+        let (mut freed, has_format_10) = (None, self.has_format_10());
         self.change_sharers(id, |sharers| {
+            if has_format_10 && sharers.has_forgotten(domain, gateway) {
+                let place = sharers.place_of(domain, gateway);
+                sharers.0[place].awaits = Awaits::Confirmation;
+            }
             freed = sharers.follow(domain, gateway, step, &replaced);
             if !step.is_end() {
                 let place = sharers.place_of(domain, gateway);
@@ -232,9 +242,7 @@ impl State {
             self.volume_mut(id).attachments.saved.runs_mut().place_of(domain) == Some(gateway);
         let is_restored = self.map.rewrites.last_restore() > Epoch(0);
         self.change_sharers(id, |sharers| {
-            let own = sharers.0.iter().filter(|it| it.is_of(domain));
-            let is_forgotten = own.clone().all(|it| it.gateway != gateway)
-                && own.clone().any(|it| it.follows_restore);
+            let is_forgotten = sharers.has_forgotten(domain, gateway);
             let place = sharers.place_of(domain, gateway);
             if is_forgotten {
                 sharers.0[place].awaits = Awaits::Reinstatement;

@@ -506,3 +506,18 @@ fn a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration() {
     assert!(!stalls(true));
     assert!(!stalls(false), "known issue mends24-2");
 }
+
+#[test]
+fn the_departure_of_an_instance_that_a_restore_forgot_frees_nothing_once_it_has_a_successor() {
+    for has_successor in [false, true] {
+        let mut hosts = Hosts::new();
+        hosts.end(0, Release);
+        let backup = hosts.clone();
+        assert!(hosts.begin(1, Start));
+        hosts.restore(&backup, &[]);
+        assert!(!has_successor || hosts.begin(0, Start));
+        assert!(hosts.begin(3, Arrive));
+        hosts.end(1, DEPART);
+        assert_eq!(hosts.held(), Vec::from_iter(has_successor.then_some(3)));
+    }
+}
