@@ -687,3 +687,4 @@ These are the costs that an operator is most likely to meet.
 | [core-3](core-3-eio-after-a-rebuild.md) | A read waits for a dead or hung node that may have a block's one good copy, even after its rebuild, until it is declared lost. |
 | [verdicts-3](verdicts-3-a-sudden-shortage.md) | Six or more nodes that go silent at once in three or more domains are marked down after 1.0 s, where it was 0.36 s. |
 | [own-11](own-11-a-cold-start-crawled.md) | The leading monitor sends every whole map itself, at up to 250 MB a second. |
+| [users-1](users-1-a-mistyped-detach-read-as-a-real-one.md) | a mistyped `detach` read as a real one | mended | `a_mistyped_detach_says_that_it_has_ended_nothing_and_who_holds_the_volume` | |

@@ -17,7 +17,7 @@ use ballast_wire::control::Limits;
 use ballast_wire::share::MAX_WEIGHT;
 
 use super::Options;
-use super::attach::{Attach, holders};
+use super::attach::{Attach, detach, holders};
 use super::forced::{NeedsClosed, detach_and};
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::{Export, Gateway, Import, SnapshotName};
@@ -242,10 +242,7 @@ impl Volume {
             Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Attach(attach) => attach.run(options, &client),
-            Self::Detach { name, holder } => {
-                client.order(&["volumes", &name], &VolumeOrder::Detach(Some(holder.clone())))?;
-                options.done(format!("{name} is not attached to {holder}."))
-            }
+            Self::Detach { name, holder } => detach(options, &client, &name, &holder),
             Self::Confirm { names, holder } => {
                 let confirm = VolumeOrder::Confirm(holder);
                 several::each(&names, "confirmed", |name| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::Value;
 
-use crate::machine::{AWAIT_PROGRESS, Machine};
+use crate::machine::{AWAIT_PROGRESS, GUEST, Machine};
 use crate::qemu::vhost_device;
 use crate::raw::{AFAR, DISCONNECT, EPERM, Raw, WRITE, WRITE_ZEROES, header};
 use crate::{MIB, eventually, noise, options, path_of, refused, sh};
@@ -371,4 +371,38 @@ fn qemus_mirror_of_a_volume_onto_itself_fails_and_the_guest_goes_on() {
         source.run(AWAIT_PROGRESS);
         source.stop_and_reboot_and_check();
     }
+}
+
+#[test]
+fn a_mistyped_detach_says_that_it_has_ended_nothing_and_who_holds_the_volume() {
+    let cluster = &start();
+    attach(cluster, "vm1@host1");
+    let detach = |holder| cluster.run(&format!("volume detach disk --holder {holder}")).unwrap();
+    assert_eq!(
+        detach("vm-1@host1").trim(),
+        "Nothing was ended: vm-1@host1 had no attachment of disk. It is still attached to vm1@host1."
+    );
+    assert_eq!(detach("vm1@host1").trim(), "Detached disk from vm1@host1.");
+    let again: Value = cluster.json("volume detach disk --holder vm1@host1").unwrap();
+    assert_eq!(again["ended"], false);
+}
+
+#[test]
+fn attach_prints_an_option_that_qemu_takes_or_the_command_for_an_nvme_host() {
+    let cluster = &start();
+    let said = cluster.command("volume attach disk --holder vm").output().unwrap();
+    let (export, advice) = (attach(cluster, "vm"), String::from_utf8(said.stderr).unwrap());
+    assert_eq!(String::from_utf8(said.stdout).unwrap().trim(), export);
+    let socket = path_of(cluster, "gateway-0", "nbd_socket");
+    let option = advice.lines().last().unwrap().replace("/run/ballast/nbd.sock", &socket);
+    let qemu = format!(
+        "QEMU_MODULE_DIR={GUEST}/qemu {GUEST}/qemu/qemu-system-x86_64 -L {GUEST}/qemu -S -nodefaults \
+         -display none -monitor stdio {option}"
+    );
+    assert!(sh(cluster, &format!("printf 'info block\\nquit\\n' | {qemu}")).contains(&export));
+
+    let host: Value =
+        cluster.json("volume attach disk --force --holder nqn.2027-01.test:a").unwrap();
+    let name = format!("-n nqn.2027-01.local.ballast:{} ", host["export"].as_str().unwrap());
+    assert!(host["connect"].as_str().unwrap().contains(&name), "{host}");
 }
