@@ -12,7 +12,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **partly** | `a_host_that_is_allowed_again_brings_no_old_controller_back` | X47 is left, since it is also one program with two connections. |
 | [mends22-4](mends22-4-a-late-departure-frees-the-next-migrations-target.md) | a late departure freed the next migration's target | mended | `a_late_departure_frees_no_target_of_the_next_migration` | |
 | [mends24-1](mends24-1-a-forgotten-idle-sharer-takes-its-successors-departure.md) | a forgotten idle sharer took its successor's departure | mended | `a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot` | |
-| [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusts a backup's revocation | **open** | `rescue/reinstate-still-revives-a-superseded-certificate.py` | Nothing has been tried. |
+| [mends22-2](mends22-2-reinstate-trusts-a-backups-revocation.md) | `credential reinstate` trusted a backup's revocation | mended | `rescue/reinstate-still-revives-a-superseded-certificate.py` | |
 | [mends20-3](mends20-3-a-rightful-sharer-is-taken-for-a-forgotten-one.md) | a rightful sharer is taken for a forgotten one | **open** | `leads/a-plugged-disk-is-taken-for-a-forgotten-sharers.py` | Nothing has been tried. |
 | [mends23-1](mends23-1-a-host-that-died-in-a-migration-stalls-the-next.md) | a host that died in a migration stalls the next | **open** | `a_source_whose_end_was_never_reported_stalls_no_later_migration` | The wait stays, since the rule behind it prevents a loss. `status` now names its cause and its cure. |
 | [mends24-2](mends24-2-a-restore-misses-a-stranded-sharers-reboot.md) | a restore misses a stranded sharer's reboot | **open** | `a_stranded_target_whose_host_reboots_during_a_restore_stalls_no_migration` | Nothing has been tried. |
@@ -27,7 +27,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-87](k-87-volumes-from-02-can-share-a-serial-number.md) | volumes from 0.2 can share a serial number | **open** | `volumes_of_format_7_whose_names_begin_alike_have_different_serial_numbers` | Nothing has been tried. |
 | [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) | a kept parent leaves a rebuild no room | **open** | `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` | Freeing the parent sooner lost a block, and was undone. |
 | [core4-4](core4-4-elections-put-a-rebuild-off.md) | changes of leader put a rebuild off for ever | **open** | `rescue/elections-put-a-rebuild-off-for-ever.py` | A draft passes its script. It was not applied, since a test of seeds failed with it. |
-| [tools5-3](tools5-3-restored-monitors-have-only-revoked-credentials.md) | restored monitors have only revoked credentials | **open** | `rescue/restored-monitors-have-only-revoked-credentials.py` | No fix has been tried. The runbook has a way out. |
+| [tools5-3](tools5-3-restored-monitors-have-only-revoked-credentials.md) | restored monitors had only revoked credentials | mended | `rescue/restored-monitors-have-only-revoked-credentials.py` | |
 | [core5-1](core5-1-a-catch-up-leaves-a-dispute-unsettled.md) | a member that has to catch up never settles a dispute | **open** | `rescue/a-catch-up-leaves-a-dispute-unsettled.py` | Nothing has been tried. |
 | [core5-2, core5-3](core5-2-a-read-fails-before-the-kept-parent-is-asked.md) | a read fails though the kept parent has its block | **open** | `rescue/a-read-fails-before-the-kept-parent-is-asked.py` | Nothing has been tried. |
 | [core5-4](core5-4-a-merge-passes-twice-the-baseline.md) | a merge takes bystanders' p99 past twice its baseline | **open** | `busy/a-merge-passes-twice-the-baseline.py` | Nothing has been tried. |

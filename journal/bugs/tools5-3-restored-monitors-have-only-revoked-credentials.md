@@ -1,6 +1,6 @@
 # tools5-3: restored monitors have only revoked credentials
 
-**This bug is open.** [An independent check of the operator's tools](../checks/tools5.md) found it. Release 0.3 has it too.
+[An independent check of the operator's tools](../checks/tools5.md) found it. Release 0.3 has it too.
 
 **How it shows.** The daemons renewed their credentials, and the monitors' first ones were revoked with `--serial OLD --keep NEW`. The monitors then lost their state, and the renewed credentials that the package keeps beside it.
 `monitor restore` succeeded, but every command said "no quorum" and suggested `monitor found`, which would give the cluster up. The logs advised `credential reinstate`, which needs a quorum.
@@ -11,6 +11,8 @@ A monitor that signs its own credential again keeps the serial number, so that a
 
 **The way out.** A single restored monitor is a quorum by itself, and can issue itself another credential. The runbook now says so. In a run of those steps the volume read as it had, and three monitors voted again.
 
-**What was tried.** No fix has been tried. The restore could refuse, and name that way out, or the signing key could make a monitor's credential without a quorum.
+**Fix.** `monitor restore` refuses to restore several monitors if its own credential is revoked, and names that way out. To have the signing key make a credential without a quorum was not built, since the monitors would have no record of it.
 
-**Test.** `rescue/restored-monitors-have-only-revoked-credentials.py` is expected to fail.
+**Cost.** A shell does not see the renewed credential that a unit names. If that has survived, the restore is refused all the same until `BALLAST_RENEWED_CREDENTIAL` names it, as the refusal says. Only the monitor that restores is checked.
+
+**Test.** `rescue/restored-monitors-have-only-revoked-credentials.py` follows the refusal's advice.

@@ -63,6 +63,8 @@ pub struct Restored {
     pub renamed: Vec<String>,
     /// Some lost volumes' names are unknown, so any new volume may have one.
     pub doubts_new_names: bool,
+    /// The serial numbers of the certificates that it refuses.
+    pub revoked: std::collections::BTreeSet<u64>,
 }
 
 impl Stored {
@@ -75,7 +77,8 @@ impl Stored {
     ) -> Result<Restored, crate::RestoreError> {
         let (state, renamed) = decode_backup(backup)?.restored(config, inventories, options)?;
         let disk = consensus::restored_disk(config, state.map.epoch, encode_state(&state));
-        Ok(Restored { disk, renamed, doubts_new_names: state.doubts_new_names() })
+        let revoked = state.map.settings.revoked.clone();
+        Ok(Restored { disk, renamed, revoked, doubts_new_names: state.doubts_new_names() })
     }
 }
 

@@ -109,6 +109,14 @@ pub fn restore(
         Config { unix_ms_at_zero: unix_ms_at(now()), ..machine_config(config, &keyring)? };
     let restored = Stored::restore(backup, &machine, inventories, options);
     let restored = restored.context("cannot restore the backup")?;
+    ensure!(
+        config.monitors.len() == 1 || !restored.revoked.contains(&keyring.identity().serial),
+        "{} has been revoked, so the restored monitors would form no quorum. If they still have their \
+         renewed credentials, name this one's in BALLAST_RENEWED_CREDENTIAL, as its unit does. If not, \
+         restore with only this monitor under [monitors], give it a credential from `ballast \
+         credential issue monitor NAME`, and add the others afterwards",
+        config.credential.display()
+    );
     let Stored { promises, snapshot, .. } = restored.disk.clone();
     let dir = config.state.display();
     let (file, present) = StateFile::open(&config.state)

@@ -1,10 +1,13 @@
 #!/usr/bin/python3
 """tools5-3. The daemons renew their credentials, and the monitors' old ones are revoked as deploy.md says. The monitors keep the new
 ones beside their state, as under the package's units, and lose both. They are then restored as the runbook says, and should come
-back. With `control` the old credentials are not revoked."""
+back, if need be in the way that a refusal names. With `control` the old credentials are not revoked."""
 
 import os
+import re
 import shutil
+import tomllib
+from pathlib import Path
 
 from rig import CONTROL, Cluster, until, verdict, within
 
@@ -32,13 +35,22 @@ assert until(lambda: c.attempt("health").returncode == 0, 40, 0.5)
 c.run("monitor", "backup", "backup")
 
 restored = c.restore("backup")
-assert restored.returncode == 0, restored.stderr
 shutil.rmtree("var")
+if restored.returncode:
+    assert "only this monitor under [monitors]" in restored.stderr, restored.stderr
+    config, monitors = Path(c.config(monitors[0])), monitors[:1]
+    config.write_text(re.sub(r'(?m)^[23] = ".*\n', "", config.read_text()))
+    c.restore("backup").check_returncode()
+    start_monitors()
+    given = config.parent / tomllib.loads(config.read_text())["credential"]
+    assert until(lambda: c.attempt("credential", "issue", "monitor", monitors[0], "-o", "new.pem").returncode == 0, 40, 0.5)
+    c.terminate(*monitors)
+    shutil.copy("new.pem", given)
 start_monitors()
 c.start(*c.names("node", "gateway"))
 if c.until_clean(30) and within(20, lambda: c.read("vm")[:4096]) == data:
     verdict(False, "the monitors came back, and the volume reads as it did")
 issued = c.attempt("credential", "issue", "monitor", monitors[0], "-o", "new.pem")
-print(c.log(monitors[1]).splitlines()[-1])
+print(c.log(monitors[-1]).splitlines()[-1])
 said = " ".join((issued.stdout + issued.stderr).split())[:400]
 verdict(True, f"the restore succeeded, no volume opens, and `credential issue` says {said!r}")

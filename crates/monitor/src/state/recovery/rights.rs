@@ -82,6 +82,11 @@ impl State {
                 _ => {}
             }
         }
+        // One that the backup does not know may have superseded any that it would reinstate.
+        let known = BTreeSet::from_iter(self.certificates().into_iter().map(|it| it.serial));
+        if revoked.difference(&self.map.settings.revoked).any(|it| !known.contains(it)) {
+            self.tail.pedigree.fenced.clear();
+        }
         self.change_settings(|settings| settings.revoked = revoked);
         // The nodes do not hear of it, and it may have been withdrawn.
         self.policy.trust_disks = false;
