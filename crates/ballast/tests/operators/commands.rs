@@ -163,3 +163,19 @@ fn questions_that_wait_for_stalled_groups_are_all_answered_and_keep_no_order_out
         cluster.run("config set rebuild-after 7m").unwrap();
     });
 }
+
+#[test]
+fn the_api_refuses_a_field_that_it_does_not_know_and_every_refusal_is_json() {
+    let cluster = crate::start();
+    for (body, status, words) in [
+        (r#"[{"name":"a","size":1048576,"shared":false,"encrypt":true}]"#, 422, "encrypt"),
+        (r#"[{"name":"a"}]"#, 422, "size"),
+        ("[{", 400, "JSON"),
+    ] {
+        let post = format!("-H content-type:application/json -d '{body}'");
+        let (given, answer) = crate::curl(&cluster, Some("admin"), &post, "/v1/volumes");
+        let answer: serde_json::Value = serde_json::from_str(&answer).unwrap();
+        assert!(given == status && answer["error"].as_str().unwrap().contains(words), "{answer}");
+    }
+    assert_eq!(cluster.run("volume list --json").unwrap().trim(), "[]");
+}

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::{ASK_ANOTHER_HEADER, RESTORE_HEADER};
 
 /// In bytes. An error may quote a request of any length.
-const MAX_PROBLEM: usize = 1000;
+pub const MAX_PROBLEM: usize = 1000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use axum::Json;
 use axum::extract::{DefaultBodyLimit, Path, Query as Parameters, State};
 use axum::response::IntoResponse;
 use ballast_map::{FailureDomain, MonitorId};
@@ -20,6 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::body::Json;
 use super::error::ApiError;
 use super::server::Api;
 use super::session::{Answer, Session, respond};
@@ -294,7 +294,7 @@ async fn certify(
     };
     let holder = Identity { cluster: authority.cluster(), role, number, name, serial };
     let certificates = authority.certify(&public_key, &holder, CREDENTIAL_LIFETIME)?;
-    Ok(Json(Certified { certificates }).into_response())
+    Ok(axum::Json(Certified { certificates }).into_response())
 }
 
 /// A daemon's request for its next certificate.
@@ -334,7 +334,7 @@ async fn sign_renewal(session: Session, role: admin::Role, request: RenewalReque
         Renewal { role, name, number, old_serial: old.serial, serial: new.serial, moves_to };
     (api.ask)(super::new_key(), Request::Order(Order::Renew(renewal))).await?;
     let certificates = authority.certify(&public_key, &new, CREDENTIAL_LIFETIME)?;
-    Ok(Json(Certified { certificates }).into_response())
+    Ok(axum::Json(Certified { certificates }).into_response())
 }
 
 /// A daemon's word on the credential that it shows.

@@ -1,6 +1,7 @@
 //! The admin API: JSON over HTTPS, with mutual TLS. `docs/reference/openapi.json` describes it, and the
 //! command line uses nothing else.
 
+mod body;
 mod client;
 mod error;
 mod line;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::extract::{Path, Query as Parameters};
+use axum::middleware::map_response;
 use axum::response::IntoResponse;
-use axum::{Json, Router};
 use ballast_monitor::admin::*;
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{self, ContentBuilder, Ref, ResponseBuilder};
@@ -12,6 +13,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::body::{Json, explain_in_json};
 use super::error::Problem;
 use super::members;
 use super::server::Api;
@@ -65,7 +67,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
 }
 
 pub fn router() -> Router<Arc<Api>> {
-    all().into()
+    Router::from(all()).layer(map_response(explain_in_json))
 }
 
 /// Describes the API, as `docs/reference/openapi.json` does.
@@ -140,7 +142,7 @@ async fn metrics_targets(session: Session) -> Answer {
     let Status { monitors, nodes, .. } = session.status().await?;
     let addresses = monitors.iter().map(|it| it.address).chain(nodes.iter().map(|it| it.address));
     let targets = addresses.map(|address| Ports(address).metrics().to_string()).collect();
-    Ok(Json([MetricsTargets { targets }]).into_response())
+    Ok(axum::Json([MetricsTargets { targets }]).into_response())
 }
 
 /// Every volume, in name order
