@@ -19,7 +19,7 @@ The wrong guess was that the rightful case had to be served by default. It has a
 
 A guest that runs during the upgrade must keep its disk, also when it reconnects. The refusal begins at `upgrade finish`, and until then the gateway notes each such client in shared memory, whether it connects or comes through a reload.
 The register of clients would have outlived a reboot, but it lists readers too, and they would have become writers by connecting twice.
-So two guests still need the setting: one whose gateway's machine reboots, and one that stays disconnected from the gateway's restart until `finish`.
+So two guests still need the setting: one whose gateway's machine reboots, and one that stays disconnected from the gateway's restart until `finish`. `a-remote-client-from-0.4-keeps-writing.py` tests the others.
 
 ## Clients that cannot be seen
 
