@@ -689,3 +689,4 @@ These are the costs that an operator is most likely to meet.
 | [own-11](own-11-a-cold-start-crawled.md) | The leading monitor sends every whole map itself, at up to 250 MB a second. |
 | [users-1](users-1-a-mistyped-detach-read-as-a-real-one.md) | a mistyped `detach` read as a real one | mended | `a_mistyped_detach_says_that_it_has_ended_nothing_and_who_holds_the_volume` | |
 | [users-3](users-3-the-api-dropped-unknown-fields.md) | the API dropped fields that it did not know | mended | `the_api_refuses_a_field_that_it_does_not_know_and_every_refusal_is_json` | |
+| [users-5](users-5-a-deleted-images-space-was-in-no-report.md) | a deleted image's space was in no volume's usage | mended | `a_clone_counts_what_it_reads_from_its_image_as_shared_even_once_that_is_deleted` | |

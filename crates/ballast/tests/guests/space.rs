@@ -56,3 +56,25 @@ fn a_node_takes_in_the_room_that_its_disk_has_gained_when_it_next_starts() {
     client.assert_holds(0, &noise(0, MIB));
     assert_replicas_agree(&cluster);
 }
+
+#[test]
+fn a_clone_counts_what_it_reads_from_its_image_as_shared_even_once_that_is_deleted() {
+    let cluster = crate::start();
+    let fill = |name, mebibytes: u64| {
+        let mut disk = crate::raw::Raw::open(&cluster.uri(0, name)).unwrap();
+        assert_eq!(disk.write(0, &crate::noise(mebibytes, mebibytes * MIB)), 0);
+    };
+    cluster.create_volume("image", 16 * MIB).unwrap();
+    fill("image", 8);
+    cluster.run("snapshot create image@base").unwrap();
+    cluster.run("volume clone image@base vm").unwrap();
+    fill("image", 2);
+    fill("vm", 1);
+    for _ in 0..2 {
+        let usage: serde_json::Value = cluster.json("volume usage vm").unwrap();
+        assert_eq!([&usage["volume"]["own"], &usage["volume"]["shared"]], [MIB, 8 * MIB]);
+        if cluster.run("volume info image").is_ok() {
+            crate::eventually("the deletion", || cluster.run("volume delete image --yes").ok());
+        }
+    }
+}

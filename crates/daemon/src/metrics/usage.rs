@@ -72,7 +72,7 @@ fn describe(page: &mut Page, counts: &[&(Instant, VolumeUsage)]) {
     };
     family("usage_size_bytes", "The size of each volume and snapshot.", |it| it.size);
     family("usage_own_bytes", "The space, in one copy, that only it needs.", |it| it.own);
-    family("usage_shared_bytes", "The space that it shares with the volume's others.", |it| {
+    family("usage_shared_bytes", "The space that it shares with snapshots or a parent.", |it| {
         it.shared
     });
     page.family("usage_age_seconds", "How long ago each volume was counted.");

@@ -540,7 +540,7 @@ pub struct Usage {
     pub size: u64,
     /// In layers that nothing else reads, but its clones.
     pub own: u64,
-    /// In layers that the volume or another snapshot reads too.
+    /// In layers that the volume or another snapshot reads too, and in those of a clone's parents.
     pub shared: u64,
 }
 

@@ -221,7 +221,11 @@ fn questions_of(state: &State, query: &Query) -> Result<Vec<(VolumeId, CensusTop
                 .map(|(id, layers)| (id, CensusTopic::Changes { layers, first, last }))
                 .collect())
         }
-        Query::Usage { volume } => Ok(vec![(state.catalogue.find(volume)?.0, CensusTopic::Usage)]),
+        Query::Usage { volume } => {
+            let (id, _) = state.catalogue.find(volume)?;
+            let levels = [id].into_iter().chain(state.forest.ancestors(id).map(|it| it.volume));
+            Ok(levels.map(|id| (id, CensusTopic::Usage)).collect())
+        }
         _ => unreachable!("no other query needs a census"),
     }
 }
@@ -245,7 +249,7 @@ fn conclude(state: &State, query: &Query, levels: Vec<UnderWay>) -> Result<Reply
             let found: Vec<_> = found.chunk_by(|a, b| a.0 == b.0).map(merge).collect();
             Reply::Diff(diff(&found, next, state.find_snapshot(volume, new)?.2.size))
         }
-        _ => Reply::Usage(usage(state, question.volume, &found)),
+        _ => Reply::Usage(usage(state, &levels)),
     })
 }
 
@@ -272,14 +276,21 @@ fn diff(chunks: &[(u32, u64)], next: Option<u32>, size: u64) -> Diff {
     }
 }
 
-fn usage(state: &State, id: VolumeId, found: &[(u32, u64)]) -> VolumeUsage {
+fn usage(state: &State, levels: &[UnderWay]) -> VolumeUsage {
+    let found = |level: usize| levels[level].answers.values().flatten().flat_map(|it| &it.found);
+    let id = levels[0].question.volume;
+    let beneath = state.forest.ancestors(id).zip(1..).flat_map(|(parent, level)| {
+        let view = &state.forest.trees[&parent.volume].snapshots[&parent.snapshot].layers;
+        found(level).filter(|(layer, _)| view.contains(*layer))
+    });
+    let inherited = beneath.fold(0u64, |sum, (_, bytes)| sum.saturating_add(*bytes));
     let (volume, tree) =
         (state.catalogue.get(id).expect("just found"), state.forest.trees.get(&id));
     let head = tree.and_then(|tree| tree.head.clone()).unwrap_or(LayerSet::up_to(0));
     let frozen = || tree.into_iter().flat_map(|it| it.snapshots.values()).map(|it| &it.layers);
     // For each layer: its bytes, and how many views read it.
     let mut layers = BTreeMap::<u32, (u64, usize)>::new();
-    for &(layer, bytes) in found {
+    for &(layer, bytes) in found(0) {
         let readers = || frozen().chain([&head]).filter(|view| view.contains(layer)).count();
         let (total, _) = layers.entry(layer).or_insert_with(|| (0, readers()));
         *total = total.saturating_add(bytes);
@@ -292,7 +303,8 @@ fn usage(state: &State, id: VolumeId, found: &[(u32, u64)]) -> VolumeUsage {
         name: name.to_owned(),
         size,
         own: bytes_where(&|layer, readers| view.contains(layer) && readers == 1),
-        shared: bytes_where(&|layer, readers| view.contains(layer) && readers > 1),
+        shared: bytes_where(&|layer, readers| view.contains(layer) && readers > 1)
+            .saturating_add(inherited),
     };
     VolumeUsage {
         total: bytes_where(&|_, _| true),
