@@ -20,6 +20,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [cautions](cautions.md) | what the map has nodes refuse, and the wait for a silent gateway | |
 | | [failed-reads](failed-reads.md) | when a read that has failed may be believed | |
 | | [snapshots](snapshots.md) | snapshots as layers | |
+| | [backups](backups.md) | pieces that backups share, and pruning without a lock | |
 | | [snapshots-together](snapshots-together.md) | several volumes at one moment | |
 | | [endless-waits](endless-waits.md) | waits that never ended | |
 | | [long-stalls](long-stalls.md) | stalls of a minute | |

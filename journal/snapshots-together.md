@@ -45,7 +45,7 @@ A test at low priority on that machine saw one write of 259 ms, whose cause was 
 
 ## Beside release 0.4
 
-The trials above were made on a draft, in format 8. The port keeps its rules, and leaves out its schedules and its snapshots' identities, which backups do not need.
+The trials above were made on a draft, in format 8. The port keeps its rules, and leaves out its schedules and its snapshots' identities, which [backups](backups.md) do not need.
 
 A monitor of 0.4 counts a holder's first word, so a gateway resumes by itself only once its map has format 10. The monitors' rule goes by the format too, and not by when the snapshot began.
 So one that is pending at `upgrade finish` gets its second round. The draft failed a snapshot whenever a holder was fenced, and the port does so only for one that was still current.

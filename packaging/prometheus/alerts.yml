@@ -83,3 +83,7 @@ groups:
         expr: ballast_credential_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: "The credential at {{ $labels.instance }} ends within 90 days.", runbook: credentials}
+      - alert: BallastBackupOld
+        expr: max by (job) (ballast_oldest_backup_age_seconds) > 2 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A volume's last backup is over two days old. `ballast_backup_age_seconds` says which.", runbook: old-backup}

@@ -85,7 +85,10 @@ fn expect_end(input: &mut impl Read) -> anyhow::Result<()> {
 }
 
 /// Sends what is queued, and hands over the answers that come within a moment.
-fn pump<T>(connection: &mut Connection<T>, mut handle: impl FnMut(T, &[u8])) -> anyhow::Result<()> {
+pub fn pump<T>(
+    connection: &mut Connection<T>,
+    mut handle: impl FnMut(T, &[u8]),
+) -> anyhow::Result<()> {
     let mut failure = None;
     connection.send()?;
     connection.wait(Duration::from_secs(1))?;

@@ -28,7 +28,9 @@ pub enum Credential {
     /// List the cluster's credentials
     #[command(visible_alias = "ls")]
     List,
-    /// Make a credential for a person, or a new one for a member
+    /// Make a credential for a person or a backup job, or a new one for a member
+    ///
+    /// A backup job's is only for the volumes whose names begin with NAME.
     Issue {
         #[arg(value_parser = any_role())]
         role: Role,
@@ -201,7 +203,7 @@ pub fn token(options: &Options, command: &TokenCommand) -> anyhow::Result<()> {
     options.show(&token.to_string(), String::clone)
 }
 
-fn date(since_1970: Duration) -> String {
+pub fn date(since_1970: Duration) -> String {
     // The library writes no year after 9999.
     const LATEST: Duration = Duration::from_secs(253_402_300_799);
     humantime::format_rfc3339_seconds(UNIX_EPOCH + since_1970.min(LATEST)).to_string()

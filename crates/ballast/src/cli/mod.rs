@@ -2,6 +2,7 @@
 
 mod accept;
 mod attach;
+mod backup;
 mod bench;
 mod credential;
 mod daemon;
@@ -145,9 +146,12 @@ enum Command {
     /// Make, change and inspect volumes
     #[command(subcommand)]
     Volume(volume::Volume),
-    /// Take, compare, back up, roll back to and delete snapshots
+    /// Take, compare, export, roll back to and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Save volumes to a directory or a bucket, and restore them
+    #[command(subcommand)]
+    Backup(backup::Backup),
     /// Serve volumes to this machine's VMs over vhost-user-blk
     Vhost(vhost::Vhost),
     /// Say which hosts may use a volume over NVMe
@@ -221,6 +225,7 @@ impl Cli {
             Command::Events(events) => events.run(options),
             Command::Volume(command) => command.run(options),
             Command::Snapshot(command) => command.run(options),
+            Command::Backup(command) => command.run(options),
             Command::Vhost(command) => command.run(options),
             Command::Nvme(command) => command.run(options),
             Command::Node(command) => command.run(options),

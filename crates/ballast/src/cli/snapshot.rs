@@ -227,7 +227,7 @@ impl Snapshot {
 }
 
 impl Gateway {
-    fn uri(&self, options: &Options) -> anyhow::Result<String> {
+    pub fn uri(&self, options: &Options) -> anyhow::Result<String> {
         let local = || {
             let cluster = Cluster::attach(&std::env::current_exe().ok()?, options.cluster().ok()?);
             cluster.ok()?.gateways().into_iter().next()

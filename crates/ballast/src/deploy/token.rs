@@ -75,7 +75,7 @@ impl Token {
         let mut roots = RootCertStore::empty();
         roots.add(self.authority.as_slice().into())?;
         let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();
         Client::new(Arc::new(tls), self.monitors.values().copied())

@@ -1,6 +1,7 @@
 //! A real cluster, seen as a VM sees it: through clients that we did not write, and hostile ones.
 
 mod attachments;
+mod backups;
 mod bad_input;
 mod bad_setup;
 mod bars;

@@ -192,3 +192,13 @@ fn a_credential_that_cannot_be_renewed_fires_only_its_own_alert() {
         ballast_daemon::files::replace_secret(&path, short.to_pem()).unwrap();
     });
 }
+
+#[test]
+fn a_backup_that_is_not_followed_by_another_fires_only_its_own_alert() {
+    let cluster = start();
+    assert_fires(&cluster, &["BallastBackupOld"], || {
+        cluster.create_volume("disk", MIB).unwrap();
+        let store = cluster.scratch("store");
+        cluster.run(&format!("backup create vm disk --no-key --to {}", store.display())).unwrap();
+    });
+}

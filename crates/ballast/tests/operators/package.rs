@@ -23,7 +23,10 @@ fn the_package_holds_the_program_its_manuals_and_hardened_units() {
             systemd-analyze verify --man=no ./$role.service 2>&1 | (! grep "$role.service" >&2)
             systemd-analyze security --offline=true --threshold=25 ./$role.service >&2
         done
-        [ "$(grep -h ^User= *.service | sort -u | wc -l)" = 3 ]"#
+        [ "$(grep -h ^User= *.service | sort -u | wc -l)" = 3 ]
+        mkdir backups && cp $units/ballast-backup* backups
+        sed -i "s,/usr/bin/ballast,$PWD/root&," backups/*
+        systemd-analyze verify --man=no backups/* 2>&1 | (! grep ballast-backup >&2)"#
     );
     output_of(Command::new("bash").args(["-ec", &script]).current_dir(&dir)).unwrap();
 }

@@ -33,7 +33,7 @@ fn rules() -> String {
             .replace(&format!("[{minutes}m]"), &format!("[{seconds}s]"))
             .replace(&format!(") > {}\n", minutes * 60), &format!(") > {seconds}\n"));
     }
-    rules
+    rules.replace(") > 2 * 86400\n", ") > 2\n")
 }
 
 impl Prometheus {

@@ -100,7 +100,7 @@ async fn withdraw_tokens(session: Session) -> Answer {
 /// A request to have a public key signed.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Application {
-    /// `monitor`, `node`, `gateway`, `admin` or `read-only`.
+    /// `monitor`, `node`, `gateway`, `admin`, `read-only` or `backup`.
     pub role: String,
     /// The name that the certificate is to give its holder.
     pub name: String,
@@ -208,6 +208,9 @@ async fn is_shut_out(
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
+    if application.role == Role::Backup.as_str() {
+        session.check_format_10().await?;
+    }
     let (authority, (api, caller)) = (session.signer().await?, session.holder()?);
     let serial = serial_for(&authority, &(caller.serial, session.key, &application));
     certify(api, &authority, Sponsor::Admin(caller), application, serial).await
@@ -400,7 +403,7 @@ fn member_role(role: Role) -> Option<admin::Role> {
         Role::Monitor => Some(admin::Role::Monitor),
         Role::Node => Some(admin::Role::Node),
         Role::Gateway => Some(admin::Role::Gateway),
-        Role::Admin | Role::ReadOnly => None,
+        Role::Admin | Role::ReadOnly | Role::Backup => None,
     }
 }
 

@@ -4,6 +4,7 @@
 mod body;
 mod client;
 mod error;
+mod jobs;
 mod line;
 mod members;
 mod routes;

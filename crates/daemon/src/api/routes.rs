@@ -48,6 +48,8 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(create_snapshots))
         .routes(routes!(list_snapshots))
         .routes(routes!(change_snapshot))
+        .routes(routes!(order_backup))
+        .routes(routes!(backup_sources))
         .routes(routes!(import))
         .routes(routes!(diff))
         .routes(routes!(usage))
@@ -199,6 +201,19 @@ async fn change_snapshot(
     Json(order): Json<SnapshotOrder>,
 ) -> Answer {
     session.order(Order::Snapshot { volume, name, order }).await
+}
+
+/// Take a backup's snapshots, or say what has become of them
+#[utoipa::path(post, path = "/v1/backups", responses((status = OK)))]
+async fn order_backup(session: Session, Json(order): Json<BackupOrder>) -> Answer {
+    session.order(Order::Backup(order)).await
+}
+
+/// The snapshots that backups keep of these volumes, which are named with commas between them
+#[utoipa::path(get, path = "/v1/backups/{volumes}", responses((status = OK, body = Vec<BackupSource>)))]
+async fn backup_sources(session: Session, Path(volumes): Path<String>) -> Answer {
+    session.check_format_10().await?;
+    session.query(Query::Backups { volumes: volumes.split(',').map(String::from).collect() }).await
 }
 
 /// Take one step of an import, whose token is a random 64-bit number

@@ -38,6 +38,7 @@ pub struct Api {
     pub(super) founded: Founded,
     pub(super) joins: Arc<Semaphore>,
     pub(super) readers: Line,
+    pub(super) jobs: Line,
     /// Apart from the readers, so that a busy one does not silence the alerts.
     scrapes: Line,
     pub(super) authority: Option<PathBuf>,
@@ -59,13 +60,14 @@ async fn name_format(mut response: Response) -> Response {
 pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Result<()> {
     let server = Server::start(&keyring, &config.credential, config.authority.clone())?;
     let joins = Arc::new(Semaphore::new(MAX_JOINS));
-    let (readers, scrapes) = Default::default();
+    let (readers, jobs, scrapes) = Default::default();
     let api = Arc::new(Api {
         ask,
         founded: Founded::of(&keyring.identity(), &config.credential),
         keyring,
         joins,
         readers,
+        jobs,
         scrapes,
         authority: config.authority.clone(),
     });

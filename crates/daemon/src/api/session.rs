@@ -159,6 +159,8 @@ impl Session {
     async fn pass_on(&self, query: Query) -> admin::Answer {
         match self.role {
             Role::Admin => (self.api.ask)(super::new_key(), Request::Query(query)).await,
+            // A night's jobs must not keep people waiting.
+            Role::Backup => self.api.jobs.ask(&self.api.ask, query).await,
             _ => self.api.readers.ask(&self.api.ask, query).await,
         }
     }
@@ -219,6 +221,14 @@ impl Session {
             (Role::Admin | Role::ReadOnly, Request::Query(query)) if !is_secret(query) => {
                 self.check_standing().await?;
                 return Ok(self.pass_on(query.clone()).await?);
+            }
+            (Role::Backup, request) => {
+                super::jobs::check(&self.holder()?.1.name, request)?;
+                self.check_standing().await?;
+                if let Request::Query(query) = request {
+                    return Ok(self.pass_on(query.clone()).await?);
+                }
+                &self.api
             }
             // They are for when there is no leader to ask.
             (Role::Admin, Request::DeclareMonitorLost(_) | Request::Found) => &self.api,
@@ -303,6 +313,8 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),
+        Reply::Backups(sources) => Json(sources).into_response(),
+        Reply::BackupAges(ages) => Json(ages).into_response(),
         Reply::Diff(diff) => Json(diff).into_response(),
         Reply::OldBlocks(outcome) => Json(outcome).into_response(),
         Reply::Usage(usage) => Json(usage).into_response(),

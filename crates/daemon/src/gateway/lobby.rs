@@ -223,7 +223,7 @@ fn tls_guard(files: &NbdTls, texts: &TlsTexts) -> anyhow::Result<tls::Guard> {
     let clients =
         WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
     let config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
+        .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(clients.clone())
         .with_single_cert(certificates(&files.certificate, &texts.certificate)?, key)?;
     Ok(tls::Guard { config: config.into(), clients })

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use ballast_map::Format;
 use ballast_monitor::admin::{
-    LossOutcome, MonitorState, MonitorStatus, NodeCondition, Query, Reply, Status,
+    BackupAges, LossOutcome, MonitorState, MonitorStatus, NodeCondition, Query, Reply, Status,
 };
 use tokio::time::timeout;
 
@@ -49,9 +50,30 @@ pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
         describe_members(&mut page, &status);
         describe_space(&mut page, &status);
         describe_outages(&mut page, &status);
+        // A leader of release 0.4 could not read the question.
+        if status.format >= Format::TEN.0
+            && let Ok(Ok(Reply::BackupAges(ages))) =
+                timeout(PATIENCE, line.ask(ask, Query::BackupAges)).await
+        {
+            describe_backups(&mut page, &ages);
+        }
         describe_health(&mut page, &Report::of(*status));
     }
     page
+}
+
+fn describe_backups(page: &mut Page, ages: &BackupAges) {
+    page.single("backed_up_volumes", "Volumes that `ballast backup` has saved.", ages.volumes);
+    let oldest = ages.oldest.iter().map(|(_, seconds)| *seconds).max().unwrap_or(0);
+    page.single(
+        "oldest_backup_age_seconds",
+        "The greatest of those volumes' backups' ages.",
+        oldest,
+    );
+    page.family("backup_age_seconds", "The age of a volume's last backup, for the hundred oldest.");
+    for (volume, seconds) in &ages.oldest {
+        page.sample(&[("volume", volume)], seconds);
+    }
 }
 
 fn describe_data(page: &mut Page, status: &Status) {

@@ -4,7 +4,8 @@
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
 use super::{
-    Error, ImportStep, NewSnapshot, Order, Query, Request, SnapshotOrder, VolumeOrder, split_number,
+    BackupOrder, Error, ImportStep, NewSnapshot, Order, Query, Request, SnapshotOrder, VolumeOrder,
+    split_number,
 };
 
 /// In bytes, for a volume, a member or a person.
@@ -125,7 +126,8 @@ impl Query {
             }
             Self::Diff { volume, old, new, .. } => check_list([volume, old, new].into_iter(), 3),
             Self::OkToStop { nodes } => check_places(nodes),
-            Self::IsEitherRevoked(_) => Ok(()),
+            Self::IsEitherRevoked(_) | Self::BackupAges => Ok(()),
+            Self::Backups { volumes } => check_list(volumes.iter(), MAX_TOGETHER),
             Self::IsShutOut { name, .. } => check_length(name),
             Self::WouldJoin { enrolment, .. } => check_length(&enrolment.name),
             Self::FindEvents(filter) => {
@@ -171,7 +173,13 @@ impl Order {
             Self::Volume { name, order: VolumeOrder::Rename(new) } => {
                 check_length(name).and(check_name(new))
             }
-            Self::CreateSnapshots(all) => check_together(all),
+            Self::CreateSnapshots(all) | Self::Backup(BackupOrder::Begin(all)) => {
+                check_together(all)
+            }
+            Self::Backup(order) => {
+                let names = order.snapshots().flat_map(|it| [&it.volume, &it.name]);
+                check_list(Vec::from_iter(names).into_iter(), MAX_NEW_VOLUMES)
+            }
             Self::Hosts { names, .. } => check_places(names),
             Self::RaiseFormat { without, .. } => check_list(without.iter(), MAX_MEMBERS),
             Self::NoteUse { .. } | Self::MoveMonitor { .. } => Ok(()),
@@ -192,7 +200,10 @@ impl Order {
             }
             Self::Import {
                 volume,
-                step: ImportStep::Snapshot(name) | ImportStep::Finish(Some(name)),
+                step:
+                    ImportStep::Snapshot(name)
+                    | ImportStep::Finish(Some(name))
+                    | ImportStep::Date { snapshot: name, .. },
                 ..
             } => check_length(volume).and(check_length(name)),
             Self::Import { volume, .. } => check_length(volume),

@@ -4,6 +4,7 @@
 //! a quorum there is an error, never a stale view. These types also travel between monitors, so they
 //! keep to what postcard can carry: no serde tags, flattening or skipped fields.
 
+mod backups;
 mod bounds;
 mod events;
 mod latency;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
+pub use backups::{BackupAges, BackupOrder, BackupSnapshot, BackupSource};
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
 pub use latency::{Cause, LatencyHistory, LatencySample};
@@ -181,6 +183,13 @@ pub enum Query {
         /// How many others would use its token first.
         after: u32,
     },
+    /// What a backup needs to know of up to 64 volumes. Only from format 10 on.
+    Backups {
+        /// Their names.
+        volumes: Vec<String>,
+    },
+    /// How recent the volumes' backups are. Only from format 10 on.
+    BackupAges,
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.
@@ -350,13 +359,15 @@ pub enum Order {
     },
     /// Takes snapshots of several volumes at one moment. All or none. Only from format 10 on.
     CreateSnapshots(Vec<NewSnapshot>),
+    /// Takes or lets go of a backup's snapshots. Only from format 10 on.
+    Backup(BackupOrder),
 }
 
 impl Order {
     /// The snapshots that it takes at one moment.
     pub(crate) fn joint_snapshots(&self) -> &[NewSnapshot] {
         match self {
-            Self::CreateSnapshots(all) => all,
+            Self::CreateSnapshots(all) | Self::Backup(BackupOrder::Begin(all)) => all,
             _ => &[],
         }
     }
@@ -373,7 +384,12 @@ impl Order {
 
     /// Whether a monitor of release 0.4 could not read it, so that it must wait for `upgrade finish`.
     pub fn needs_format_10(&self) -> bool {
-        matches!(self, Self::CreateSnapshots(_))
+        matches!(
+            self,
+            Self::CreateSnapshots(_)
+                | Self::Backup(_)
+                | Self::Import { step: ImportStep::Date { .. }, .. }
+        )
     }
 
     /// Of the certificate that it puts on record, if it does.
@@ -413,6 +429,13 @@ pub enum ImportStep {
     Finish(Option<String>),
     /// Deletes the volume, or rolls it back to the snapshot that the import began with.
     Undo,
+    /// Gives a snapshot that the import has taken the time of its original. Only from format 10 on.
+    Date {
+        /// Its name.
+        snapshot: String,
+        /// In milliseconds since 1970.
+        unix_ms: u64,
+    },
 }
 
 /// What to do with all the nodes of some hosts or racks.
@@ -523,12 +546,12 @@ pub struct NewVolume {
     pub shared: bool,
 }
 
-/// A snapshot that is to be taken.
+/// A snapshot, by its two names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NewSnapshot {
     /// The volume's name.
     pub volume: String,
-    /// A name that none of its other snapshots has.
+    /// What follows the `@`.
     pub name: String,
 }
 
@@ -766,6 +789,10 @@ pub enum Reply {
     OldBlocks(OldBlocks),
     /// Answers [`Query::Latency`].
     Latency(LatencyHistory),
+    /// Answers [`Query::Backups`].
+    Backups(Vec<BackupSource>),
+    /// Answers [`Query::BackupAges`].
+    BackupAges(BackupAges),
 }
 
 /// Why a request failed.

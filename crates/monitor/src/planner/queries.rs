@@ -29,6 +29,10 @@ impl Planner {
                 }))
             }
             Query::Snapshots { volume } => Reply::Snapshots(snapshots(state, volume)?),
+            Query::Backups { volumes } => Reply::Backups(
+                volumes.iter().map(|it| state.backup_source(it)).collect::<Result<_, _>>()?,
+            ),
+            Query::BackupAges => Reply::BackupAges(state.backup_ages(world.unix_ms)),
             Query::Activity => Reply::Activity(self.tenants.activity(world)),
             Query::Locate { name, offset } => Reply::Locate(locate(state, name, *offset)?),
             Query::Settings => Reply::Settings(Settings {

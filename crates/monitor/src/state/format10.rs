@@ -14,6 +14,7 @@ use super::State;
 /// One named part for each subject. It keeps its default in format 9, which has no place for it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ten {
+    pub(super) backups: super::volumes::backups::Backups,
     pub(super) pauses: super::volumes::together::Pauses,
 }
 

@@ -30,12 +30,14 @@ pub enum Role {
     Admin,
     /// A person or program that may only ask.
     ReadOnly,
+    /// A job that may back up the volumes whose names begin with its own, and do nothing else.
+    Backup,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] =
-        [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly];
+    pub const ALL: [Self; 6] =
+        [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly, Self::Backup];
 
     /// The word that certificates and the command line use for it.
     pub fn as_str(self) -> &'static str {
@@ -45,6 +47,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Admin => "admin",
             Self::ReadOnly => "read-only",
+            Self::Backup => "backup",
         }
     }
 
@@ -88,7 +91,7 @@ impl Identity {
             Role::Monitor => Some(Peer::Monitor(MonitorId(self.number))),
             Role::Node => Some(Peer::Node(NodeId(number?))),
             Role::Gateway => Some(Peer::Gateway(GatewayId { number: number?, lane })),
-            Role::Admin | Role::ReadOnly => None,
+            Role::Admin | Role::ReadOnly | Role::Backup => None,
         }
     }
 

@@ -282,8 +282,15 @@ impl Leader {
         let mut silent = state.holders_to_pause(order);
         silent.retain(|&life| !self.access.gateways.is_up(world.now, life));
         if !silent.is_empty() {
-            self.access.gateways.contend(world.now, &silent, world.now, commands);
+            if !matches!(order, Order::Backup(_)) {
+                self.access.gateways.contend(world.now, &silent, world.now, commands);
+            }
             return fail_if_overdue("a gateway that holds one of the volumes does not answer");
+        }
+        let ended = state.ended_readers(order);
+        if !ended.is_empty() && !is_overdue {
+            self.access.gateways.contend(world.now, &ended, world.now, commands);
+            return None;
         }
         // An order that is refused for an open volume first waits to see if it really is open.
         let obstacles = state.obstacles(order);

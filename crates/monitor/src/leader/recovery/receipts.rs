@@ -62,6 +62,7 @@ impl WithoutNodes {
             | Order::Volume { .. }
             | Order::Snapshot { .. }
             | Order::CreateSnapshots(_)
+            | Order::Backup(_)
             | Order::Import { .. } => Self::Refused,
             _ => Self::Confirmed,
         })

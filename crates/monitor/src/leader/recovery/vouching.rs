@@ -247,6 +247,7 @@ fn concerns_volumes(request: &Request) -> bool {
             Query::Volumes
                 | Query::Volume { .. }
                 | Query::Snapshots { .. }
+                | Query::Backups { .. }
                 | Query::Diff { .. }
                 | Query::Usage { .. }
                 | Query::Latency { .. }
@@ -256,6 +257,7 @@ fn concerns_volumes(request: &Request) -> bool {
                 | Order::Volume { .. }
                 | Order::Snapshot { .. }
                 | Order::CreateSnapshots(_)
+                | Order::Backup(_)
                 | Order::Import { .. }
         )
     )

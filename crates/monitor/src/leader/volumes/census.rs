@@ -12,7 +12,9 @@ use ballast_map::{
 use ballast_wire::control::{AttachError, ToGateway, ToNode};
 use ballast_wire::layers::{CHANGE_GRAIN, Census, CensusAnswer, CensusTopic, GroupCount};
 
-use crate::admin::{Diff, Error, Extent, Key, NO_SNAPSHOT, Query, Reply, Usage, VolumeUsage};
+use crate::admin::{
+    Diff, Error, Extent, Key, NO_SNAPSHOT, Query, Reply, Usage, VolumeUsage, split_number,
+};
 use crate::leader::World;
 use crate::state::State;
 
@@ -204,7 +206,16 @@ fn questions_of(state: &State, query: &Query) -> Result<Vec<(VolumeId, CensusTop
             let (id, _, new) = state.find_snapshot(volume, new)?;
             let layers = match old.as_str() {
                 NO_SNAPSHOT => new.layers.clone(),
-                old => state.find_snapshot(volume, old)?.2.layers.differing(&new.layers),
+                old => {
+                    let (name, number) = split_number(old);
+                    let (_, id, snapshot) = state.find_snapshot(volume, name)?;
+                    if number.is_some_and(|number| number != id.0) {
+                        return Err(Error::NotFound(format!(
+                            "{old}: that name has since passed to another"
+                        )));
+                    }
+                    snapshot.layers.differing(&new.layers)
+                }
             };
             if *from >= new.size || !from.is_multiple_of(CHUNK_SIZE) {
                 return Err(Error::Invalid("a page begins at zero, or where the last said".into()));

@@ -170,7 +170,9 @@ impl Layers {
         exports.into_iter().for_each(|export| gateways.announce(world, export));
         // To end a holder drops all its guests, which is too much to pay for space.
         let Some(pending) = pending else { return };
-        gateways.contend(now, &holders, now, commands);
+        if !state.is_for_backup(pending.key) {
+            gateways.contend(now, &holders, now, commands);
+        }
         let is_held = |volume: &Volume| state.users_of(volume).next().is_some();
         let holds_writes = pending.is_paused && state.catalogue.get(volume).is_some_and(is_held);
         let limit = if holds_writes { MAX_PAUSE } else { MAX_SNAPSHOT_WAIT };

@@ -137,6 +137,8 @@ fn describe(order: &Order) -> Option<(String, String)> {
             };
             (format!("{volume}@{}", plain(name)), detail.into())
         }
+        // A night's backups would push every other order out. They can lose no data.
+        Order::Backup(_) => return None,
         Order::CreateSnapshots(all) => {
             let names: Vec<_> = all.iter().map(|it| format!("{}@{}", it.volume, it.name)).collect();
             (names.join(", "), "snapshots ordered together".into())
@@ -229,6 +231,9 @@ fn describe_import(volume: &str, step: &ImportStep) -> String {
         ImportStep::Snapshot(name) => format!("{volume}@{name} imported"),
         ImportStep::Finish(Some(name)) => format!("import finished, as {volume}@{name}"),
         ImportStep::Finish(None) => "import finished".into(),
+        ImportStep::Date { snapshot, .. } => {
+            format!("{volume}@{snapshot} given its original's time")
+        }
         ImportStep::Undo => "import undone".into(),
     }
 }

@@ -12,8 +12,8 @@ use super::members::nodes::Sideline;
 use super::volumes::catalogue::check_size;
 use super::{Doubts, Fate, Presence, State, Volume};
 use crate::admin::{
-    Answer, AttachMode, Error, Event, EventKind, ImportStep, Key, NodeOrder, Order, Reply, Role,
-    Setting, SnapshotOrder, VolumeOrder,
+    Answer, AttachMode, BackupOrder, Error, Event, EventKind, ImportStep, Key, NodeOrder, Order,
+    Reply, Role, Setting, SnapshotOrder, VolumeOrder,
 };
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -35,6 +35,10 @@ impl State {
             }
             Ok(Order::CreateSnapshots(all)) => {
                 let Err(error) = self.begin_snapshots(key, &all) else { return true };
+                Err(error)
+            }
+            Ok(Order::Backup(BackupOrder::Begin(all))) => {
+                let Err(error) = self.begin_backup(key, &all) else { return true };
                 Err(error)
             }
             // With no holder to wait for, the snapshot is published at once.
@@ -62,7 +66,12 @@ impl State {
             Order::Snapshot { volume, name, order } => {
                 self.order_snapshot(&volume, &name, order)?
             }
-            Order::CreateSnapshots(_) => unreachable!("it is answered later"),
+            Order::CreateSnapshots(_) | Order::Backup(BackupOrder::Begin(_)) => {
+                unreachable!("it is answered later")
+            }
+            Order::Backup(BackupOrder::End { saved, released }) => {
+                self.end_backup(&saved, &released)
+            }
             Order::CreateVolumes(volumes) => {
                 let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
                 self.catalogue.create(volumes)?;
@@ -351,6 +360,7 @@ impl State {
     /// in these `groups` or else in all.
     pub(super) fn give_up_writes(&mut self, groups: Option<Vec<ballast_map::GroupId>>) {
         self.void_proofs(groups);
+        self.doubt_backups();
         self.restart_flattenings();
         self.fail_imports();
     }

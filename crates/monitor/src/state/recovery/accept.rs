@@ -41,6 +41,7 @@ impl State {
 
     pub(crate) fn record_acceptance(&mut self, name: &str, range: ByteRange) -> Result<(), Error> {
         self.blocks_in(name, range)?;
+        self.doubt_backups_near(self.catalogue.find(name)?.0);
         let ByteRange { offset, length } = range;
         let detail =
             format!("accept old copies of any lost blocks in {length} bytes at offset {offset}");

@@ -158,6 +158,16 @@ impl State {
                 self.note_size(id);
                 self.pass_on_grant(id);
             }
+            ImportStep::Date { ref snapshot, unix_ms } => {
+                let (owner, id, _) = self.find_snapshot(&name, snapshot)?;
+                // No later than now, so that every program can show it.
+                let unix_ms = unix_ms.min(self.step.unix_ms);
+                self.forest
+                    .tree_mut(owner)
+                    .snapshots
+                    .entry(id)
+                    .and_modify(|it| it.unix_ms = unix_ms);
+            }
             ImportStep::Snapshot(_) | ImportStep::Undo => {
                 unreachable!("it has been resolved")
             }

@@ -1,5 +1,6 @@
 //! Volumes, their snapshots and clones, and the layers that hold their data.
 
+pub(super) mod backups;
 pub(super) mod catalogue;
 pub(super) mod imports;
 pub(super) mod originals;

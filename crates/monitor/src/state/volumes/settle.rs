@@ -154,6 +154,7 @@ impl State {
             return self.abandon_snapshot(volume, &error.to_string());
         }
         self.take_companions(volume, key).into_iter().for_each(|id| self.publish(id));
+        self.ten.backups.pending.remove(&key);
     }
 
     fn publish(&mut self, id: VolumeId) {
@@ -168,6 +169,7 @@ impl State {
             let (unix_ms, clones) = (self.step.unix_ms, BTreeSet::new());
             let snapshot = Snapshot { layers, size, fence, unix_ms, clones };
             self.forest.tree_mut(id).snapshots.insert(export, snapshot);
+            self.note_if_for_backup(key, export);
             Reply::Done
         });
         // The last number has gone while this snapshot waited, so its layer is merged again.
@@ -192,6 +194,7 @@ impl State {
             self.note_garbage(id);
             self.change(Change::Layers(id));
         }
+        self.ten.backups.pending.remove(&key);
         self.answers.give(key, Err(error));
     }
 

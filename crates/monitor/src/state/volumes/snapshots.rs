@@ -335,6 +335,7 @@ impl State {
 
     /// After a restore, any volume may have layers that the backup does not list.
     pub(crate) fn adopt_lost_layers(&mut self) {
+        self.doubt_backups();
         for id in self.catalogue.volume_ids().collect::<Vec<_>>() {
             self.abandon_snapshot(id, "the monitors were restored meanwhile");
             self.forest.trees.entry(id).or_insert_with(Tree::plain).adopt_lost_layers();
@@ -351,6 +352,7 @@ impl State {
         self.catalogue.remove(id);
         self.tail.evicted.forget(id);
         self.bar_losers(&name, Changer::Other);
+        self.ten.backups.snapshots.remove(&id);
         self.forest.flattening.remove(&id);
         self.forest.giving_up_lost.remove(&id);
         if !has_chunks {
