@@ -11,8 +11,9 @@ import contextlib
 import functools
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
+from cinder import context as contexts
 from cinder import coordination, exception, interface, objects
 from cinder.common import constants
 from cinder.volume import configuration, driver, volume_types, volume_utils
@@ -119,6 +120,7 @@ class BallastDriver(driver.VolumeDriver):
             "thick_provisioning_support": False,
             "QoS_support": True,
             "multiattach": True,
+            "consistent_group_snapshot_enabled": True,
             # Cinder would skip zeroes even when it copies into an encrypted volume, where a hole decrypts as noise.
             "sparse_copy_volume": False,
             # Each volume is a subsystem of its own.
@@ -193,14 +195,26 @@ class BallastDriver(driver.VolumeDriver):
 
     @_translated
     def create_cloned_volume(self, volume, src_vref):
-        # A clone reads as before when its snapshot has been deleted.
-        snapshot = f"for-{volume.name}"
+        self._clone_together([src_vref], [volume])
+
+    def _clone_together(self, sources: Sequence[objects.Volume], volumes: Sequence[objects.Volume]) -> None:
+        snapshots = [(source, f"for-{volume.name}") for source, volume in zip(sources, volumes, strict=True)]
         try:
-            self._order_snapshot(src_vref, snapshot, "create")
-            self._clone(src_vref, snapshot, volume)
+            self._take_together(snapshots)
+            for (source, name), volume in zip(snapshots, volumes, strict=True):
+                self._clone(source, name, volume)
         finally:
-            with contextlib.suppress(client.NotFound):
-                self._order_snapshot(src_vref, snapshot, "delete")
+            # A clone reads as before when its snapshot has been deleted.
+            for source, name in snapshots:
+                with contextlib.suppress(client.NotFound):
+                    self._order_snapshot(source, name, "delete")
+
+    def _take_together(self, snapshots: Sequence[tuple[objects.Volume, str]]) -> None:
+        # A single one must not wait for `ballast upgrade finish`.
+        if len(snapshots) == 1:
+            self._order_snapshot(*snapshots[0], "create")
+        else:
+            self._client.post("snapshots", body=[{"volume": volume.name, "name": name} for volume, name in snapshots])
 
     @_translated
     def copy_volume_to_image(self, context, volume, image_service, image_meta):
@@ -235,6 +249,36 @@ class BallastDriver(driver.VolumeDriver):
             if obstacle := (detail["flattening"] or {}).get("obstacle"):
                 raise client.Conflict(f"cannot flatten {volume.name}: {obstacle}")
             time.sleep(POLL)
+
+    # Groups. Only Cinder knows their members. Where a method is not implemented, it takes the volumes one by one.
+
+    @_translated
+    def create_group_snapshot(
+        self,
+        context: contexts.RequestContext,
+        group_snapshot: objects.GroupSnapshot,
+        snapshots: Sequence[objects.Snapshot],
+    ) -> tuple[None, None]:
+        if not (snapshots and volume_utils.is_group_a_cg_snapshot_type(group_snapshot)):
+            raise NotImplementedError
+        self._take_together([(snapshot.volume, snapshot.name) for snapshot in snapshots])
+        return None, None
+
+    @_translated
+    def create_group_from_src(
+        self,
+        context: contexts.RequestContext,
+        group: objects.Group,
+        volumes: Sequence[objects.Volume],
+        group_snapshot: objects.GroupSnapshot | None = None,
+        snapshots: Sequence[objects.Snapshot] | None = None,
+        source_group: objects.Group | None = None,
+        source_vols: Sequence[objects.Volume] | None = None,
+    ) -> tuple[None, None]:
+        if not (source_vols and volume_utils.is_group_a_cg_snapshot_type(group)):
+            raise NotImplementedError
+        self._clone_together(source_vols, volumes)
+        return None, None
 
     # Attachments
 

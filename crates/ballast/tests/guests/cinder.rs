@@ -35,6 +35,13 @@ fn a_host_that_cinder_has_migrated_from_evacuated_or_forced_off_never_writes_aga
     play(&Options { gateways: 2, ..options() }.start().unwrap(), "moves.py");
 }
 
+#[test]
+fn a_consistent_groups_snapshots_and_clones_are_of_one_moment() {
+    let (cluster, mut steps) = (start(), python("groups.py"));
+    steps.arg(cluster.dir()).args([PROGRAM, HOST]).current_dir(cluster.scratch(""));
+    assert!(steps.status().unwrap().success());
+}
+
 /// Runs the script, with a guest as its compute host.
 fn play(cluster: &Cluster, script: &str) {
     let mut steps = python(script);
