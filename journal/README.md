@@ -105,7 +105,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | in part, [format-8](format-8.md) |
 | | [format-8](format-8.md) | opening all that release 0.2 stored | |
 | | [cinder-records](cinder-records.md) | which host Cinder means | |
-| | [format-9](format-9.md) | freezing what release 0.3 does with a command | |
+| | [format-9](format-9.md) | freezing what release 0.3 does with a command | in part, [format-10](format-10.md) |
+| | [format-10](format-10.md) | taking formats 7 and 8 out of the living code | |
 | | [rolling](rolling.md) | pinned messages, encoders that are told the format, and two releases in one simulator | |
 | **security** | [ways-in](ways-in.md) | what a stranger or one member can cost | |
 | | [revocations](revocations.md) | what a revocation covers, and the guard of the quorum | |

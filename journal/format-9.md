@@ -15,7 +15,7 @@ and one `raise_format`, which both `upgrade finish` and a restore go through. Fo
 | Logs from one generator that is written for the purpose | It is simple. | A command counts only with the right incarnation, interval and token, so a generator for all of them is a second simulator. Not built. |
 | **Logs of every history that the existing tests apply, chosen by coverage** | The tests were written to reach the rare rules. | The file is opaque, and a rule that no test or mutant reaches is not held. |
 
-`crates/monitor/tests/format-8/recorder.patch` is what ran on 62589170. It taps `State::apply` during the monitor's tests, the simulator's stories and two generators of random histories.
+`journal/patches/format-8-recorder.patch` is what ran on 62589170. It taps `State::apply` during the monitor's tests, the simulator's stories and two generators of random histories.
 It then keeps each history that takes a new edge of the compiled code, by LLVM's counters, and cuts it after its last such entry. Last it mutates those that it kept, by repeating, replacing and splicing entries.
 
 | histories | mutants | logs kept | entries | edges taken | variants of a command that are missing |

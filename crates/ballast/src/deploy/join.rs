@@ -231,7 +231,7 @@ impl JoinArgs {
         ensure!(!trials.iter().any(|it| it == name), "two disks would be named {name}");
         let after = trials.len().to_string();
         let route = ["join", &self.token.secret, "trial", &after];
-        self.token.client()?.order(&route, &application)?;
+        self.token.client()?.post_question(&route, &application)?;
         trials.push(name.into());
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod detection;
 mod faults;
+mod unfinished;
 
 use std::fs;
 use std::os::unix::fs::symlink;

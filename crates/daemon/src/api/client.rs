@@ -178,6 +178,12 @@ impl Client {
         self.post::<serde::de::IgnoredAny>(path, body).map(drop)
     }
 
+    /// Posts a question, which changes nothing and so needs no key.
+    pub fn post_question(&self, path: &[&str], body: &impl Serialize) -> Result<(), ClientError> {
+        let request = request_for(Method::POST, path, serde_json::to_vec(body)?)?;
+        outcome_of(self.ask(&request)?).map(drop)
+    }
+
     /// Deletes the resource at `path`.
     pub fn delete(&self, path: &[&str]) -> Result<(), ClientError> {
         self.send(Method::DELETE, path, Vec::new()).map(drop)
