@@ -80,7 +80,6 @@ pub enum Rewrite {
         gateway: u32,
     },
     /// Every gateway that a restore has doubted is barred from a name. This and the rest are listed
-    /// from format 9 on.
     AllBarred {
         /// A hash of the name.
         name: u32,

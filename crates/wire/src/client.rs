@@ -148,7 +148,6 @@ pub enum Write {
     /// Commits a no-op in the key's group, after which no write of an ended gateway can land there.
     Fence,
     /// Changes nothing, and is answered as written only if this request to the key's group took effect.
-    /// It is sent from format 9 on.
     Inquiry(Earlier),
 }
 

@@ -89,32 +89,32 @@ pub enum DomainStep {
         /// As for [`DomainStep::Save`].
         was_attached: bool,
     },
-    /// As [`DomainStep::Arrive`], for a disk that it only reads. Format 9 only.
+    /// As [`DomainStep::Arrive`], for a disk that it only reads.
     ArriveToRead,
     /// Takes the place of [`DomainStep::Save`] in format 9.
     SaveImage(Save),
-    /// Its restore has failed before its guest ran, and may be tried again. Format 9 only.
+    /// Its restore has failed before its guest ran, and may be tried again.
     FailRestore {
         /// As in its [`DomainStep::Restore`].
         written_ms: u64,
     },
-    /// As [`DomainStep::Restore`], for a disk that it only reads. Format 9 only.
+    /// As [`DomainStep::Restore`], for a disk that it only reads.
     RestoreToRead {
         /// The same.
         written_ms: u64,
     },
-    /// As [`DomainStep::Restore`], for a disk that its guest expects others to write. Format 9 only.
+    /// As [`DomainStep::Restore`], for a disk that its guest expects others to write.
     RestoreToShare {
         /// The same.
         written_ms: u64,
     },
-    /// As [`DomainStep::Start`], for a disk that it only reads. Format 9 only.
+    /// As [`DomainStep::Start`], for a disk that it only reads.
     StartToRead,
-    /// As [`DomainStep::Depart`], for a disk that it only reads. Format 9 only.
+    /// As [`DomainStep::Depart`], for a disk that it only reads.
     DepartAsReader,
-    /// This client of a shared volume may be its QEMU. The gateway says so itself. Format 9 only.
+    /// This client of a shared volume may be its QEMU. The gateway says so itself.
     Connect(Origin),
-    /// It is about to boot or be restored, with a disk that an operator has attached. Format 9 only.
+    /// It is about to boot or be restored, with a disk that an operator has attached.
     BeginOnToken {
         /// The one in the disk's name.
         token: Token,
@@ -123,7 +123,7 @@ pub enum DomainStep {
         /// Its guest expects others to write the volume.
         is_shareable: bool,
     },
-    /// As [`DomainStep::FailRestore`], for such a disk. Format 9 only.
+    /// As [`DomainStep::FailRestore`], for such a disk.
     FailOnToken(Token),
 }
 
@@ -230,9 +230,9 @@ pub enum Writer {
     Mirror,
     /// Only the source can tell.
     Unknown,
-    /// The same, but it is as large as those with which a copy of the disk begins. Format 9 only.
+    /// The same, but it is as large as those with which a copy of the disk begins.
     Bulk,
-    /// Its door may write, but it begins to zero a shared volume as a copy would. Format 9 only.
+    /// Its door may write, but it begins to zero a shared volume as a copy would.
     Wipe,
 }
 
@@ -284,7 +284,7 @@ pub enum DoorRequest {
         has_closed: bool,
     },
     /// As [`DoorRequest::SourceLost`], for a source that has closed the volume itself, but has written
-    /// since its target was attached. Format 9 only.
+    /// since its target was attached.
     SourceWrote(VolumeId),
 }
 

@@ -112,7 +112,7 @@ pub enum CensusTopic {
     },
     /// For each layer that takes space: its number, and how many bytes one copy takes.
     Usage,
-    /// For each segment of one chunk: its number, and a bit for each block that these layers have. From format 9 on.
+    /// For each segment of one chunk: its number, and a bit for each block that these layers have.
     Written {
         /// The layers to look in.
         layers: LayerSet,

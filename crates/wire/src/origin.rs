@@ -29,7 +29,7 @@ pub enum Identity {
     },
     /// An NVMe host, by a hash of its name. It has one controller for a volume.
     NvmeHost(u64),
-    /// The far end of an NBD connection on TCP, which may stand for several clients. Format 9 only.
+    /// The far end of an NBD connection on TCP, which may stand for several clients.
     Peer {
         /// A hash of its address, or on loopback of its user and control group.
         service: u64,

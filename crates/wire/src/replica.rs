@@ -53,7 +53,7 @@ pub enum Body {
         /// Their chunk.
         key: ChunkKey,
     },
-    /// To the primary, from a node of any group: what a lost block may have been copied from. From format 9 on.
+    /// To the primary, from a node of any group: what a lost block may have been copied from.
     Original {
         /// The chunk that has lost it.
         key: ChunkKey,
@@ -324,7 +324,7 @@ pub enum Question {
         /// The blocks.
         span: Span,
     },
-    /// The same blocks of the next higher layer, from a holder that may have missed a merge. Only from format 9 on.
+    /// The same blocks of the next higher layer, from a holder that may have missed a merge.
     Above {
         /// The layer to go on from.
         key: ChunkKey,
@@ -381,7 +381,7 @@ pub enum Finding {
     },
     /// So does this, if there is no higher layer.
     NoneAbove,
-    /// As [`Finding::Blocks`], from a member that has given up every damaged one of them. From format 9 on.
+    /// As [`Finding::Blocks`], from a member that has given up every damaged one of them.
     GivenUp {
         /// As there.
         version: Position,

@@ -63,6 +63,6 @@ pub enum Trouble {
     Full(GroupId),
     /// It was complained of as silent, and has been heard from after all, after this long.
     Over(Duration),
-    /// It is on leave, and this group has stood still for want of it. From format 9 on.
+    /// It is on leave, and this group has stood still for want of it.
     HoldsUp(GroupId),
 }

@@ -171,21 +171,21 @@ pub enum FromGateway {
     /// Its path to this peer silently drops long packets. It is only shown to operators.
     NarrowPath(ballast_map::Peer),
     /// A member of each group has seen its proof. Repeated while the map has the lane among the
-    /// [unheard](ballast_map::Cautions::unheard), and so only from format 9 on.
+    /// [unheard](ballast_map::Cautions::unheard).
     ProofsShown {
         /// Echoes the map's.
         doubted_in: Epoch,
         /// How many lanes its process has. It has taken over the proofs of any further ones.
         lanes: u8,
     },
-    /// Asks when a volume last had a newcomer for which its holders made way. It is sent from format 9 on.
+    /// Asks when a volume last had a newcomer for which its holders made way.
     AskLastArrival {
         /// Echoed in [`ToGateway::LastArrival`].
         token: u64,
         /// The volume.
         volume: VolumeId,
     },
-    /// As [`FromGateway::Clients`], with those that a restore may have forgotten. Only from format 9 on.
+    /// As [`FromGateway::Clients`], with those that a restore may have forgotten.
     ClientsAndEarlier {
         /// The life that holds the volume.
         incarnation: Incarnation,
@@ -198,7 +198,7 @@ pub enum FromGateway {
         /// The earlier ones of its name.
         earlier: Vec<crate::origin::Registered>,
     },
-    /// Repeated while it accepts no client for want of descriptors. It is sent from format 9 on.
+    /// Repeated while it accepts no client for want of descriptors.
     LacksDescriptors,
 }
 

@@ -86,13 +86,13 @@ pub enum ToNode {
         /// The epoch of the last fact about it. A later one withdraws this.
         touched: Epoch,
     },
-    /// These groups have no current copy, so the node is to say what it holds of each. From format 9 on.
+    /// These groups have no current copy, so the node is to say what it holds of each.
     AskRemnants(Vec<GroupId>),
-    /// As [`ToNode::Accept`], for a clone. From format 9 on.
+    /// As [`ToNode::Accept`], for a clone.
     AcceptForClone(Accept, crate::accept::Sight),
-    /// An order waits until the node's disk has the signature of a map as late as this. From format 9 on.
+    /// An order waits until the node's disk has the signature of a map as late as this.
     AskReceipt(Epoch),
-    /// A flattened clone has lost a block, of which this node may have the original. From format 9 on.
+    /// A flattened clone has lost a block, of which this node may have the original.
     SendOriginal(crate::layers::Original),
 }
 

@@ -30,10 +30,10 @@ pub enum DoorCommand {
     Refuse(u64),
     /// This lane has lost a client that may be a migration's source.
     LoseSource(GatewayId),
-    /// A lane has been slow to hear of a save, and may have written since. Format 9 only.
+    /// A lane has been slow to hear of a save, and may have written since.
     DoubtImages,
     /// A migration's source has written, and has closed the volume when that had had so many uses. With
-    /// none, it has been lost after all. Format 9 only.
+    /// none, it has been lost after all.
     CloseSource(Option<u64>),
 }
 

@@ -1,4 +1,4 @@
-//! How a migration's target gets its volume, from format 9 on.
+//! How a migration's target gets its volume.
 //!
 //! That takes an act of its source or of an operator. A migration can fail with both sides running, and
 //! a copy of the disk writes through the target too, so the target's own write or word decides nothing.

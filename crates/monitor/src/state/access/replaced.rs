@@ -1,4 +1,4 @@
-//! Refuses single clients of a bare name, on a gateway that is open to others. Format 9 only.
+//! Refuses single clients of a bare name, on a gateway that is open to others.
 //!
 //! A [bar](super::bars) shuts a whole gateway out, which will not do where a rightful client uses that
 //! gateway too. There a lost client is *replaced*, if it can be recognised when it returns:

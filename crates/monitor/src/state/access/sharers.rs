@@ -1,4 +1,4 @@
-//! The instances of domains that use a volume, and which of its clients each one is. Format 9 only.
+//! The instances of domains that use a volume, and which of its clients each one is.
 //!
 //! A shared volume gives a domain no attachment. So this is what keeps a migration's target from writing
 //! until a rightful source has departed. Its gateway says which client it is before that is served, and

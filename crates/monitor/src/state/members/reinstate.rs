@@ -62,7 +62,6 @@ impl State {
         }
     }
 
-    /// From format 9 on.
     pub(crate) fn reinstate(&mut self, name: String, role: Option<Role>) -> Result<(), Error> {
         let serial = self.to_reinstate(&name, role)?;
         self.tail.pedigree.fenced.remove(&serial);

@@ -126,7 +126,7 @@ impl State {
                 .any(|it| it.role == "admin" && serials.contains(&it.serial))
     }
 
-    /// Carries out any of the orders that revoke, from format 9 on.
+    /// Carries out any of the orders that revoke.
     pub(crate) fn revoke(&mut self, order: &Order) -> Result<(), Error> {
         let serials = self.revoked_by(order)?;
         if let Order::RevokeHolder { name } | Order::RevokeAs { name, .. } = order {
