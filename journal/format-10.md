@@ -52,7 +52,8 @@ at the cost of a message for each session. No change needed that, so between nod
 ## Holding format 9's rules still
 
 `journal/patches/format-9-recorder.patch` ran on 524804dc, by [format 9's method](format-9.md). It took 1,600 of the 16,628 histories that the tests of the monitor and the simulator's stories applied, and 0.3's 632 logs, raised to format 9.
-@LOGS@ The build was unoptimised, since an optimised one was killed twice for want of memory, and so its edges cannot be compared with format 8's.
+With 686 mutants, 436 logs took 36,356 edges. Six variants of a command were in none of them, so 120 copies were made with those put in. That gave 556 logs of 19,776 entries.
+The build was unoptimised, since an optimised one was killed twice for want of memory, and so its edges cannot be compared with format 8's.
 **That is far fewer mutants than format 8's 50,000,** so more of the rare rules are not held. Fleets of 40 nodes or more are not held either.
 The frozen crate has all of format 9's rules, and could check every entry of a simulated run in that format. That has not been built.
 
@@ -60,7 +61,7 @@ The frozen crate has all of format 9's rules, and could check every entry of a s
 
 `rolling::detection` times a hung disk, a pause and a death in seven mixtures of leader, victim and peers, on real programs. It compares each median of three with the same cluster's under 0.4 alone, and allows twice that and 0.75 s.
 So it finds a detector that is missing from some mixture, and not one that is a little slower. The simulator cannot do better, since it runs only the monitors of a second release.
-@TIMES@
+On a crowded machine, with the same detector in both releases, a hung disk was dropped in 92 to 551 ms in the mixtures, and in 387 ms under 0.4 alone.
 
 ## Left as it is
 

@@ -79,7 +79,7 @@ pub enum Rewrite {
         /// A hash of the gateway's name.
         gateway: u32,
     },
-    /// Every gateway that a restore has doubted is barred from a name. This and the rest are listed
+    /// Every gateway that a restore has doubted is barred from a name. Format 8 listed neither this nor the rest.
     AllBarred {
         /// A hash of the name.
         name: u32,

@@ -42,7 +42,7 @@ fn each_pinned_entry_leads_to_the_state_that_release_0_4_made_of_it() {
             count += 1;
         }
     }
-    assert!(count > 14_000);
+    assert!(count > 19_000);
 }
 
 #[test]
