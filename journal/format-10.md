@@ -61,7 +61,13 @@ The frozen crate has all of format 9's rules, and could check every entry of a s
 
 `rolling::detection` times a hung disk, a pause and a death in seven mixtures of leader, victim and peers, on real programs. It compares each median of three with the same cluster's under 0.4 alone, and allows twice that and 0.75 s.
 So it finds a detector that is missing from some mixture, and not one that is a little slower. The simulator cannot do better, since it runs only the monitors of a second release.
-On a crowded machine, with the same detector in both releases, a hung disk was dropped in 92 to 551 ms in the mixtures, and in 387 ms under 0.4 alone.
+These medians are from one run on a crowded machine, when both releases still had the same detector. So their spread is noise, and each includes a command's own time.
+
+| fault | 0.4 alone | the seven mixtures |
+| --- | --- | --- |
+| a hung disk | 387 ms | 92 to 551 ms |
+| a pause | 189 ms | 258 to 452 ms |
+| a death | 83 ms | 64 to 89 ms |
 
 ## Left as it is
 
