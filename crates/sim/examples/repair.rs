@@ -31,6 +31,9 @@ fn peak(hardware: Hardware) -> f64 {
         Hardware::Narrow => 16_000.0,
         Hardware::Slow => 5_700.0,
         Hardware::Scarce => 2_850.0,
+        Hardware::Flash => 20_000.0,
+        Hardware::Fast => 100_000.0,
+        Hardware::Distant => 1000.0,
         Hardware::Links => 25_000.0,
         Hardware::Memory => 250_000.0,
     }

@@ -43,6 +43,12 @@ pub enum Hardware {
     Slow,
     /// 100 MiB but only 1,000 operations a second, each of which takes 0.5 ms more.
     Scarce,
+    /// 400 MiB and 6,000 operations a second, each of which takes 0.2 ms more.
+    Flash,
+    /// 1,000 MiB and 50,000 operations a second.
+    Fast,
+    /// Each operation takes 20 ms, however many there are.
+    Distant,
     /// Unlimited disks, behind links of 300 Mbit/s.
     Links,
     /// Disks that take no time, so that the processors are the limit.
@@ -105,6 +111,12 @@ impl Hardware {
                 let DiskModel { read, write, .. } = DiskModel::around(micros(500));
                 DiskModel { read, write, ..limited(100, 1000) }
             }
+            Self::Flash => {
+                let DiskModel { read, write, .. } = DiskModel::around(micros(200));
+                DiskModel { read, write, ..limited(400, 6000) }
+            }
+            Self::Fast => limited(1000, 50_000),
+            Self::Distant => DiskModel::around(millis(20)),
             Self::Links => {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);
                 DiskModel::default()

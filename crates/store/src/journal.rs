@@ -21,7 +21,8 @@ use crate::layout::Shape;
 use crate::ops::{Ops, Purpose};
 use crate::record::Record;
 
-/// With this many batches being written, the open one waits and gathers more records.
+/// With this many batches being written, the open one waits and gathers more records. It does so
+/// sooner on a disk that has fewer channels.
 const GATHER_AT: usize = 4;
 /// One that is closed gains nothing by waiting, and a slow disk may have many channels.
 const MAX_IN_FLIGHT: usize = 32;
@@ -48,6 +49,7 @@ pub struct Journal {
     /// From the oldest that is being written. `writing` counts those that are not done.
     in_flight: VecDeque<Flight>,
     writing: usize,
+    gather_at: usize,
     closed: VecDeque<Batch>,
     open: Box<Builder>,
     /// That of the batch which was written last, with its memory.
@@ -113,6 +115,7 @@ impl Journal {
             last: found.last,
             in_flight: VecDeque::new(),
             writing: 0,
+            gather_at: GATHER_AT,
             closed: VecDeque::new(),
             open: Box::default(),
             spare: None,
@@ -191,9 +194,13 @@ impl Journal {
         self.start = position;
     }
 
+    pub fn set_channels(&mut self, channels: usize) {
+        self.gather_at = channels.clamp(1, GATHER_AT);
+    }
+
     pub fn pump(&mut self, outside: Outside, ops: &mut Ops) {
         while self.writing < MAX_IN_FLIGHT {
-            if self.closed.is_empty() && self.is_wanted && self.writing < GATHER_AT {
+            if self.closed.is_empty() && self.is_wanted && self.writing < self.gather_at {
                 self.close_batch();
             }
             let Some(batch) = self.closed.front() else { return };

@@ -1,7 +1,7 @@
 //! How hard to press the disk with writes that nobody waits for.
 //!
-//! The store has no clock. It keeps time by the journal: a checkpoint is spread over three
-//! quarters of the generation that follows it, so its writes come as evenly as the clients' do.
+//! The store has no clock. It keeps time by the journal: a checkpoint is spread over the whole
+//! of the generation that follows it, so its writes come as evenly as the clients' do.
 //! It takes more of the disk's queue only as it falls behind, which is how a slow disk with many
 //! channels keeps up, while on a first-come-first-served one clients wait behind very little.
 
@@ -44,9 +44,8 @@ pub enum Urgency {
 /// How much a checkpoint may have in flight, in the units of [`cost`].
 pub fn depth(progress: Progress, urgency: Urgency) -> usize {
     let Progress { total, done, elapsed, generation } = progress;
-    let deadline = generation * 3 / 4;
-    let due = total * elapsed / deadline;
-    let lag = due.saturating_sub(done).max(elapsed.saturating_sub(deadline));
+    let due = total * elapsed / generation;
+    let lag = due.saturating_sub(done).max(elapsed.saturating_sub(generation));
     let behind = (lag * 32 / generation).min(MAX_DEPTH as u64).exact::<usize>();
     match urgency {
         Urgency::Paced if lag == 0 => 0,
@@ -77,7 +76,7 @@ mod tests {
     use super::*;
 
     fn at(done: u64, elapsed: u64) -> Progress {
-        Progress { total: 1500, done, elapsed, generation: 2000 }
+        Progress { total: 2000, done, elapsed, generation: 2000 }
     }
 
     #[test]
@@ -95,6 +94,6 @@ mod tests {
 
     #[test]
     fn an_underestimate_still_finishes() {
-        assert!(depth(Progress { total: 0, ..at(5000, 1501) }, Urgency::Paced) > 0);
+        assert!(depth(Progress { total: 0, ..at(5000, 2001) }, Urgency::Paced) > 0);
     }
 }

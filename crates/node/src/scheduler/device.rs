@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use super::LATE;
 use super::baseline::Baseline;
+use super::channels::Channels;
 use super::window::{Slot, Window};
 
 /// The queue that keeps any device busy, beyond its own latency.
@@ -66,6 +67,7 @@ pub(super) struct Device {
     in_flight: FxHashMap<IoId, Flight>,
     /// For reads, cached writes and durable writes.
     baselines: [Baseline; 3],
+    channels: Channels,
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
@@ -98,6 +100,8 @@ struct Flight {
     /// Nothing for an operation that went at once.
     slot: Option<Slot>,
     started: Time,
+    /// How many other operations the device had then.
+    found: usize,
     rest: Option<IoOp>,
     gathered: BytesMut,
 }
@@ -114,6 +118,7 @@ impl Default for Device {
             deferred: lane(FIRST_DEFERRED, DEFERRED_RESERVE),
             in_flight,
             baselines,
+            channels: Channels::default(),
             latest_latency,
             last_progress,
             repair_in_flight: 0,
@@ -126,6 +131,7 @@ impl Default for Device {
 impl Device {
     /// The next operation that there is room for.
     pub fn poll(&mut self, now: Time, store: &mut Store, terms: Terms) -> Option<Io> {
+        store.set_channels(self.channels.count());
         while let Some(io) = store.poll_io() {
             if goes_at_once(&io, terms) {
                 return Some(self.launch(now, Sliced::new(io), None, None));
@@ -176,8 +182,9 @@ impl Device {
         }
         self.repair_in_flight += usize::from(io.class == IoClass::Background);
         let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
-        self.in_flight
-            .insert(io.id, Flight { class, kind, cost, slot, started: now, rest, gathered });
+        let (started, found) = (now, self.in_flight.len());
+        let flight = Flight { class, kind, cost, slot, started, found, rest, gathered };
+        self.in_flight.insert(io.id, flight);
         io
     }
 
@@ -269,6 +276,9 @@ impl Device {
             self.lane(flight.class).window.adjust(slot, flight.cost, latency, target);
         }
         (self.latest_latency, self.last_progress) = (latency, now);
+        if flight.class == IoClass::Journal {
+            self.channels.observe(flight.found, latency);
+        }
         if flight.class == IoClass::Background {
             let each = latency / (flight.cost - share::cost(0)).max(1);
             self.block_time =

@@ -14,6 +14,7 @@
 
 mod baseline;
 mod brake;
+mod channels;
 mod congestion;
 mod device;
 mod hearsay;

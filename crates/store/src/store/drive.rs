@@ -52,6 +52,11 @@ impl Store {
         }
     }
 
+    /// Says how many operations the disk serves side by side. Records wait for no more appends than that.
+    pub fn set_channels(&mut self, channels: usize) {
+        self.core.journal.set_channels(channels);
+    }
+
     /// Call until it returns nothing, after a batch of changes: they are journalled together.
     pub fn poll_io(&mut self) -> Option<Io> {
         if self.is_stirred && !self.core.ops.has_ready() {
