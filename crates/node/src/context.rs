@@ -297,6 +297,7 @@ impl Context {
         self.space.expire(self.now);
         self.space.review_reserve(self.id, self.feed.map(), &self.store);
         self.repairs.scrub.tick(self.now, &mut self.store);
+        self.store.hold_discards(self.scheduler.holds_discards(self.now));
         let (map, is_repairing) = (self.feed.map(), self.scheduler.is_repairing(self.now));
         let is_busy =
             self.upkeep.tick(self.now, map, &mut self.store, self.space.groups, is_repairing);

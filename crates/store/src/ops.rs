@@ -33,7 +33,8 @@ pub enum Purpose {
     Direct(Place),
     Drain(Place),
     FoldRead(Page),
-    FoldWrite(Page),
+    /// So many pages, from this one on.
+    FoldWrite(Page, usize),
     /// A frame of the image, the flush or a root, with what it counts for in pacing.
     Checkpoint(usize),
     Scrub,

@@ -26,6 +26,7 @@ pub struct Reclaim {
     discarding: Option<Range<u32>>,
     /// The device has no use for discards, or has refused one.
     is_deaf: bool,
+    are_discards_held: bool,
 }
 
 /// A segment that may have no bytes left, and which twin of its page is being read.
@@ -40,7 +41,7 @@ pub struct Thinned {
 
 impl Reclaim {
     pub fn new(can_discard: bool) -> Self {
-        Self { reading: 0, discarding: None, is_deaf: !can_discard }
+        Self { reading: 0, discarding: None, is_deaf: !can_discard, are_discards_held: false }
     }
 }
 
@@ -63,6 +64,11 @@ impl Store {
         self.discard();
         self.is_stirred = true;
         self.reclaim.discarding.is_some() || !self.core.state.thinned.is_empty()
+    }
+
+    /// Says whether [`Store::reclaim`] is to tell the device nothing for now.
+    pub fn hold_discards(&mut self, are_held: bool) {
+        self.reclaim.are_discards_held = are_held;
     }
 
     /// Takes a chunk that had nothing left but holes when it was last changed. It keeps its place in
@@ -126,6 +132,7 @@ impl Store {
     fn discard(&mut self) {
         if self.reclaim.discarding.is_none()
             && !self.reclaim.is_deaf
+            && !self.reclaim.are_discards_held
             && let Some(extents) = self.core.state.extents.begin_discard(&self.core.layout)
         {
             let offset = self.core.layout.offset_of(Extent(extents.start).place(0));

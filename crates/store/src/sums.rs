@@ -139,6 +139,10 @@ impl Sums {
         weight_of(self.loose(extent))
     }
 
+    pub fn first_ripe(&self) -> Option<Extent> {
+        self.ripe.first().copied()
+    }
+
     pub fn pop_ripe(&mut self) -> Option<Extent> {
         self.ripe.pop_first()
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use ballast_store::{Store, Ticket};
 
-const MAX_PIECES: usize = 4;
+const MAX_PIECES: usize = 8;
 /// One part in this many.
 const SHARE: usize = 5;
 

@@ -1,11 +1,9 @@
-//! Slows something down when quiet tenants are late, and lets it go faster when they are not.
+//! Slows floods down when quiet tenants are late, and lets them go faster when they are not.
 //!
 //! A short queue is not always enough: behind a narrow link, on a disk that stalls some time after it
 //! is written, or where processors are short. Only tenants' own latency shows all of these. So each
 //! request that is late takes a step off the pace, and each other one adds a little. The pace rests where
-//! at most one request in a hundred is late, which is what a promise about p99 allows. A repair's pace begins
-//! far below that, and rises faster until a few requests have been late. Harm takes a while to show, so
-//! that is only a little faster: a pace that outran the signs of it would break the promise.
+//! at most one request in a hundred is late, which is what a promise about p99 allows.
 //!
 //! A write touches three disks, so nodes see nearly the same lateness, each against a slightly different
 //! limit. Left alone, the strictest would sink to its floor, and the others take up what it gave. So each
@@ -23,10 +21,6 @@ const LATE_SHARE: f64 = 0.01;
 /// cost more if there were too many such: up to this many times as much.
 const STEP: f64 = 0.08;
 const FAR_LATE: f64 = 2.5;
-/// At its start a pace rises this many times as fast, until requests have been late so many times. One or two may
-/// be noise. Those that waited together count once, since one stall of a disk makes them all late.
-const START_GAIN: f64 = 4.0;
-const LATE_AT_START: f64 = 3.0;
 /// The most that a request moves the pace towards a peer's. A node at which one request in ten is
 /// late goes to its floor all the same.
 const PULL: f64 = 0.008;
@@ -38,8 +32,6 @@ const PARTS: f64 = 256.0;
 pub(super) struct Brake {
     pace: f64,
     range: RangeInclusive<f64>,
-    /// How many more times requests may be late before its start is over.
-    start_left: f64,
     /// When the pace began to fall for the requests that are late now, and how far they may take it.
     fall: (Time, f64),
     /// The last pace that a peer told of, and for how many more requests it counts.
@@ -48,12 +40,7 @@ pub(super) struct Brake {
 
 impl Brake {
     pub fn new(pace: f64, range: RangeInclusive<f64>) -> Self {
-        Self { pace, range, start_left: 0.0, fall: Default::default(), peer: Default::default() }
-    }
-
-    /// For a pace that begins far below where it is likely to rest.
-    pub fn with_start(self) -> Self {
-        Self { start_left: LATE_AT_START, ..self }
+        Self { pace, range, fall: Default::default(), peer: Default::default() }
     }
 
     pub fn pace(&self) -> f64 {
@@ -69,27 +56,16 @@ impl Brake {
         self.peer = (f64::from(told) / PARTS, PULLS);
     }
 
-    pub fn drop_to_floor(&mut self) {
-        self.pace = *self.range.start();
-    }
-
-    /// Whether it has done about all that it can.
-    pub fn is_at_floor(&self) -> bool {
-        self.pace <= 1.5 * self.range.start()
-    }
-
     /// A request that is late beyond `limit` has taken `latency`. A pace that `is_in_use` may rise.
     pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration, is_in_use: bool) {
         if latency > limit {
             if now - latency > self.fall.0 {
                 self.fall = (now, self.pace / 2.0);
-                self.start_left -= 1.0;
             }
             let lateness = latency.div_duration_f64(limit).min(FAR_LATE);
             self.pace = (self.pace * (1.0 - STEP * lateness)).max(self.fall.1);
         } else if is_in_use {
-            let gain = if self.start_left > 0.0 { START_GAIN } else { 1.0 };
-            self.pace *= 1.0 + STEP * LATE_SHARE * gain;
+            self.pace *= 1.0 + STEP * LATE_SHARE;
         }
         if let (peer, pulls @ 1..) = self.peer {
             self.pace *= 1.0 + PULL * (peer - self.pace) / (peer + self.pace);
@@ -136,22 +112,6 @@ mod tests {
     }
 
     #[test]
-    fn a_start_ends_below_where_the_pace_rests() {
-        let mut node = Node { brake: Brake::new(0.4, 0.1..=100.0).with_start(), ..Node::new() };
-        while node.brake.start_left > 0.0 {
-            node.serve(node.brake.pace() / 1000.0);
-        }
-        assert!((5.0..10.0).contains(&node.brake.pace()), "{}", node.brake.pace());
-    }
-
-    #[test]
-    fn one_stall_halves_a_pace_but_does_not_end_its_start() {
-        let mut brake = Brake::new(0.4, 0.1..=100.0).with_start();
-        (0..8).for_each(|_| brake.observe(Time(0) + 200 * LIMIT, 90 * LIMIT, LIMIT, true));
-        assert!(brake.pace() == 0.2 && brake.start_left > 0.0);
-    }
-
-    #[test]
     fn a_pace_that_is_not_in_use_does_not_rise() {
         let mut brake = Brake::new(1.0, 0.1..=100.0);
         (0..1000).for_each(|_| brake.observe(Time(0), LIMIT / 2, LIMIT, false));
@@ -193,6 +153,6 @@ mod tests {
             node.brake.hear(u16::MAX);
             node.serve(0.15);
         }
-        assert!(node.brake.is_at_floor());
+        assert!(node.brake.pace() <= 0.15);
     }
 }

@@ -38,14 +38,18 @@ const MAX_REST: Duration = Duration::from_millis(20);
 const SLICES: u32 = 8;
 /// It counts as no longer than this, so that the least share is over five slices a second behind any queue.
 const MAX_SLICE_TIME: Duration = Duration::from_millis(6);
-/// The time for a block is the least of about so many operations.
-const BLOCK_TIMES: u32 = 64;
+/// The time for a block is the least among about so many. Small slices say little, since they mostly wait.
+const BLOCK_TIMES: u32 = 4096;
+/// A shorter one would be too short to grow again.
+const MIN_BLOCK_TIME: Duration = Duration::from_micros(2);
 /// Beyond a queue of this many operations, urgent repair has one more place in it for every so many.
 const LONG_QUEUE: usize = 16;
 const PLACES: usize = 8;
+/// What comes within this long of something else is of the same turn.
+const AT_ONCE: Duration = Duration::from_micros(20);
 const MAX_WINDOW: f64 = 4096.0;
 const FIRST_DEFERRED: f64 = 8.0;
-const SLICE_BLOCKS: RangeInclusive<usize> = 4..=16;
+const SLICE_BLOCKS: RangeInclusive<usize> = 4..=64;
 
 /// What the rest of the scheduler asks of the device.
 #[derive(Clone, Copy)]
@@ -55,10 +59,25 @@ pub(super) struct Terms {
     pub defers_checkpoints: bool,
     /// The blocks that repair may always move at once.
     pub least_slice: usize,
+    /// How long the place of a slice stays empty after it, against the time that it took.
+    pub rest: f64,
+    /// Whether the disk has had no background work for a moment.
+    pub is_calm: bool,
     /// Whether a group is slow or stalled until its repair is done.
     pub is_urgent: bool,
     /// Latency that may be of floods' making must not become the norm.
     pub is_flooded: bool,
+}
+
+/// What the brake asks of an operation.
+#[derive(Clone, Copy)]
+pub(super) struct Operation {
+    pub class: IoClass,
+    /// Since when something may have waited for it.
+    pub awaited_from: Time,
+    /// Whether it began in calm, and is no background work itself.
+    pub was_calm: bool,
+    pub is_discard: bool,
 }
 
 pub(super) struct Device {
@@ -68,6 +87,8 @@ pub(super) struct Device {
     /// For reads, cached writes and durable writes.
     baselines: [Baseline; 3],
     channels: Channels,
+    /// When an append last started, and when one has ended since.
+    last_append: (Time, Option<Time>),
     latest_latency: Duration,
     /// When an operation last finished, or the device last had none.
     last_progress: Time,
@@ -93,7 +114,7 @@ struct Sliced {
 }
 
 struct Flight {
-    class: IoClass,
+    operation: Operation,
     /// Its index in `baselines`. Nothing for an operation whose latency says nothing of the queue.
     kind: Option<usize>,
     cost: u32,
@@ -119,6 +140,7 @@ impl Default for Device {
             in_flight,
             baselines,
             channels: Channels::default(),
+            last_append: Default::default(),
             latest_latency,
             last_progress,
             repair_in_flight: 0,
@@ -134,7 +156,7 @@ impl Device {
         store.set_channels(self.channels.count());
         while let Some(io) = store.poll_io() {
             if goes_at_once(&io, terms) {
-                return Some(self.launch(now, Sliced::new(io), None, None));
+                return Some(self.launch(now, Sliced::new(io), None, terms));
             }
             self.lane(io.class).waiting.push_back(Sliced::new(io));
         }
@@ -172,20 +194,40 @@ impl Device {
         let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
         let patience = self.patience(now, target);
         let slot = self.lane(class).window.start(now, cost_of(&next.io.op), patience);
-        self.launch(now, next, Some(slot), rest)
+        self.launch(now, next, Some((slot, rest)), terms)
     }
 
-    fn launch(&mut self, now: Time, next: Sliced, slot: Option<Slot>, rest: Option<IoOp>) -> Io {
-        let Sliced { io, gathered } = next;
+    /// One that has waited has a `place`: its slot, and what is left of it.
+    fn launch(
+        &mut self,
+        now: Time,
+        next: Sliced,
+        place: Option<(Slot, Option<IoOp>)>,
+        terms: Terms,
+    ) -> Io {
+        let (Sliced { io, gathered }, (slot, rest)) = (next, place.unzip());
         if self.in_flight.is_empty() {
             self.last_progress = now;
         }
         self.repair_in_flight += usize::from(io.class == IoClass::Background);
-        let (class, kind, cost) = (io.class, kind_of(&io.op), cost_of(&io.op));
+        let operation = Operation {
+            class: io.class,
+            awaited_from: if io.class == IoClass::Journal { self.begin_append(now) } else { now },
+            was_calm: terms.is_calm && io.class != IoClass::Background,
+            is_discard: matches!(io.op, IoOp::Discard { .. }),
+        };
+        let (kind, cost, rest) = (kind_of(&io.op), cost_of(&io.op), rest.flatten());
         let (started, found) = (now, self.in_flight.len());
-        let flight = Flight { class, kind, cost, slot, started, found, rest, gathered };
+        let flight = Flight { operation, kind, cost, slot, started, found, rest, gathered };
         self.in_flight.insert(io.id, flight);
         io
+    }
+
+    /// Returns since when its records may have waited. If it follows at once on the end of another,
+    /// they were gathering meanwhile.
+    fn begin_append(&mut self, now: Time) -> Time {
+        let (last_start, last_end) = std::mem::replace(&mut self.last_append, (now, None));
+        if last_end.is_some_and(|end| now - end <= AT_ONCE) { last_start } else { now }
     }
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
@@ -198,8 +240,8 @@ impl Device {
     ) -> Option<IoResult> {
         let flight = self.in_flight.remove(&id).expect("each operation completes once");
         self.learn(now, &flight, terms);
-        self.repair_in_flight -= usize::from(flight.class == IoClass::Background);
-        let Flight { class, rest, mut gathered, .. } = flight;
+        let Flight { operation: Operation { class, .. }, rest, mut gathered, .. } = flight;
+        self.repair_in_flight -= usize::from(class == IoClass::Background);
         let Ok(bytes) = result else { return Some(result) };
         match &rest {
             None if gathered.is_empty() => return Some(Ok(bytes)),
@@ -214,13 +256,14 @@ impl Device {
         None
     }
 
-    /// How much longer than on the idle device an operation has taken, if it is a small append.
-    pub fn wait_of_append(&self, now: Time, id: IoId) -> Option<Duration> {
-        let is_append = |it: &&Flight| it.class == IoClass::Journal && it.cost <= SMALL_COST;
-        Some(
-            (now - self.in_flight.get(&id).filter(is_append)?.started)
-                .saturating_sub(self.latency()),
-        )
+    /// One that is in flight.
+    pub fn operation(&self, id: IoId) -> Operation {
+        self.in_flight[&id].operation
+    }
+
+    /// How many operations of background work are in flight.
+    pub fn background(&self) -> usize {
+        self.repair_in_flight
     }
 
     /// When something that waits may start, if nothing completes.
@@ -260,29 +303,28 @@ impl Device {
     }
 
     fn learn(&mut self, now: Time, flight: &Flight, terms: Terms) {
+        let class = flight.operation.class;
         if let Some(slot) = flight.slot {
-            let window = &mut self.lane(flight.class).window;
-            // A window of half a slice holds one for half of the time. A disk that tenants fill gets there.
-            let excess = (f64::from(flight.cost.min(SMALL_COST)) / window.size() - 1.0).max(0.0);
-            // Other repair is spaced out by the pacer.
-            let rests = flight.class == IoClass::Background && terms.is_urgent && !terms.is_flooded;
-            let rest = (now - flight.started).mul_f64(if rests { excess } else { 0.0 });
-            window.finish(now, slot, now + rest.min(MAX_REST));
+            let rests = class == IoClass::Background && !terms.is_flooded;
+            let rest = (now - flight.started).mul_f64(if rests { terms.rest } else { 0.0 });
+            self.lane(class).window.finish(now, slot, now + rest.min(MAX_REST));
         }
         let Some(kind) = flight.kind else { return };
-        let (latency, target) =
-            (now - flight.started, self.target(flight.class, kind, terms.queue));
+        let (latency, target) = (now - flight.started, self.target(class, kind, terms.queue));
         if let Some(slot) = flight.slot {
-            self.lane(flight.class).window.adjust(slot, flight.cost, latency, target);
+            self.lane(class).window.adjust(slot, flight.cost, latency, target);
         }
         (self.latest_latency, self.last_progress) = (latency, now);
-        if flight.class == IoClass::Journal {
+        if class == IoClass::Journal {
             self.channels.observe(flight.found, latency);
+            self.last_append.1 = Some(now);
         }
-        if flight.class == IoClass::Background {
-            let each = latency / (flight.cost - share::cost(0)).max(1);
-            self.block_time =
-                Some(self.block_time.map_or(each, |it| each.min(it + it / BLOCK_TIMES)));
+        if class == IoClass::Background {
+            let blocks = (flight.cost - share::cost(0)).max(1);
+            let (each, aged) = ((latency / blocks).max(MIN_BLOCK_TIME), |it: Duration| {
+                it + it * blocks / BLOCK_TIMES
+            });
+            self.block_time = Some(self.block_time.map_or(each, |it| each.min(aged(it))));
             let mean = self.slice_time();
             self.slice_time =
                 Some((mean * (SLICES - 1) + latency.min(2 * MAX_SLICE_TIME)) / SLICES);
@@ -303,11 +345,11 @@ impl Device {
 
     /// One slice fills a small window. Two would keep the device busier, but tenants feel each operation's
     /// wake-ups as well as its bytes. A flood's checkpoints need every moment of the device, and get two.
-    pub fn slice(&self, terms: Terms) -> usize {
+    fn slice(&self, terms: Terms) -> usize {
         let (window, (least, most)) = (self.deferred.window.size(), SLICE_BLOCKS.into_inner());
         let blocks = match terms.is_flooded {
             true => share::blocks_for(window / 2.0),
-            false => share::blocks_for(window.ceil()).min(most),
+            false => 1 << share::blocks_for(window.ceil()).clamp(1, most).ilog2(),
         };
         blocks.max(least) * BLOCK_SIZE
     }

@@ -4,16 +4,17 @@
 //! kept short wherever their order is fixed, and work waits where it can still be passed:
 //!
 //! - [`intake`] holds floods' excess, and [`throttle`] their writes to members in arrears;
-//! - [`device`] holds repair back from the disk, [`pacer`] spaces out its pieces, and [`yardstick`] says when it hurts;
+//! - [`device`] holds background work back from the disk, and [`pacer`] slows it if that is later than in [`calm`];
 //! - [`shares`] says how far floods may be held back;
 //! - [`congestion`] keeps whatever the node cannot soon work off at its gateway, flood or not;
 //! - [`hearsay`] keeps one gateway's word from doing that to the others.
 //!
 //! Each queue may be a part of the [`tail`] that quiet tenants usually have. If they are late all the
-//! same, a [`brake`] slows whichever is to blame. A node with neither floods nor repair holds nothing back.
+//! same among floods, a [`brake`] slows those. A node with neither floods nor repair holds nothing back.
 
 mod baseline;
 mod brake;
+mod calm;
 mod channels;
 mod congestion;
 mod device;
@@ -26,7 +27,6 @@ mod tail;
 mod throttle;
 mod users;
 mod window;
-mod yardstick;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -34,7 +34,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, ChunkKey, GatewayId, Map, NodeId, Time, VolumeId};
 use ballast_store::Store;
-use ballast_store::device::{Io, IoId, IoResult};
+use ballast_store::device::{Io, IoClass, IoId, IoResult};
 use ballast_wire::Entry;
 use ballast_wire::client::Request;
 use ballast_wire::delay::Crowd;
@@ -42,15 +42,14 @@ use ballast_wire::replica::Urgency;
 use ballast_wire::share::{self, Arrears, Class, Credit, DiskUser, Pace, Pressure, SMALL_COST};
 
 use self::brake::Brake;
-use self::device::{AMPLE_QUEUE, Device, Terms};
+use self::device::{AMPLE_QUEUE, Device, Operation, Terms};
 use self::hearsay::Hearsay;
 use self::intake::Intake;
 pub(crate) use self::intake::{Admission, Turn};
-use self::pacer::{PACE_OF_WHOLE_DISK, Pacer};
+use self::pacer::Pacer;
 use self::shares::Shares;
 use self::tail::Tail;
 use self::users::Users;
-use self::yardstick::{Repair, Yardstick};
 
 /// Work that has taken this many times its target is late, and leaves its window.
 const LATE: u32 = 6;
@@ -67,6 +66,10 @@ const TENANTS_ARE_EXPECTED: Duration = Duration::from_secs(1);
 /// The queueing that floods, and repair, may cause, against quiet tenants' usual p99.
 const FLOOD_QUEUE: f64 = 0.25;
 const REPAIR_QUEUE: f64 = 0.2;
+/// The same for urgent repair, while it does no harm.
+const PRESSING_QUEUE: f64 = 1.0;
+/// With no tenants, repair may also keep so many blocks in the queue.
+const IDLE_BLOCKS: u32 = 128;
 /// How many times as long its brake may make the first.
 const FLOOD_PACES: RangeInclusive<f64> = 0.25..=8.0;
 /// How long a backup expects more of a flood that a primary has told it of.
@@ -88,9 +91,17 @@ const TAIL_FOR_A_BLOCK: Duration = Duration::from_micros(200);
 const SLICE_OF_TAIL: f64 = 0.4;
 /// With a p99 as long as this, an operation's time is mostly queueing, and does not show how narrow the disk is.
 const QUEUED_TAIL: Duration = Duration::from_millis(6);
-/// A piece of repair is what the brake allows in this many latencies of the device.
-const PIECE_LATENCIES: f64 = 24.0;
-/// It is no more than this many of the device's windows.
+/// The cost of a piece at a pace of one. So pieces grow with the pace, and come about as often.
+const PIECE_AT_FULL_PACE: f64 = 77.0;
+/// Small pieces may go together, as far as their gaps add up to so many latencies of the device.
+const TOGETHER: u32 = 12;
+/// At so many times tenants' usual p99 the disk is late, and a piece on its way, and a merge's write.
+const DISK_LIMIT: f64 = 1.85;
+const TRANSIT_LIMIT: f64 = 0.6;
+const MOVE_LIMIT: f64 = 1.0;
+/// None is late within this many times what the idle disk takes.
+const LEAST_LIMIT: u32 = 3;
+/// A piece is no more than this many of the device's windows.
 const PIECE_WINDOWS: f64 = 8.0;
 /// Repair for a group that is slow or stalled without it starts, and at the worst goes on, this
 /// many times as fast.
@@ -110,7 +121,6 @@ pub(crate) struct Scheduler {
     device: Device,
     pacer: Pacer,
     tail: Tail,
-    yardstick: Yardstick,
     flood_brake: Brake,
     last_flooded: Time,
     /// The queueing that a primary lets floods cause, and until when its word counts.
@@ -124,8 +134,6 @@ pub(crate) struct Scheduler {
     urgent_until: Time,
     /// Requests that began before this may be late because a member lagged.
     unsettled_until: Time,
-    /// One lag has followed another so closely that repair itself may be stalling the disks.
-    lags_recur_until: Time,
 }
 
 impl Default for Scheduler {
@@ -137,7 +145,6 @@ impl Default for Scheduler {
             device: Device::default(),
             pacer: Pacer::default(),
             tail: Tail::default(),
-            yardstick: Yardstick::default(),
             flood_brake: Brake::new(1.0, FLOOD_PACES),
             last_flooded: Time(0),
             primarys_flood_queue: Default::default(),
@@ -148,7 +155,6 @@ impl Default for Scheduler {
             emergency_until: Time(0),
             urgent_until: Time(0),
             unsettled_until: Time(0),
-            lags_recur_until: Time(0),
         }
     }
 }
@@ -205,7 +211,7 @@ impl Scheduler {
             self.observe(now, turn.latency(now));
         } else if turn.class == Class::Usual && self.congestion.names_windows() {
             // It has waited at its gateway, for a time that no node sees.
-            self.pacer.note_overload(now, turn.latency(now));
+            self.pacer.note_transit(now, now - turn.latency(now), Duration::ZERO);
         }
         if let Some(visit) = turn.visit {
             let took = (was_served && turn.took_work(now)).then(|| now - turn.started);
@@ -217,37 +223,24 @@ impl Scheduler {
         (credit, now - turn.arrived)
     }
 
-    /// Puts a quiet tenant's latency down to its likeliest cause: a member's lag, floods or repair, in
-    /// that order. With none of them it is the usual.
+    /// A quiet tenant's latency is the usual, unless it may be due to a member's lag, floods or background work.
     fn observe(&mut self, now: Time, latency: Duration) {
-        let is_flooded = self.shares.is_flooded(now) || self.held_flood_queue(now).is_some();
-        self.pacer.note_request(now);
-        if self.yardstick.is_outdated() {
-            self.pacer.hold_back();
-        }
-        let repair = self.pacer.repair(now);
-        self.yardstick.note_request(now, repair);
+        let is_flooded = self.feels_floods(now);
         let is_unsettled = now - latency < self.unsettled_until;
         if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
             return self.tail.add(now, latency);
         }
         self.tail.skip(now);
-        let may_be_repair =
-            !is_flooded && now < self.lags_recur_until && self.pacer.is_under_way(now);
-        let Some(usual) = self.tail.usual().filter(|_| !is_unsettled || may_be_repair) else {
-            return;
-        };
-        if is_flooded {
-            if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
-                self.flood_brake = Brake::new(1.0, FLOOD_PACES);
-            }
-            let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
-            return self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
+        let Some(usual) = self.tail.usual().filter(|_| is_flooded && !is_unsettled) else { return };
+        if now - std::mem::replace(&mut self.last_flooded, now) > FLOOD_IS_OVER {
+            self.flood_brake = Brake::new(1.0, FLOOD_PACES);
         }
-        self.pacer.observe(now, latency, self.yardstick.limit(usual));
-        if repair == Repair::AtLeastShare {
-            self.yardstick.add(now, latency);
-        }
+        let is_in_use = self.intake.is_binding(now) || !self.shares.is_flooded(now);
+        self.flood_brake.observe(now, latency, usual.mul_f64(FLOOD_LIMIT), is_in_use);
+    }
+
+    fn feels_floods(&self, now: Time) -> bool {
+        self.shares.is_flooded(now) || self.held_flood_queue(now).is_some()
     }
 
     /// The queueing that floods may cause. Nothing if there is no limit.
@@ -281,15 +274,11 @@ impl Scheduler {
     /// Quiet tenants', or a guess at it.
     fn usual_p99(&self) -> Duration {
         let unloaded = self.intake.unloaded_latency();
-        let usual = self.tail.usual().map(|before| self.yardstick.usual(before));
-        usual.map_or(unloaded * 2, |usual| usual.min(unloaded * MAX_TAIL))
+        self.tail.usual().map_or(unloaded * 2, |usual| usual.min(unloaded * MAX_TAIL))
     }
 
     /// A member of one of this node's groups has begun or ceased to lag.
     pub fn note_lag(&mut self, now: Time, has_begun: bool) {
-        if has_begun && now < self.unsettled_until {
-            self.lags_recur_until = now + LAG_IS_FELT;
-        }
         self.unsettled_until = now + if has_begun { STALL_IS_FELT } else { LAG_IS_FELT };
     }
 
@@ -302,10 +291,8 @@ impl Scheduler {
     pub fn hear_pressure(&mut self, now: Time, node: NodeId, pressure: Pressure) {
         self.congestion.hear(now, node, pressure.allotment);
         self.intake.hear_arrears(node, pressure.arrears);
-        match pressure.pace {
-            Some(Pace::Floods(pace)) => self.flood_brake.hear(pace),
-            Some(Pace::Repair(pace)) => self.pacer.hear(pace),
-            None => {}
+        if let Some(Pace::Floods(pace)) = pressure.pace {
+            self.flood_brake.hear(pace);
         }
     }
 
@@ -332,7 +319,7 @@ impl Scheduler {
     /// When a piece of this urgency may start, as far as is known now.
     pub fn next_piece(&mut self, now: Time, urgency: Urgency) -> Time {
         if urgency <= Urgency::OneCopy {
-            // Tenants are waiting for this very work, so to spare them it would gain them nothing.
+            // Tenants are waiting for this very work. For the others' sake it only rests at the device.
             now
         } else if now < self.emergency_until {
             self.emergency_until
@@ -341,7 +328,7 @@ impl Scheduler {
             let is_owed = self.shares.repair_is_owed(now, part_of_floods(urgency));
             if is_owed { now } else { self.shares.next_review() }
         } else if self.expects_tenants(now) {
-            self.pacer.next_piece()
+            self.pacer.next_piece(now)
         } else {
             now
         }
@@ -349,11 +336,30 @@ impl Scheduler {
 
     /// The most blocks in one piece. A tenant may have to wait behind all of it on a link.
     pub fn piece_blocks(&self, now: Time) -> u16 {
-        let rate = self.pacer.brake().pace() * self.haste(now);
-        let cost = if self.expects_tenants(now) { rate * PIECE_LATENCIES } else { f64::MAX };
+        let pace = self.pacer.pace() * self.haste(now);
+        let is_braked = self.expects_tenants(now) && now >= self.emergency_until;
+        let paced = if is_braked { pace * PIECE_AT_FULL_PACE } else { f64::MAX };
         // Pieces that the device would take long over would keep more urgent ones waiting.
-        let cost = cost.min(PIECE_WINDOWS * self.device.deferred_window());
-        Credit::new(0.0, share::blocks_for(cost).max(self.least_slice(now))).piece_blocks()
+        let prompt = share::blocks_for(PIECE_WINDOWS * self.device.deferred_window());
+        let blocks = share::blocks_for(paced).min(prompt.max(self.fitting_slice(now)));
+        Credit::new(0.0, blocks.max(self.least_slice(now))).piece_blocks()
+    }
+
+    /// The blocks that the disk moves in a part of tenants' usual p99.
+    fn fitting_slice(&self, now: Time) -> usize {
+        let part = SLICE_OF_TAIL * if self.may_press(now) { 2.0 } else { 1.0 };
+        let blocks = part * self.promised_p99().div_duration_f64(self.device.block_time());
+        Credit::new(0.0, blocks.clamped()).piece_blocks().into()
+    }
+
+    /// Unlike [`Self::usual_p99`], this takes other nodes' word where this one has had no requests.
+    fn promised_p99(&self) -> Duration {
+        self.tail.usual().unwrap_or_else(|| self.usual_p99())
+    }
+
+    /// That p99, so many `times`.
+    fn limit(&self, times: f64) -> Duration {
+        self.promised_p99().mul_f64(times).max(self.device.latency() * LEAST_LIMIT)
     }
 
     /// The blocks that repair may always move at once. Tenants that are used to a queue hardly feel a larger slice,
@@ -365,10 +371,11 @@ impl Scheduler {
         Credit::new(0.0, blocks).piece_blocks().into()
     }
 
-    /// The most blocks that a tenant should find ahead of it at the disk. Nothing if there are no tenants.
+    /// The most blocks in one entry of a merge. Nothing if there are no tenants.
     pub fn slice_blocks(&self, now: Time) -> Option<u16> {
-        let blocks = self.device.slice(self.terms(now)) / BLOCK_SIZE;
-        self.expects_tenants(now).then(|| self.piece_blocks(now).min(blocks.clamped()))
+        // They go through three journals, and are written again by three checkpoints.
+        let blocks = Credit::new(0.0, self.fitting_slice(now) / 2).piece_blocks();
+        self.expects_tenants(now).then(|| self.piece_blocks(now).min(blocks))
     }
 
     /// A piece has started, here or at its source.
@@ -387,23 +394,40 @@ impl Scheduler {
         self.shares.charge_repair(now, cost);
         self.users.charge(now, None, cost);
         let is_braked = self.expects_tenants(now) && !self.is_flooded(now);
-        let time = self.device.time_for(cost, self.least_slice(now)).mul_f64(PACE_OF_WHOLE_DISK);
-        let time = time.div_f64(self.haste(now));
-        let whole = self.device.latency().mul_f64(PIECE_LATENCIES / 2.0);
+        let time = self.device.time_for(cost, self.least_slice(now)).div_f64(self.haste(now));
+        let whole = self.device.latency() * TOGETHER;
         self.pacer.charge(now, if is_braked { time } else { Duration::ZERO }, whole);
+        self.note_work(now);
     }
 
-    /// A source has `spent` so long on a question that was `sent` then. The rest is put down to the links,
-    /// unless a member has lagged since: the question may have waited for the source's process to go on.
-    pub fn note_answer(&mut self, now: Time, sent: Time, spent: Duration) {
-        if let Some(usual) = self.tail.usual().filter(|_| sent >= self.unsettled_until) {
-            self.pacer.stand_in(now, (now - sent).saturating_sub(spent), usual);
+    fn note_work(&mut self, now: Time) {
+        self.pacer.calm.note_work(now, self.device.background(), self.limit(1.0));
+    }
+
+    /// A piece has spent so long between its source and this node.
+    pub fn note_transit(&mut self, now: Time, transit: Duration) {
+        self.note_away(now, transit, TRANSIT_LIMIT);
+    }
+
+    /// A slice of a merge has taken so long to reach every member's disk.
+    pub fn note_move(&mut self, now: Time, took: Duration) {
+        self.note_away(now, took, MOVE_LIMIT);
+    }
+
+    fn note_away(&mut self, now: Time, time: Duration, limit: f64) {
+        if self.expects_tenants(now) && !self.feels_floods(now) && now >= self.emergency_until {
+            self.pacer.note_transit(now, now - time, self.limit(limit));
         }
     }
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
     pub fn expect_emergency(&mut self, now: Time) {
         self.emergency_until = now + EMERGENCY_LASTS;
+    }
+
+    /// Whether discards must wait, since the last one was in tenants' way.
+    pub fn holds_discards(&self, now: Time) -> bool {
+        self.expects_tenants(now) && now < self.pacer.next_discard()
     }
 
     /// Whether a piece has started in the last second.
@@ -414,7 +438,7 @@ impl Scheduler {
     /// What a source tells an asker. Nothing unless it has tenants, and has seen them without repair.
     pub fn usual_tail_us(&self, now: Time) -> Option<u32> {
         let usual = self.tail.own().filter(|_| self.shares.has_tenants(now))?;
-        self.yardstick.usual(usual).as_micros().try_into().ok()
+        usual.as_micros().try_into().ok()
     }
 
     /// A node that joins gets its first tenants during its repair, so it goes by what its sources saw.
@@ -441,6 +465,11 @@ impl Scheduler {
             || !self.shares.has_tenants(now) && now < self.tenants_expected_until
     }
 
+    /// Whether repair is urgent, and has lately done the disk's other tenants no harm.
+    fn may_press(&self, now: Time) -> bool {
+        now < self.urgent_until && self.pacer.is_slack()
+    }
+
     fn haste(&self, now: Time) -> f64 {
         if now < self.urgent_until { URGENT_HASTE } else { 1.0 }
     }
@@ -451,6 +480,9 @@ impl Scheduler {
     /// The store's next operation that the device has room for.
     pub fn poll_io(&mut self, now: Time, store: &mut Store) -> Option<Io> {
         let io = self.device.poll(now, store, self.terms(now));
+        if io.as_ref().is_some_and(|it| it.class == IoClass::Background) {
+            self.note_work(now);
+        }
         if io.is_none() && self.device.is_backlogged() {
             self.saturated_until = now + SATURATION_LASTS;
         }
@@ -459,23 +491,30 @@ impl Scheduler {
 
     /// Returns the result that the store is waiting for, unless there are slices to go.
     pub fn handle_io(&mut self, now: Time, id: IoId, result: IoResult) -> Option<IoResult> {
-        // A node that stalls its own disk lags, and then has no requests to tell it so.
-        if self.pacer.is_under_way(now)
-            && let Some((waited, usual)) =
-                self.device.wait_of_append(now, id).zip(self.tail.usual())
-            && (now - waited >= self.unsettled_until || !self.shares.has_tenants(now))
-            && waited > self.yardstick.limit(usual)
-        {
-            self.pacer.stand_in(now, waited, self.yardstick.limit(usual));
+        let operation = self.device.operation(id);
+        let Operation { class, awaited_from, was_calm, .. } = operation;
+        let result = self.device.finish(now, id, result, self.terms(now));
+        if class == IoClass::Background {
+            self.note_work(now);
         }
-        self.device.finish(now, id, result, self.terms(now))
+        // Nobody waits for a checkpoint, and its flush may be long without being in anybody's way.
+        if class != IoClass::Apply && !self.feels_floods(now) {
+            self.pacer.is_urgent = now < self.urgent_until;
+            self.pacer.note_operation(now, operation, self.limit(DISK_LIMIT));
+            if was_calm {
+                self.tail.note_calm_operation(
+                    now,
+                    now - awaited_from,
+                    self.pacer.is_under_way(now),
+                );
+            }
+        }
+        result
     }
 
     /// A volume's read of so many blocks has started.
     pub fn note_read(&mut self, now: Time, volume: VolumeId, blocks: u16) {
-        let cost = share::cost(blocks.into());
-        self.users.charge(now, Some(volume), cost);
-        self.yardstick.note_work(cost);
+        self.users.charge(now, Some(volume), share::cost(blocks.into()));
     }
 
     /// A volume's entry has been journalled. It will cost as much again at its checkpoint.
@@ -484,7 +523,6 @@ impl Scheduler {
         if let Some(request) = &entry.request {
             self.congestion.note_work(now, request.gateway);
             self.users.charge(now, Some(entry.key.volume), 2 * cost);
-            self.yardstick.note_work(2 * cost);
             // A node that lags is sent no requests. If it then repaired flat out, it would lag on.
             self.tenants_expected_until = now + TENANTS_ARE_EXPECTED;
         }
@@ -511,29 +549,33 @@ impl Scheduler {
 
     /// What this node tells its primaries. A pace that is not being tried would mislead them.
     pub fn pressure(&self, now: Time) -> Pressure {
-        let pace = if self.shares.is_flooded(now) {
-            self.intake.is_binding(now).then(|| Pace::Floods(self.flood_brake.tell()))
-        } else {
-            self.pacer.is_binding(now).then(|| Pace::Repair(self.pacer.brake().tell()))
-        };
+        let is_tried = self.shares.is_flooded(now) && self.intake.is_binding(now);
+        let pace = is_tried.then(|| Pace::Floods(self.flood_brake.tell()));
         Pressure { arrears: self.arrears, pace, allotment: self.congestion.tell(now) }
     }
 
     fn terms(&self, now: Time) -> Terms {
         let (is_flooded, arrears) = (self.shares.is_flooded(now), self.arrears.generations());
         let floods = self.held_flood_queue(now);
-        let part = if now < self.urgent_until { 2.0 * REPAIR_QUEUE } else { REPAIR_QUEUE };
+        let part = if self.may_press(now) { PRESSING_QUEUE } else { REPAIR_QUEUE };
         // Deferred work gets a share only if it may keep as long a queue as the rest does.
         let queue = match floods {
             Some(queue) => queue.mul_f64(CHECKPOINT_QUEUE + arrears * ARREARS_QUEUE),
             None if self.expects_quiet_tenants(now) => self.usual_p99().mul_f64(part),
-            None => AMPLE_QUEUE * 3 / 2,
+            None if is_flooded || self.shares.has_floods(now) => AMPLE_QUEUE * 3 / 2,
+            None => {
+                AMPLE_QUEUE * 3 / 2 + self.device.block_time().min(AMPLE_QUEUE / 4) * IDLE_BLOCKS
+            }
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
+        let fitting = if is_flooded || floods.is_some() { 0 } else { self.fitting_slice(now) };
+        let spares_others = now < self.urgent_until && self.expects_quiet_tenants(now);
         Terms {
             queue,
             defers_checkpoints,
-            least_slice: self.least_slice(now),
+            least_slice: self.least_slice(now).max(fitting),
+            rest: if spares_others { self.pacer.rest_when_urgent() } else { 0.0 },
+            is_calm: self.pacer.calm.is_calm(now),
             is_urgent: now < self.urgent_until,
             is_flooded: is_flooded || floods.is_some(),
         }
@@ -555,35 +597,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_answer_that_waited_for_a_lagging_source_does_not_slow_repair() {
-        let (mut scheduler, sent) = (Scheduler::default(), Time(1_000_000_000));
-        let (stop, spent) = (Duration::from_millis(200), Duration::from_secs(1));
-        let (answered, pace) = (sent + stop + spent, scheduler.pacer.brake().pace());
-        scheduler.hear_usual_tail(sent, Some(1000));
-        scheduler.note_lag(sent + stop, false);
-        scheduler.note_answer(answered, sent, spent);
-        assert!(scheduler.pacer.brake().pace() >= pace);
-        scheduler.note_answer(answered + stop + spent, answered, spent);
-        assert!(scheduler.pacer.brake().pace() < pace);
-    }
-
-    #[test]
-    fn one_lag_excuses_late_tenants_but_lags_that_follow_each_other_slow_repair() {
-        let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
-        let late = Duration::from_millis(5);
-        scheduler.hear_usual_tail(now, Some(1000));
-        scheduler.charge_piece(now, 1, Urgency::TwoCopies);
-        let pace = scheduler.pacer.brake().pace();
-        scheduler.note_lag(now, true);
-        scheduler.note_lag(now + late, false);
-        scheduler.observe(now + late, late);
-        assert!(scheduler.pacer.brake().pace() >= pace);
-        scheduler.note_lag(now + 10 * late, true);
-        scheduler.observe(now + 11 * late, late);
-        assert!(scheduler.pacer.brake().pace() < pace);
-    }
-
-    #[test]
     fn mends_take_no_turn_from_a_catch_up() {
         let (mut scheduler, now) = (Scheduler::default(), Time(1_000_000_000));
         scheduler.hear_usual_tail(now, Some(1000));
@@ -591,37 +604,5 @@ mod tests {
         assert!(scheduler.next_piece(now, Urgency::TwoCopies) <= now);
         (0..1000).for_each(|_| scheduler.charge_piece(now, 1, Urgency::Scrub));
         assert!(scheduler.next_piece(now, Urgency::TwoCopies) > now);
-    }
-
-    /// Tenants' p99 against its baseline, and repair's pace, after two minutes of a repair. The p99
-    /// would be `without_repair`, and grows by half of the pace.
-    fn after_a_long_repair(without_repair: f64) -> (f64, f64) {
-        const MS: Duration = Duration::from_millis(1);
-        let (mut scheduler, mut p99) = (Scheduler::default(), 1.0);
-        for request in 0..130_000 {
-            let now = Time(0) + MS * request;
-            if request >= 10_000 {
-                if scheduler.pacer.next_piece() <= now {
-                    scheduler.pacer.charge(now, MS, MS);
-                }
-                p99 = without_repair + scheduler.pacer.brake().pace() / 2.0;
-            }
-            // They are spread evenly, from half of the p99 to just over it.
-            let part = 0.5 + f64::from(request * 379 % 1000) / 1980.0;
-            scheduler.observe(now, MS.mul_f64(p99 * part));
-        }
-        (p99, scheduler.pacer.brake().pace())
-    }
-
-    #[test]
-    fn repair_stays_at_its_floor_if_only_that_keeps_the_promise() {
-        let (p99, _) = after_a_long_repair(1.85);
-        assert!(p99 < 2.0, "{p99}");
-    }
-
-    #[test]
-    fn repair_leaves_its_floor_if_tenants_are_far_later_whatever_it_does() {
-        let (p99, pace) = after_a_long_repair(4.0);
-        assert!(pace > 0.5 && p99 < 4.0 * 1.25, "{p99} at {pace}");
     }
 }

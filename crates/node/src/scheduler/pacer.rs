@@ -1,148 +1,199 @@
-//! Spaces out the pieces of repair, at the pace that its [`Brake`] allows.
+//! The brake on all background work: repair, scrubs, merges and discards. It answers only to harm that this work does.
 //!
-//! The pace stands for a share of the disk's time, so that it means the same on any disk.
+//! A node answers for its own disk. That is *late* for as long as an operation that came then would take
+//! well over tenants' usual p99. Any operation shows this, repair's own too, so it needs no crowd of tenants.
+//! The pace rises steadily and falls for each late moment beside background work. So it rests where
+//! the disk is late for a small share of the time, or not much more often than it is in [`Calm`].
+//!
+//! A node also answers for the pieces that it sends for. The pace falls while those queue on the way.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 
-use super::brake::Brake;
-use super::yardstick::Repair;
+use super::calm::Calm;
+use super::device::Operation;
 
-/// However late tenants are, repair has work at the disk for this share of the time.
+/// However late tenants are, background work has the disk for this share of the time.
 const LEAST_SHARE: f64 = 1.0 / 32.0;
-/// The pace at which it always has. Peers of every release tell each other paces on this scale.
-pub(super) const PACE_OF_WHOLE_DISK: f64 = 3.2;
-const FLOOR: f64 = LEAST_SHARE * PACE_OF_WHOLE_DISK;
-const START: f64 = 4.0 * FLOOR;
-/// How long after its last piece a repair is over.
+const START: f64 = 4.0 * LEAST_SHARE;
+/// The share of the time for which it may make a disk late. A write meets three disks, and a p99 allows one in a hundred.
+const LATE_SHARE: f64 = 0.003;
+/// The same for urgent repair, which few disks have at once.
+const LATE_WHEN_URGENT: f64 = 0.015;
+/// It may also be late this many times as often as in calm.
+const OVER_NOISE: f64 = 2.0;
+/// The share of the time for which pieces may be late on their way. That is a short, steady queue, and no stall.
+const LATE_ON_THE_WAY: f64 = 0.012;
+/// The pace takes this long to rise by a factor of e. It rises so many times as fast until its logarithm has fallen so far.
+const RISE_TIME: Duration = Duration::from_secs(2);
+const START_GAIN: f64 = 4.0;
+const START_FALL: f64 = 0.5;
+/// It does not rise beyond this many times what is really used.
+const HEADROOM: f64 = 3.0;
+/// One stall, however long, is little evidence. It counts for no more than this, and as another after so long.
+const STALL: (Duration, Duration) = (Duration::from_millis(12), Duration::from_millis(250));
+/// The most that one late piece takes off the logarithm of the pace. A narrow link makes many late, and noise few.
+const MAX_FALL_FOR_A_PIECE: f64 = 0.05;
+/// How long after its last piece the work is over.
 const OVER_AFTER: Duration = Duration::from_secs(5);
 /// The pace that is really used is averaged over about this long.
-const RECENT: Duration = Duration::from_millis(100);
-/// A node that has had no request for this long has too few tenants to go by.
-const UNFELT_AFTER: Duration = Duration::from_millis(10);
-/// A node that has just returned is late with everything for a moment, which is not its repair's doing.
-const SETTLING: Duration = Duration::from_millis(100);
-/// However slow the device has been, repair never pauses for longer.
-const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// A request that takes this many times its limit, and at least so long, has met a stall.
-const STALL: (u32, Duration) = (4, Duration::from_millis(20));
+const RECENT: Duration = Duration::from_millis(250);
+/// However slow the device has been, no piece is followed by a longer gap.
+const MAX_GAP: Duration = Duration::from_millis(250);
+/// Nor is a discard. They have no least share, since they are only advice.
+const MAX_DISCARD_GAP: Duration = Duration::from_secs(10);
 /// A late timer may be made up for by this much.
 const CATCH_UP: Duration = Duration::from_micros(500);
 
 pub(super) struct Pacer {
-    brake: Brake,
-    next_piece: Time,
-    first_piece: Time,
-    last_piece: Option<Time>,
-    last_request: Time,
-    /// When the process last went on after standing still.
-    last_standstill: Time,
-    last_stall: Time,
+    pub calm: Calm,
+    /// Whether a group is slow or stalled until the work is done.
+    pub is_urgent: bool,
+    /// The share of the disk's time that the work would take in its least slices, one at a time.
+    pace: f64,
+    /// How far its logarithm may yet fall before its start is over.
+    start_left: f64,
     /// The pace that was really used, as of the last piece.
     used: f64,
+    next_piece: Time,
+    last_piece: Option<Time>,
+    next_discard: Time,
+    spell: Spell,
+    /// Until when pieces have been counted as late on their way.
+    late_on_the_way: Time,
+    /// When the process last went on after standing still. What waited for that says nothing of disks or links.
+    last_standstill: Time,
+}
+
+/// A time for which the disk has been late without a break. It is put down to whatever it began in.
+#[derive(Default)]
+struct Spell {
+    began: Time,
+    until: Time,
+    is_in_calm: bool,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        let brake = Brake::new(START, FLOOR..=f64::MAX).with_start();
         Self {
-            brake,
-            next_piece: Time(0),
-            first_piece: Time(0),
-            last_piece: None,
-            last_request: Time(0),
-            last_standstill: Time(0),
-            last_stall: Time(0),
+            calm: Calm::default(),
+            is_urgent: false,
+            pace: START,
+            start_left: 0.0,
             used: 0.0,
+            next_piece: Time(0),
+            last_piece: None,
+            next_discard: Time(0),
+            spell: Spell::default(),
+            late_on_the_way: Time(0),
+            last_standstill: Time(0),
         }
     }
 }
 
 impl Pacer {
-    pub fn brake(&self) -> &Brake {
-        &self.brake
-    }
-
-    /// A request that is late beyond `limit` has taken `latency`. Those that met the same stall count once.
-    pub fn observe(&mut self, now: Time, latency: Duration, limit: Duration) {
-        if latency > (limit * STALL.0).max(STALL.1) {
-            if now - latency < self.last_stall {
-                return;
-            }
-            self.last_stall = now;
-        }
-        self.brake.observe(now, latency, limit, self.is_binding(now));
-    }
-
-    /// Whether repair goes about as fast as the brake allows, so that its pace has been tried.
-    pub fn is_binding(&self, now: Time) -> bool {
-        self.brake.pace() < 2.0 * self.used(now)
-    }
-
-    /// How much repair there is.
-    pub fn repair(&self, now: Time) -> Repair {
-        match self.is_under_way(now) {
-            false => Repair::Absent,
-            true if self.brake.is_at_floor() => Repair::AtLeastShare,
-            true => Repair::Faster,
-        }
-    }
-
-    /// Takes repair down to its least share.
-    pub fn hold_back(&mut self) {
-        self.brake.drop_to_floor();
-    }
-
-    /// A quiet tenant has been answered.
-    pub fn note_request(&mut self, now: Time) {
-        self.last_request = now;
+    pub fn pace(&self) -> f64 {
+        self.pace
     }
 
     pub fn note_standstill(&mut self, now: Time) {
         self.last_standstill = now;
     }
 
-    /// A piece on the links, or an append at the disk, `took` so long. While there are too few requests
-    /// to go by, it counts as the one that might have been behind it. If the process stood still
-    /// meanwhile, it says nothing of links or disks.
-    pub fn stand_in(&mut self, now: Time, took: Duration, limit: Duration) {
-        let is_settling = took > limit && now - self.first_piece < SETTLING;
-        let is_excused = is_settling || now - took < self.last_standstill;
-        if now - self.last_request > UNFELT_AFTER && !is_excused {
-            self.observe(now, took, limit);
+    /// An operation has ended. Any that came more than `limit` ago, and behind it, was late.
+    pub fn note_operation(&mut self, now: Time, operation: Operation, limit: Duration) {
+        let Operation { awaited_from: began, was_calm, is_discard, .. } = operation;
+        if was_calm {
+            self.calm.note_operation();
+        }
+        if now - began <= limit || began < self.last_standstill {
+            return;
+        }
+        let (spell, until) = (&mut self.spell, now - limit);
+        if is_discard {
+            self.next_discard = now + (until - began).div_f64(LATE_SHARE).min(MAX_DISCARD_GAP);
+        }
+        if began > spell.until || spell.until - spell.began > STALL.1 {
+            let began = began.max(spell.until);
+            *spell = Spell { began, until: began, is_in_calm: was_calm };
+        }
+        let most = STALL.0.max(limit / 2);
+        let counted = |until: Time| (until - spell.began).min(most);
+        let late = counted(until).saturating_sub(counted(spell.until));
+        spell.until = spell.until.max(until);
+        if spell.is_in_calm {
+            self.calm.note_late(now, late);
+        } else {
+            let share = if self.is_urgent { LATE_WHEN_URGENT } else { LATE_SHARE };
+            let allowed = share + OVER_NOISE * self.calm.noise();
+            let fall = late.div_duration_f64(RISE_TIME) / allowed;
+            self.fall(fall);
         }
     }
 
-    /// A request that has taken `latency` here had been kept waiting before, and so is late.
-    pub fn note_overload(&mut self, now: Time, latency: Duration) {
-        self.observe(now, latency, latency / 2);
+    /// A piece has been on its way since it `began`.
+    pub fn note_transit(&mut self, now: Time, began: Time, limit: Duration) {
+        if now - began > limit && began >= self.last_standstill {
+            let late = now - limit - began.max(self.late_on_the_way);
+            self.late_on_the_way = now - limit;
+            let fall = (late.div_duration_f64(RISE_TIME)
+                / (LATE_ON_THE_WAY + OVER_NOISE * self.calm.noise()))
+            .min(MAX_FALL_FOR_A_PIECE);
+            self.fall(fall);
+        }
     }
 
-    pub fn hear(&mut self, told: u16) {
-        self.brake.hear(told);
+    fn fall(&mut self, by: f64) {
+        self.pace = (self.pace * libm::exp(-by)).max(LEAST_SHARE);
+        self.start_left -= by;
     }
 
-    /// When the next piece may start.
-    pub fn next_piece(&self) -> Time {
-        self.next_piece
+    /// Whether the work has lately done so little harm that the pace is far beyond what it uses.
+    pub fn is_slack(&self) -> bool {
+        self.pace > START.max(2.0 * self.used)
+    }
+
+    /// How long urgent repair leaves the disk alone after a slice, against the time that this took. It has
+    /// a third of the time at the least.
+    pub fn rest_when_urgent(&self) -> f64 {
+        2.0 * (START / self.pace - 1.0).max(0.0) / (START / LEAST_SHARE - 1.0)
+    }
+
+    /// When the next piece may start, as far as is known now.
+    pub fn next_piece(&mut self, now: Time) -> Time {
+        if self.next_piece > now {
+            return self.next_piece;
+        }
+        let is_braked = self.start_left <= 0.0 && self.pace < 1.5 * self.used;
+        self.calm.pause(now, is_braked).unwrap_or(now)
     }
 
     /// A piece has started, which takes `time` at a pace of one. After a rest, small ones go together
-    /// as far as they make up one whose pause is `whole`. One that did not wait for its turn leaves
-    /// its own pause and no more, so pauses never add up.
+    /// as far as they make up one whose gap is `whole`. One that did not wait for its turn leaves
+    /// its own gap and no more, so gaps never add up.
     pub fn charge(&mut self, now: Time, time: Duration, whole: Duration) {
         if !self.is_under_way(now) {
-            *self = Self { first_piece: now, last_request: self.last_request, ..Self::default() };
+            (self.pace, self.start_left, self.last_piece) = (START, START_FALL, None);
         }
-        let pause = time.div_f64(self.brake.pace()).min(MAX_PAUSE);
-        let earliest = now - whole.saturating_sub(pause).max(CATCH_UP);
-        self.next_piece = self.next_piece.clamp(earliest, now) + pause;
-        self.used = self.used(now) + time.div_duration_f64(RECENT);
-        self.last_piece = Some(now);
+        let elapsed = self.last_piece.replace(now).map_or(Duration::ZERO, |then| now - then);
+        let gap = time.div_f64(self.pace).min(MAX_GAP);
+        let earliest = now - whole.saturating_sub(gap).max(CATCH_UP);
+        self.next_piece = self.next_piece.clamp(earliest, now) + gap;
+        self.used *= RECENT.div_duration_f64(RECENT + elapsed);
+        self.used += time.div_duration_f64(RECENT);
+        if self.pace < (HEADROOM * self.used).max(2.0 * START) {
+            let gain = if self.start_left > 0.0 { START_GAIN } else { 1.0 };
+            self.pace *= libm::exp(gain * elapsed.min(MAX_GAP).div_duration_f64(RISE_TIME));
+        }
     }
 
-    /// Whether a repair has begun and is not over.
+    /// When the last discard has been made up for. Many disks serve nothing else during one.
+    pub fn next_discard(&self) -> Time {
+        self.next_discard
+    }
+
+    /// Whether some work has begun and is not over.
     pub fn is_under_way(&self, now: Time) -> bool {
         self.has_worked_within(now, OVER_AFTER)
     }
@@ -150,75 +201,89 @@ impl Pacer {
     pub fn has_worked_within(&self, now: Time, period: Duration) -> bool {
         self.last_piece.is_some_and(|then| now - then < period)
     }
-
-    fn used(&self, now: Time) -> f64 {
-        self.last_piece
-            .map_or(0.0, |then| self.used * RECENT.div_duration_f64(RECENT + (now - then)))
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use ballast_store::device::IoClass;
+
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
     const PIECE: Duration = Duration::from_micros(600);
 
-    /// The share of ten seconds that repair takes, if every request takes `latency` against a limit of 1 ms.
-    fn share_of_time(latency: Duration) -> f64 {
-        let (mut pacer, mut busy) = (Pacer::default(), Duration::ZERO);
-        for millis in 0..10_000 {
-            let now = Time(0) + Duration::from_millis(millis);
-            if pacer.next_piece() <= now {
+    fn read(awaited_from: Time, was_calm: bool) -> Operation {
+        Operation { class: IoClass::Read, awaited_from, was_calm, is_discard: false }
+    }
+
+    /// The pieces that start in the second of two minutes, and the share of it for which the disk is late.
+    /// It stands still for 5 ms after so many `pieces`, and every so many `millis` whatever it is given.
+    fn run(pieces: u32, millis: u32) -> (u32, f64) {
+        let (mut pacer, mut started, mut counted, mut late) = (Pacer::default(), 0, 0, 0.0);
+        for step in 1..120_000 {
+            let (now, weight) = (Time(0) + MS * step, u32::from(step > 60_000));
+            let mut stalls = step % millis == 0;
+            if pacer.next_piece(now) <= now {
                 pacer.charge(now, PIECE, PIECE);
-                busy += PIECE;
+                pacer.calm.note_work(now, 0, 2 * MS);
+                (started, counted) = (started + 1, counted + weight);
+                stalls |= started % pieces == 0;
             }
-            pacer.note_request(now);
-            pacer.observe(now, latency, Duration::from_millis(1));
+            let operation = read(now, pacer.calm.is_calm(now));
+            pacer.note_operation(now + MS * if stalls { 6 } else { 1 }, operation, MS);
+            late += f64::from(weight * u32::from(stalls)) * 5.0 / 60_000.0;
         }
-        busy.as_secs_f64() / 10.0
+        (counted, late)
     }
 
     #[test]
-    fn it_speeds_up_on_a_node_that_has_no_tenants_yet_while_its_pieces_are_prompt() {
-        let pace_after = |pieces, took| {
-            let mut pacer = Pacer::default();
-            for _ in 0..pieces {
-                let now = pacer.next_piece();
-                pacer.charge(now, PIECE, PIECE);
-                pacer.stand_in(now, took, 2 * PIECE);
-            }
-            pacer.brake().pace()
-        };
-        for pieces in [1000, 4000] {
-            assert!(pace_after(pieces, PIECE) > 10.0 * START, "after {pieces}");
-            assert!(pace_after(pieces, 3 * PIECE) <= START, "after {pieces}");
-        }
+    fn work_that_does_no_harm_is_not_held_back() {
+        assert!(run(u32::MAX, u32::MAX).0 > 55_000);
     }
 
     #[test]
-    fn a_piece_that_waited_for_a_stopped_process_does_not_slow_it() {
-        let (mut pacer, stop) = (Pacer::default(), 100 * PIECE);
-        let now = Time(0) + 2 * stop;
+    fn nor_is_it_for_stalls_that_come_without_it() {
+        let (pieces, late) = run(u32::MAX, 173);
+        assert!(pieces > 45_000 && late > 0.02, "{pieces} pieces");
+    }
+
+    #[test]
+    fn work_that_stalls_the_disk_does_so_for_a_small_share_of_the_time() {
+        let (_, late) = run(500, u32::MAX);
+        assert!((0.5 * LATE_SHARE..1.2 * LATE_SHARE).contains(&late), "{late}");
+    }
+
+    #[test]
+    fn it_has_its_least_share_whatever_harm_it_does() {
+        let share = PIECE.as_secs_f64() * f64::from(run(1, u32::MAX).0) / 60.0;
+        assert!((0.9 * LEAST_SHARE..1.1 * LEAST_SHARE).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn what_waited_for_a_stopped_process_does_not_slow_it() {
+        let (mut pacer, now) = (Pacer::default(), Time(0) + 200 * MS);
         pacer.note_standstill(now);
-        pacer.stand_in(now, stop, PIECE);
-        assert!(pacer.brake().pace() >= START);
-        pacer.stand_in(now + stop, stop, PIECE);
-        assert!(pacer.brake().pace() < START);
+        pacer.note_operation(now, read(now - 100 * MS, false), MS);
+        pacer.note_transit(now, now - 100 * MS, MS);
+        assert!(pacer.pace() >= START);
+        pacer.note_transit(now + 100 * MS, now, MS);
+        assert!(pacer.pace() < START);
     }
 
     #[test]
-    fn what_is_late_in_its_first_moments_does_not_slow_it() {
-        let (mut pacer, now) = (Pacer::default(), Time(0) + OVER_AFTER);
-        pacer.charge(now, PIECE, PIECE);
-        pacer.stand_in(now + PIECE, 2 * PIECE, PIECE);
-        assert!(pacer.brake().pace() >= START);
-        pacer.stand_in(now + SETTLING, 2 * PIECE, PIECE);
-        assert!(pacer.brake().pace() < START);
+    fn the_pieces_that_waited_for_one_stalled_source_count_once() {
+        let (mut pacer, now) = (Pacer::default(), Time(0) + 200 * MS);
+        (0..16).for_each(|_| pacer.note_transit(now, Time(0), MS));
+        assert!((0.9 * START..START).contains(&pacer.pace()));
     }
 
     #[test]
-    fn repair_speeds_up_while_nobody_is_late_and_goes_on_when_everybody_is() {
-        assert!(share_of_time(Duration::from_micros(500)) > 0.55);
-        assert!((0.09..0.11).contains(&share_of_time(Duration::from_millis(5))));
+    fn only_a_discard_that_was_in_the_way_puts_off_the_next() {
+        let (mut pacer, now) = (Pacer::default(), Time(0) + 200 * MS);
+        let discard = |took| Operation { is_discard: true, ..read(now - took, false) };
+        pacer.note_operation(now, discard(MS), MS);
+        assert!(pacer.next_discard() <= now);
+        pacer.note_operation(now, discard(10 * MS), MS);
+        assert!(pacer.next_discard() > now + 1000 * MS);
     }
 }

@@ -3,8 +3,12 @@
 //! A figure that is too high loosens the brakes, and one that is too low only slows floods and repair.
 //! So it errs low: it is the lower quartile of the p99s of recent batches, which forgets a failover or a
 //! burst, and never more than the p99 of the latest, which forgets a burst that filled them all.
+//!
+//! It cannot be taken beside background work, which may outlast the load at which it began. So it then
+//! follows what the disk takes in calm, if that falls or rises far.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballast_map::Time;
@@ -16,9 +20,19 @@ const BATCH_SAMPLES: std::ops::Range<usize> = 300..4096;
 const BATCH_TIME: Duration = Duration::from_millis(500);
 /// Batches from before so long a silence say nothing of the tenants that come after it.
 const STALE_AFTER: Duration = Duration::from_secs(10);
+/// The disk's typical latency follows about so many operations, or this long if they are few.
+const TYPICAL_OF: (f64, Duration) = (64.0, Duration::from_secs(2));
+/// Within this much of what it was, the p99 stands. A node's failure adds to the load, but not to what is promised.
+const UNCHANGED: RangeInclusive<f64> = 0.75..=2.5;
 
 #[derive(Default)]
 pub(super) struct Tail {
+    /// The mean logarithm of the disk's latencies in calm, and when the last was taken.
+    typical: Option<(f64, Time)>,
+    /// That mean, when the p99 was last being taken.
+    typical_then: Option<f64>,
+    /// What follows from the two for the p99, less one.
+    growth: f64,
     own: Option<Duration>,
     others: Option<Duration>,
     /// The p99 of each batch.
@@ -34,12 +48,27 @@ impl Tail {
     /// Every volume is spread over the nodes, so none need be stricter than the others are. One that is
     /// so by chance would slow them all.
     pub fn usual(&self) -> Option<Duration> {
-        self.own.max(self.others)
+        self.own().max(self.others)
     }
 
     /// What other nodes [hear](Tail::hear).
     pub fn own(&self) -> Option<Duration> {
-        self.own
+        self.own.map(|it| if self.growth == 0.0 { it } else { it.mul_f64(1.0 + self.growth) })
+    }
+
+    /// A tenant's operation at the disk, which met no background work, has taken `latency`.
+    pub fn note_calm_operation(&mut self, now: Time, latency: Duration, is_work_under_way: bool) {
+        let sample = libm::log(latency.as_secs_f64().max(1e-6));
+        let (mean, then) = self.typical.unwrap_or((sample, now));
+        let weight = (now - then).div_duration_f64(TYPICAL_OF.1).clamp(TYPICAL_OF.0.recip(), 0.125);
+        let mean = mean + weight * (sample - mean);
+        self.typical = Some((mean, now));
+        if !is_work_under_way {
+            (self.typical_then, self.growth) = (Some(mean), 0.0);
+        } else if let Some(then) = self.typical_then {
+            let ratio = libm::exp(mean - then);
+            self.growth = ratio / ratio.clamp(*UNCHANGED.start(), *UNCHANGED.end()) - 1.0;
+        }
     }
 
     /// Takes another node's figure.

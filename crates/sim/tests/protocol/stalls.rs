@@ -191,7 +191,7 @@ fn status_names_the_node_that_a_write_waits_for() {
 fn a_copy_that_takes_long_is_not_given_up() {
     let (mut cluster, guests) = serving(Spec { max_copies_per_node: 1, ..Spec::default() });
     for chunk in 0..CHUNKS {
-        cluster.perform(guests[0], Intent::Write, chunk * CHUNK_SECTORS..block(chunk, 63).end);
+        cluster.perform(guests[0], Intent::Write, chunk * CHUNK_SECTORS..block(chunk, 511).end);
     }
     excuse_everyone(&mut cluster);
     cluster.run_for(seconds(3));

@@ -2,10 +2,10 @@
 //!
 //! It takes the pages that are ripe, then others in turn while there are too many loose checksums.
 //! No page is written twice in one checkpoint, so the side that the root vouches for stays whole.
+//! Pages that lie side by side and need no reading go in one write, as those of a rebuild do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballast_map::BLOCK_SIZE;
 use ballast_wire::Checksum;
 use bytes::Bytes;
 use smallvec::smallvec;
@@ -17,11 +17,16 @@ use crate::ops::Purpose;
 use crate::root::Root;
 use crate::sums::Digest;
 
+/// The most that one write carries.
+const MAX_RUN_BYTES: usize = 32 << 10;
+
 #[derive(Debug, Default)]
 pub struct Fold {
     /// Where the round of unripe pages has got to. It carries on from one checkpoint to the next.
     cursor: Extent,
     in_flight: BTreeMap<Page, Stage>,
+    /// How many of those go in the write of an earlier one.
+    riding: usize,
     /// The loose checksums of `in_flight`, which are as good as gone.
     leaving: usize,
     /// The pages that this checkpoint has started on. A second write would hit the side that stands.
@@ -48,7 +53,7 @@ enum Round {
 
 impl Fold {
     pub fn load(&self) -> usize {
-        self.in_flight.len()
+        self.in_flight.len() - self.riding
     }
 
     /// Starts on a page, if one needs it.
@@ -56,10 +61,14 @@ impl Fold {
         let Some(page) = self.next_ripe(core).or_else(|| self.next_unripe(core)) else {
             return false;
         };
-        self.begun.insert(page);
-        self.leaving += weight_of(page, core);
-        if core.layout.extents_of(page).all(|extent| is_known(extent, core)) {
-            self.write(page, &[], core);
+        self.begin(page, core);
+        if needs_no_read(page, core) {
+            let mut run = vec![page];
+            while let Some(next) = self.next_in_run(&run, core) {
+                self.begin(next, core);
+                run.push(next);
+            }
+            self.write(&run, &[], core);
         } else {
             self.read(page, Stage::Reading(Round::First), core);
         }
@@ -78,7 +87,7 @@ impl Fold {
                 (*round, best_of(page, [first, bytes], core), first.is_empty() || bytes.is_empty())
             }
             Stage::Reading(_) if is_sound(page, bytes, core) => {
-                return self.write(page, bytes, core);
+                return self.write(&[page], bytes, core);
             }
             Stage::Reading(round) => {
                 return self.read(page, Stage::ReadingTwin(*round, bytes.clone()), core);
@@ -94,11 +103,37 @@ impl Fold {
         } else if !is_sound(page, &best, core) && round == Round::First {
             self.read(page, Stage::ReadingLabel, core);
         } else {
-            self.write(page, &best, core);
+            self.write(&[page], &best, core);
         }
     }
 
-    pub fn handle_written(&mut self, page: Page, core: &mut Core) {
+    /// One twin of so many pages has been written.
+    pub fn handle_written(&mut self, first: Page, count: usize, core: &mut Core) {
+        let pages: Vec<_> = self.in_flight.range(first..).take(count).map(|it| *it.0).collect();
+        pages.into_iter().for_each(|page| self.handle_page_written(page, core));
+        if !self.in_flight.contains_key(&first) {
+            self.riding -= count - 1;
+        }
+    }
+
+    fn begin(&mut self, page: Page, core: &Core) {
+        self.begun.insert(page);
+        self.leaving += weight_of(page, core);
+    }
+
+    /// The next ripe page, if both its twins lie right after those of the `run`.
+    fn next_in_run(&self, run: &[Page], core: &mut Core) -> Option<Page> {
+        let size = core.layout.shape.sector_size;
+        while core.sums.first_ripe().is_some_and(|it| !self.may_start(&core.layout.page_of(it))) {
+            core.sums.pop_ripe();
+        }
+        let next = core.layout.page_of(core.sums.first_ripe()?);
+        let end = next_offsets(run[0], core).map(|it| it + (run.len() * size) as u64);
+        let fits = run.len() * size < MAX_RUN_BYTES && next_offsets(next, core) == end;
+        (fits && needs_no_read(next, core)).then_some(next)
+    }
+
+    fn handle_page_written(&mut self, page: Page, core: &mut Core) {
         let Some(Stage::Writing(bytes, left)) = self.in_flight.get_mut(&page) else {
             unreachable!("it is being written")
         };
@@ -154,43 +189,58 @@ impl Fold {
         self.in_flight.insert(page, stage);
     }
 
-    /// `old` is the page as it was read, or empty if memory has all that matters of it.
-    fn write(&mut self, page: Page, old: &[u8], core: &mut Core) {
-        let mut new = [0; BLOCK_SIZE];
-        let new = &mut new[..core.layout.shape.sector_size];
-        for (extent, sums) in core.layout.extents_of(page).zip(new.chunks_mut(SUMS_BYTES)) {
-            let (digest, loose) = (core.sums.digest(extent), core.sums.loose(extent));
-            // What has no loose checksums keeps its digest, which will show any damage as well later.
-            let is_usable =
-                |old: &&[u8]| !old.is_empty() && (loose.is_empty() || digest.matches(old));
-            let read = Some(core.layout.sums_in(old, extent));
-            match (
-                digest.background(),
-                core.cache.get(extent, digest).or_else(|| read.filter(is_usable)),
-            ) {
-                (None, Some(old)) => sums.copy_from_slice(old),
-                (background, _) => {
-                    sums.as_chunks_mut()
-                        .0
-                        .fill(background.unwrap_or(Checksum::DAMAGED).0.to_le_bytes());
-                }
-            }
-            for (at, sum) in loose.iter() {
-                sums.as_chunks_mut().0[usize::from(at)] = sum.0.to_le_bytes();
-            }
-        }
-        let bytes = core.ops.scratch.copy(new);
-        let twins = core.layout.offsets_of_page(page, side_of(page, core) ^ 1);
+    /// `old` is a lone page as it was read, or empty if memory has all that matters.
+    fn write(&mut self, run: &[Page], old: &[u8], core: &mut Core) {
+        let size = core.layout.shape.sector_size;
+        let mut new = vec![0; run.len() * size];
+        run.iter().zip(new.chunks_mut(size)).for_each(|(page, new)| fill(*page, new, old, core));
+        let (bytes, twins) = (core.ops.scratch.copy(&new), next_offsets(run[0], core));
         for offset in twins {
-            core.ops.write(Purpose::FoldWrite(page), offset, smallvec![bytes.clone()]);
+            core.ops.write(Purpose::FoldWrite(run[0], run.len()), offset, smallvec![bytes.clone()]);
         }
-        self.in_flight.insert(page, Stage::Writing(bytes, twins.len()));
+        for (page, new) in run.iter().zip(bytes.chunks(size)) {
+            self.in_flight.insert(*page, Stage::Writing(bytes.slice_ref(new), twins.len()));
+        }
+        self.riding += run.len() - 1;
     }
 
     fn leave(&mut self, page: Page, core: &Core) {
         self.leaving -= weight_of(page, core);
         self.in_flight.remove(&page).expect("it is in flight");
     }
+}
+
+/// Makes the `new` page of the `old` one and the loose checksums.
+fn fill(page: Page, new: &mut [u8], old: &[u8], core: &Core) {
+    for (extent, sums) in core.layout.extents_of(page).zip(new.chunks_mut(SUMS_BYTES)) {
+        let (digest, loose) = (core.sums.digest(extent), core.sums.loose(extent));
+        // What has no loose checksums keeps its digest, which will show any damage as well later.
+        let is_usable = |old: &&[u8]| !old.is_empty() && (loose.is_empty() || digest.matches(old));
+        let read = Some(core.layout.sums_in(old, extent));
+        match (
+            digest.background(),
+            core.cache.get(extent, digest).or_else(|| read.filter(is_usable)),
+        ) {
+            (None, Some(old)) => sums.copy_from_slice(old),
+            (background, _) => {
+                sums.as_chunks_mut()
+                    .0
+                    .fill(background.unwrap_or(Checksum::DAMAGED).0.to_le_bytes());
+            }
+        }
+        for (at, sum) in loose.iter() {
+            sums.as_chunks_mut().0[usize::from(at)] = sum.0.to_le_bytes();
+        }
+    }
+}
+
+/// Where the page's twins are written next.
+fn next_offsets(page: Page, core: &Core) -> [u64; 2] {
+    core.layout.offsets_of_page(page, side_of(page, core) ^ 1)
+}
+
+fn needs_no_read(page: Page, core: &Core) -> bool {
+    core.layout.extents_of(page).all(|extent| is_known(extent, core))
 }
 
 /// Whether memory has all the extent's checksums.

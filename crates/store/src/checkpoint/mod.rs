@@ -258,7 +258,7 @@ impl Checkpoints {
         match purpose {
             Purpose::Drain(first) => self.drain.handle_written(first, core),
             Purpose::FoldRead(page) => self.fold.handle_read(page, bytes, &self.root, core),
-            Purpose::FoldWrite(page) => self.fold.handle_written(page, core),
+            Purpose::FoldWrite(first, count) => self.fold.handle_written(first, count, core),
             Purpose::Checkpoint(cost) => self.in_flight -= cost,
             _ => unreachable!("{purpose:?} is no part of a checkpoint"),
         }

@@ -66,6 +66,21 @@ fn a_rebuilt_chunk_is_written_once() {
     assert_eq!(rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data), whole);
 }
 
+#[test]
+fn its_checksum_pages_go_in_a_few_writes() {
+    let disk = SimDisk::with_sectors(1 << 30, 512);
+    let mut rig = Rig::on(disk, Config::for_disk(1 << 30)).with_group();
+    rig.store.set_state(GROUP, CopyState::Incomplete);
+    rig.store.set_version(KEY, Position::UNSYNCED).unwrap();
+    let (before, whole) = (rig.store.stats().writes, blocks(KEY, Span::WHOLE, 1));
+    rig.store.patch(KEY, whole.clone()).unwrap();
+    rig.checkpoint();
+    // Sixteen are of its data, and a write for each page and each twin would be 32 more.
+    let writes = rig.store.stats().writes - before;
+    assert!(writes < 40, "{writes} writes");
+    assert_eq!(rig.after_power_cut(0).read(KEY, Span::WHOLE, Want::Data), whole);
+}
+
 /// Tenants would wait behind all that it gave the disk, though the journal has room.
 #[test]
 fn a_rebuild_does_not_hurry_a_checkpoint_that_is_behind() {

@@ -322,7 +322,7 @@ impl ChunkRepair {
     ) {
         let Some(Pending { step, sent, .. }) = self.take(token) else { return };
         cx.repairs.patience.answered(cx.now - sent);
-        cx.scheduler.note_answer(cx.now, sent, spent);
+        cx.scheduler.note_transit(cx.now, (cx.now - sent).saturating_sub(spent));
         match step {
             Step::Ask(_, Question::Sums { key, .. })
                 if key != self.key && blocks.span() == Span::WHOLE =>

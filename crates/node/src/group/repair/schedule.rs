@@ -16,7 +16,7 @@ use crate::group::Groups;
 use crate::repairs::Queue;
 
 /// Few chunks at a time from each of several groups, so that many sources share the work.
-pub(super) const CHUNKS_OF_A_GROUP: usize = 2;
+pub(super) const CHUNKS_OF_A_GROUP: usize = 4;
 /// In all, and from any one source.
 const MAX_PIECES: usize = 16;
 /// A node that returns asks for little but a block or two at a time. So many of those count as one in
