@@ -28,8 +28,8 @@ pub(crate) enum Reader {
     StackMerge { token: u64 },
     /// A layered read, of which this is one layer.
     Layer { token: u64, place: usize, key: ChunkKey, is_background: bool },
-    /// The primary, to move a segment down a layer.
-    Reclaim { token: u64 },
+    /// The primary, to move a segment down a layer. A move that tenants have paid for is part of their load.
+    Reclaim { token: u64, is_paid: bool },
     /// The primary, to say where a chunk has changed.
     Census { token: u64, index: u32 },
     /// The primary, on an operator's order to accept old copies.
@@ -50,8 +50,8 @@ impl Reader {
         match self {
             Self::Gateway { .. } | Self::Merge { .. } | Self::StackMerge { .. } => false,
             Self::Layer { is_background, .. } => *is_background,
-            Self::Reclaim { .. }
-            | Self::Accept { .. }
+            Self::Reclaim { is_paid, .. } => !is_paid,
+            Self::Accept { .. }
             | Self::Original { .. }
             | Self::OriginalsProof { .. }
             | Self::Census { .. }

@@ -185,7 +185,7 @@ impl Group {
                     self.handle_read(cx, reader, blocks);
                 }
             }
-            (Reader::Reclaim { token }, Role::Primary(primary)) => {
+            (Reader::Reclaim { token, .. }, Role::Primary(primary)) => {
                 primary.reclaimer.handle_read(cx, replica, token, blocks)
             }
             (Reader::Census { token, index }, Role::Primary(primary)) => {

@@ -10,11 +10,17 @@
 //! Nobody waits for it, but its entries go through three journals, where nothing can pass them. So a
 //! node makes one move at a time, a slice at a time, at repair's pace. A segment that is often written
 //! would always overtake so slow a move, and so what the first pass has left goes whole.
+//!
+//! Tenants can take space faster than any fixed pace wins it back. So where deleted layers pile up, each
+//! write that takes a segment *pays* for moves, which go whole and wait for no turn.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, Epoch, ReclaimPlan, SEGMENT_BLOCKS, Span, Time, VolumeId};
+use ballast_cast::Cast;
+use ballast_map::{
+    BLOCK_SIZE, ChunkKey, Epoch, LayerSet, ReclaimPlan, SEGMENT_BLOCKS, Span, Time, VolumeId,
+};
 use ballast_store::{Layer, Segment, Want};
 use ballast_wire::{Blocks, Checksum, Entry, Op, Position};
 
@@ -31,10 +37,19 @@ const SCAN_EVERY: Duration = Duration::from_micros(200);
 const PASS_AGAIN: Duration = Duration::from_millis(200);
 /// A move that takes longer is in a group that is held up, and the others go on without it.
 const MAX_MOVE: Duration = Duration::from_millis(200);
+/// Merging is behind in a chunk that has this many layers to be rid of. One deletion leaves one.
+const BEHIND: usize = 2;
+/// The moves that a new segment pays for there, since not every move frees one, and the most that are saved up.
+const MOVES_FOR_A_SEGMENT: usize = 2;
+const MAX_PAID: usize = 64;
 
 #[derive(Default)]
 pub(in crate::group) struct Reclaimer {
     round: Epoch,
+    /// This pass began in an earlier round, and so says nothing of what is left in this one.
+    is_carried_over: bool,
+    /// The moves that tenants' writes have paid for.
+    paid: usize,
     /// The chunk that this pass has come to, and the segments of it that it has had to leave.
     cursor: (ChunkKey, Skipped),
     /// The volumes in which this pass has left something.
@@ -44,8 +59,10 @@ pub(in crate::group) struct Reclaimer {
     /// Nothing is looked at until this entry is applied, nor before this time.
     after: (u64, Time),
     step: Option<Step>,
-    /// From when a step begins until its entries have been applied.
-    is_moving: bool,
+    /// It has the node's turn, from when a step begins until its entries have been applied.
+    has_turn: bool,
+    /// When that entry was made, if the brake is to hear how long it takes.
+    timed_from: Option<Time>,
 }
 
 /// Segments of one chunk, each with its layer.
@@ -104,6 +121,12 @@ fn next_chore(plan: &ReclaimPlan, layers: &[Layer], left: &Skipped) -> Option<Ta
     task
 }
 
+/// How many of a chunk's `layers` the plan does away with.
+fn surplus(plan: &ReclaimPlan, layers: &[Layer]) -> usize {
+    let among = |set: &LayerSet| layers.iter().filter(|it| set.contains(it.key.layer)).count();
+    among(&plan.dead) + plan.runs.iter().map(|run| among(run).saturating_sub(1)).sum::<usize>()
+}
+
 impl Step {
     fn plan_entries(&mut self, blocks: &Blocks, slice: u16) {
         let class = |sum: Checksum| Some(sum).filter(|sum| !sum.has_bytes());
@@ -134,8 +157,34 @@ impl Reclaimer {
         self.left_before.as_ref().filter(|_| self.round == cx.map().reclaim.round)
     }
 
-    fn is_later_pass(&self) -> bool {
-        self.left_before.is_some()
+    /// Whether the move that is under way goes a slice at a time.
+    fn is_gentle(&self) -> bool {
+        self.has_turn && self.left_before.is_none()
+    }
+
+    /// A tenant's write has taken so many new `segments` of the chunk.
+    pub fn take_payment(&mut self, cx: &Context, key: ChunkKey, segments: usize) {
+        let Some(plan) = cx.map().reclaim.plans.get(&key.volume) else { return };
+        if surplus(plan, &Vec::from_iter(cx.store.layers(key))) >= BEHIND {
+            self.paid = (self.paid + segments * MOVES_FOR_A_SEGMENT).min(MAX_PAID);
+        }
+    }
+
+    /// Rounds may follow each other faster than a pass ends. One that began afresh for each would
+    /// never come to the later volumes.
+    fn begin_round(&mut self, round: Epoch, after: (u64, Time)) {
+        let Self { paid, has_turn, .. } = *self;
+        let cursor = (self.cursor.0, Skipped::new());
+        let is_carried_over = cursor.0 != ChunkKey::default();
+        *self = Self { round, is_carried_over, paid, cursor, after, has_turn, ..Self::default() };
+    }
+
+    fn end_pass(&mut self, now: Time) {
+        let left = std::mem::take(&mut self.left);
+        self.cursor = Default::default();
+        if !std::mem::take(&mut self.is_carried_over) {
+            (self.left_before, self.after.1) = (Some(left), now + PASS_AGAIN);
+        }
     }
 
     /// A step whose segment is written meanwhile must not free it.
@@ -153,6 +202,7 @@ impl Reclaimer {
         token: u64,
         blocks: Blocks,
     ) {
+        let is_gentle = self.is_gentle();
         let Some(step) = self.step.as_mut().filter(|step| step.token == token) else { return };
         let blocks = replica.work.damage.withhold_disputed(step.upper, blocks);
         // Even a block that is lost stays where it is, since some disk may yet read it. A later
@@ -161,7 +211,10 @@ impl Reclaimer {
             replica.mend(cx, step.upper, &blocks);
             return self.leave_step();
         }
-        let slice = cx.scheduler.slice_blocks(cx.now).filter(|_| self.left_before.is_none());
+        if self.has_turn {
+            cx.charge_reclaim((blocks.data.len() / BLOCK_SIZE).clamped());
+        }
+        let slice = cx.scheduler.slice_blocks(cx.now).filter(|_| is_gentle);
         step.plan_entries(&blocks, slice.unwrap_or(SEGMENT_BLOCKS));
     }
 
@@ -175,8 +228,7 @@ impl Reclaimer {
             let from = self.cursor.0;
             let mut plans = cx.map().reclaim.plans.range(from.volume..);
             let Some((&volume, plan)) = plans.next() else {
-                self.left_before = Some(std::mem::take(&mut self.left));
-                (self.cursor, self.after.1) = (Default::default(), cx.now + PASS_AGAIN);
+                self.end_pass(cx.now);
                 return None;
             };
             let from = from.max(ChunkKey::new(volume, 0));
@@ -212,23 +264,27 @@ impl Primary {
         }
         let round = cx.map().reclaim.round;
         if self.reclaimer.round != round {
-            let after = (replica.last(cx).sequence, cx.now);
-            self.reclaimer = Reclaimer { round, after, ..Reclaimer::default() };
+            self.reclaimer.begin_round(round, (replica.last(cx).sequence, cx.now));
+        }
+        let is_applied = replica.log(cx).commit.sequence >= self.reclaimer.after.0;
+        if let Some(then) = self.reclaimer.timed_from.take_if(|_| is_applied) {
+            cx.scheduler.note_move(cx.now, cx.now - then);
         }
         if self.reclaimer.step.is_some() {
             return self.go_on_with_step(cx, replica);
         }
-        if replica.log(cx).commit.sequence < self.reclaimer.after.0 {
+        if !is_applied {
             return;
         }
-        if std::mem::take(&mut self.reclaimer.is_moving) {
+        if std::mem::take(&mut self.reclaimer.has_turn) {
             cx.next_merge = cx.now;
         }
-        let due = self.reclaimer.after.1.max(cx.next_reclaim());
+        let is_paid = self.reclaimer.paid > 0;
+        let due = self.reclaimer.after.1.max(if is_paid { cx.now } else { cx.next_reclaim() });
         if due > cx.now {
             return cx.wakeups.at(due, replica.id);
         }
-        if cx.repairs.claims_turn(cx.now) {
+        if !is_paid && cx.repairs.claims_turn(cx.now) {
             return cx.wakeups.at(cx.now + SCAN_EVERY, replica.id);
         }
         match self.reclaimer.scan(cx, replica) {
@@ -262,7 +318,9 @@ impl Primary {
             self.reclaimer.left.insert(key.volume);
             self.reclaimer.cursor = (key.following(), Skipped::new());
         }
-        cx.charge_reclaim(1);
+        if self.reclaimer.paid == 0 {
+            cx.charge_reclaim(0);
+        }
     }
 
     fn begin_step(&mut self, cx: &mut Context, replica: &mut Replica, step: Step) {
@@ -272,9 +330,12 @@ impl Primary {
         if replica.log(cx).tail.iter().any(|entry| entry.touches(upper, span)) {
             return self.reclaimer.leave_step();
         }
-        cx.charge_reclaim(SEGMENT_BLOCKS);
-        (self.reclaimer.is_moving, cx.next_merge) = (true, cx.now + MAX_MOVE);
-        cx.read(replica.id, Reader::Reclaim { token }, upper, span, Want::Data);
+        match self.reclaimer.paid.checked_sub(1) {
+            Some(left) => self.reclaimer.paid = left,
+            None => (self.reclaimer.has_turn, cx.next_merge) = (true, cx.now + MAX_MOVE),
+        }
+        let reader = Reader::Reclaim { token, is_paid: !self.reclaimer.has_turn };
+        cx.read(replica.id, reader, upper, span, Want::Data);
     }
 
     fn go_on_with_step(&mut self, cx: &mut Context, replica: &mut Replica) {
@@ -283,7 +344,7 @@ impl Primary {
                 self.reclaimer.step = None;
                 return;
             };
-            let is_spared = !self.reclaimer.is_later_pass() && cx.scheduler.expects_tenants(cx.now);
+            let is_spared = self.reclaimer.is_gentle() && cx.scheduler.expects_tenants(cx.now);
             if is_spared && replica.log(cx).commit.sequence < self.reclaimer.after.0 {
                 return;
             }
@@ -322,14 +383,13 @@ impl Primary {
         self.find_room(cx, replica, key, &op)?;
         self.propose(cx, replica, None, key, op).map_err(|_| Obstacle::NoSpace)?;
         self.reclaimer.after.0 = replica.last(cx).sequence;
+        self.reclaimer.timed_from = (self.reclaimer.has_turn && bytes > 0).then_some(cx.now);
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ballast_map::LayerSet;
-
     use super::*;
 
     #[test]

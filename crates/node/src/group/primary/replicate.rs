@@ -260,6 +260,7 @@ impl Primary {
         replica.append(cx, entry.clone())?;
         if new_segments > 0 {
             replica.first_writes.note_proposed(position);
+            request.inspect(|_| self.reclaimer.take_payment(cx, key, new_segments));
         }
         self.in_flight.push_back(InFlight {
             position,
