@@ -48,8 +48,11 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [lossy-links](lossy-links.md) | lossy links and slow paths | [reflex](reflex.md) |
 | **sharing a disk** | [scheduler](scheduler.md) | one scheduler | |
 | | [windows](windows.md) | overload waits at its source | |
-| | [repair-brake](repair-brake.md) | a brake that measures what repair costs | |
-| | [least-share](least-share.md) | repair's least share of the disk | |
+| | [repair-brake](repair-brake.md) | a brake that measures what repair costs | [own-harm](own-harm.md) |
+| | [least-share](least-share.md) | repair's least share of the disk | in part, [own-harm](own-harm.md) |
+| | [own-harm](own-harm.md) | a brake that answers only to its own harm | |
+| | [even-checkpoints](even-checkpoints.md) | even checkpoints, and fewer appends | |
+| | [paid-merges](paid-merges.md) | writes pay for the merges that they outrun | |
 | | [one-queue](one-queue.md) | a first trial of one fair queue for all volumes | |
 | | [repair](repair.md) | a repair that starts quickly, and a false verdict | [repair-brake](repair-brake.md) |
 | | [pacing](pacing.md) | pacing repair | [scheduler](scheduler.md) |
