@@ -75,6 +75,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **guests** | [lanes](lanes.md) | how many lanes, and past their peak | |
 | | [drafts](drafts.md) | changes that are in the history, and not yet in the program | |
 | | [lane-threads](lane-threads.md) | more threads for a full lane, and fewer for calm ones | |
+| | [filling-lanes](filling-lanes.md) | one lane until it is busy, and how a volume moves to another | in part, [lanes](lanes.md) |
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |

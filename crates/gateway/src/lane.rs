@@ -8,7 +8,7 @@ use ballast_wire::{MapFeed, Message, Outbox};
 
 use crate::access::session::Session;
 use crate::access::trail::Trail;
-use crate::guest::Event;
+use crate::guest::{ClientId, Event};
 use crate::reports::stats::Counters;
 use crate::tempo::BatchTimer;
 use crate::volume::Volumes;
@@ -25,6 +25,8 @@ pub struct Lane {
     pub events: VecDeque<Event>,
     /// See [`Gateway::poll_noted_trail`](crate::Gateway::poll_noted_trail).
     pub noted_trails: Vec<Arc<dyn Trail>>,
+    /// What each client's id leaves over, and when it is divided by what.
+    pub client_numbers: (u64, u64),
     last_number: u64,
 }
 
@@ -40,6 +42,7 @@ impl Lane {
             out,
             events,
             noted_trails,
+            client_numbers: (0, 1),
             last_number: 0,
         }
     }
@@ -48,6 +51,16 @@ impl Lane {
     pub fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
+    }
+
+    pub fn next_client(&mut self) -> ClientId {
+        let (remainder, divisor) = self.client_numbers;
+        self.last_number = self.next_number().next_multiple_of(divisor) + remainder;
+        ClientId(self.last_number)
+    }
+
+    pub fn number_above(&mut self, number: u64) {
+        self.last_number = self.last_number.max(number);
     }
 
     pub fn tell_monitor(&mut self, message: FromGateway) {

@@ -17,6 +17,7 @@ mod layers;
 mod path;
 mod reports;
 mod share;
+mod siblings;
 mod slot;
 mod tempo;
 mod volume;
@@ -36,6 +37,8 @@ pub use access::precedence::{Rank, Yields};
 use access::session::Session;
 pub use access::source::Parting;
 pub use access::trail::{Fate, Trail};
+use access::transfer::Transfers;
+pub use access::transfer::{Destination, Parcel};
 use catalogue::{Catalogue, Topic};
 pub use guest::{
     Answer, ClientId, Command, CommandError, Event, Extent, MAX_BYTES, Opened, Opener, Segment,
@@ -52,6 +55,7 @@ pub use reports::blame::Tally;
 pub use reports::stats::{Counters, Latencies, LatencyNote, Spell, VolumeStats};
 pub use share::limit::Throttle;
 pub use share::savings::Cost;
+pub use siblings::Legacy;
 
 /// What a lane needs to know at its start.
 #[derive(Clone, Debug)]
@@ -66,7 +70,7 @@ pub struct Config {
     pub nonce: u64,
     /// What the last process on this host has kept, from all of its lanes.
     pub proofs: KeptProofs,
-    /// How many lanes this process has.
+    /// How many lanes this process begins with.
     pub lanes: u8,
 }
 
@@ -82,6 +86,7 @@ pub struct Gateway {
     catalogue: Catalogue,
     domains: Domains,
     flattenings: Vec<Flattening>,
+    transfers: Transfers,
 }
 
 impl Gateway {
@@ -91,10 +96,13 @@ impl Gateway {
             MapFeed::new(config.monitors),
             Session::new(config.name, config.machine_boot, config.nonce),
         );
-        let (commands, layering, domains, flattenings) = Default::default();
-        let in_flight = InFlight::new(config.proofs, config.lanes);
-        let catalogue = Catalogue::new(config.nonce);
-        Self { lane, commands, layering, in_flight, catalogue, domains, flattenings }
+        Self::of(lane, InFlight::new(config.proofs, config.lanes), config.nonce)
+    }
+
+    fn of(lane: Lane, in_flight: InFlight, nonce: u64) -> Self {
+        let (commands, layering, domains, flattenings, transfers) = Default::default();
+        let catalogue = Catalogue::new(nonce);
+        Self { lane, commands, layering, in_flight, catalogue, domains, flattenings, transfers }
     }
 
     /// Whether it has an incarnation and a map with groups.
@@ -104,7 +112,7 @@ impl Gateway {
 
     /// Whether every volume has been drained and detached, so that stopping is clean.
     pub fn is_idle(&self) -> bool {
-        self.lane.volumes.all.is_empty()
+        self.lane.volumes.all.is_empty() && self.transfers.is_empty()
     }
 
     /// Whether the volume is attached here, on its way in or out, or in debt to its limits.
@@ -384,6 +392,7 @@ impl Gateway {
             | ToGateway::HandOver(HandOver { incarnation, .. })
             | ToGateway::Stepped { incarnation, .. }
             | ToGateway::AskDeserted { incarnation, .. }
+            | ToGateway::Transferred { incarnation, .. }
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
                 self.lane.session.handle_renewed(now, Time(sent), lease);
@@ -400,6 +409,7 @@ impl Gateway {
             }
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
+            ToGateway::Transferred { token, held, .. } => self.transfers.handle_answer(token, held),
             ToGateway::HandOver(question) => self.handle_hand_over(question),
             ToGateway::Stepped { token, result, .. } => {
                 self.lane.events.extend(self.domains.handle_answer(token, result));
@@ -426,6 +436,7 @@ impl Gateway {
         for slot in self.lane.volumes.names.values().copied().collect::<Vec<_>>() {
             self.drop_volume(slot);
         }
+        self.transfers.handle_end();
         self.lane.session.restart();
         self.lane.volumes.due = now;
     }
@@ -440,6 +451,7 @@ impl Gateway {
             self.lane.out.push_back((self.lane.feed.monitor(), Message::FromGateway(message)));
         });
         self.domains.advance(&mut self.lane, now);
+        self.transfers.advance(&mut self.lane, now);
         if now >= self.lane.volumes.due {
             self.advance_attachments(now);
         }
@@ -509,6 +521,7 @@ impl Machine for Gateway {
             .catalogue
             .poll_timeout()
             .min(self.domains.poll_timeout())
+            .min(self.transfers.poll_timeout())
             .min(self.lane.volumes.due);
         let parts = self
             .commands

@@ -58,6 +58,7 @@ impl Kind {
                 | FromGateway::MadeWay { .. }
                 | FromGateway::Detach { .. }
                 | FromGateway::Deserted { .. }
+                | FromGateway::Transfer { .. }
                 | FromGateway::Heeded { .. }
                 | FromGateway::List { .. }
                 | FromGateway::Describe { .. }

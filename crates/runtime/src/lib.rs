@@ -32,7 +32,7 @@ pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use net::socket::use_short_packets;
 pub use poller::Ready;
-pub use proofs::ProofFile;
+pub use proofs::{ProofFile, ProofFiles};
 pub use reaches::ReachFile;
 pub use reactor::{Reactor, ReactorConfig, ReactorError, raise_descriptor_limit};
 pub use signal::StopSignal;

@@ -25,7 +25,7 @@ const SLACK: usize = 32 << 10;
 pub struct ProofFile {
     path: PathBuf,
     header: Vec<u8>,
-    /// Those of lanes that the gateway no longer has. They go once this file has their proofs.
+    /// Those of the last process's further lanes. They go once this file has their proofs.
     obsolete: Vec<PathBuf>,
     /// Nothing until it has been written afresh, and after an error.
     file: Option<File>,
@@ -35,37 +35,50 @@ pub struct ProofFile {
     has_failed: bool,
 }
 
-impl ProofFile {
-    /// For each lane of the gateway with this `config`: its file, and what all the lanes of the last
-    /// process have left. A volume may be on another lane now.
-    pub fn open(owner: &Identity, config: &Path, lanes: u8) -> io::Result<Vec<(Self, KeptProofs)>> {
+/// Where the lanes of one gateway have theirs.
+pub struct ProofFiles {
+    stem: PathBuf,
+    header: Vec<u8>,
+}
+
+impl ProofFiles {
+    /// Those of the gateway with this `config`.
+    pub fn open(owner: &Identity, config: &Path) -> io::Result<Self> {
         let place = config.as_os_str().as_bytes().iter().fold(0, |it, b| mix(it ^ u64::from(*b)));
         let stem = directory(owner)?.join(format!("{}-{}-{place:016x}", owner.cluster, owner.name));
-        Ok(Self::open_at(&stem, &[&preamble(config)?, VERSION].concat(), lanes))
+        Ok(Self { stem, header: [&preamble(config)?, VERSION].concat() })
     }
 
-    fn open_at(stem: &Path, header: &[u8], lanes: u8) -> Vec<(Self, KeptProofs)> {
-        let path = |lane| PathBuf::from(format!("{}-proofs-{lane}", stem.display()));
-        let left = (0..=u8::MAX).filter_map(|lane| Some((lane, read(&path(lane), header)?)));
-        let left: BTreeMap<_, _> = left.collect();
-        let proofs: Vec<_> = left.values().flat_map(|it| it.proofs.iter().copied()).collect();
+    /// The first lane's file, and what all the lanes of the last process have left.
+    pub fn first(&self) -> (ProofFile, KeptProofs) {
+        let read = |lane| Some((lane, read(&self.path(lane), &self.header)?));
+        let left: BTreeMap<_, _> = (0..=u8::MAX).filter_map(read).collect();
+        let proofs = left.values().flat_map(|it| it.proofs.iter().copied()).collect();
         let latest = left.values().map(|it| it.incarnation).max().unwrap_or_default();
-        let open = |lane| {
-            let file = Self {
-                path: path(lane),
-                header: header.to_vec(),
-                obsolete: left.range(lanes..).map(|(lane, _)| path(*lane)).collect(),
-                file: None,
-                room: 0,
-                pending: Vec::new(),
-                has_failed: false,
-            };
-            let incarnation = left.get(&lane).map_or(latest, |it| it.incarnation);
-            (file, KeptProofs { incarnation, proofs: proofs.clone() })
-        };
-        (0..lanes).map(open).collect()
+        let incarnation = left.get(&0).map_or(latest, |it| it.incarnation);
+        let obsolete = left.range(1..).map(|(lane, _)| self.path(*lane)).collect();
+        (ProofFile { obsolete, ..self.further(0) }, KeptProofs { incarnation, proofs })
     }
 
+    /// That of a lane which begins after the first has written its own.
+    pub fn further(&self, lane: u8) -> ProofFile {
+        ProofFile {
+            path: self.path(lane),
+            header: self.header.clone(),
+            obsolete: Vec::new(),
+            file: None,
+            room: 0,
+            pending: Vec::new(),
+            has_failed: false,
+        }
+    }
+
+    fn path(&self, lane: u8) -> PathBuf {
+        format!("{}-proofs-{lane}", self.stem.display()).into()
+    }
+}
+
+impl ProofFile {
     /// It is kept by the next [`flush`](Self::flush).
     pub fn add(&mut self, proof: KeptProof) {
         encode(&proof, &mut self.pending);
@@ -142,7 +155,8 @@ mod tests {
     #[test]
     fn the_last_whole_proof_is_found_and_the_file_stays_small() {
         let dir = tempfile::tempdir().unwrap();
-        let open = |header| ProofFile::open_at(&dir.path().join("it"), header, 1).remove(0);
+        let stem = dir.path().join("it");
+        let open = |header: &[u8]| ProofFiles { stem: stem.clone(), header: header.into() }.first();
         let (mut file, _) = open(b"boot");
         for sequence in 1..=10_000 {
             file.add(proof(0, sequence));
@@ -158,17 +172,17 @@ mod tests {
     }
 
     #[test]
-    fn each_lane_gets_the_proofs_of_all_and_a_lane_that_has_gone_keeps_them_until_then() {
+    fn the_first_lane_gets_the_proofs_of_all_and_the_others_keep_theirs_until_then() {
         let dir = tempfile::tempdir().unwrap();
-        let open = |lanes| ProofFile::open_at(&dir.path().join("it"), b"boot", lanes);
-        for (group, (mut file, _)) in (0..).zip(open(2)) {
+        let files = ProofFiles { stem: dir.path().join("it"), header: b"boot".into() };
+        for (group, mut file) in (0..).zip([files.first().0, files.further(1)]) {
             file.flush(|| Some(kept(&[proof(group, 1)])));
         }
-        open(1)[0].0.flush(|| None);
-        let (mut file, left) = open(1).remove(0);
+        files.first().0.flush(|| None);
+        let (mut file, left) = files.first();
         assert_eq!(left, kept(&[proof(0, 1), proof(1, 1)]));
         file.flush(|| Some(kept(&[])));
-        assert_eq!(open(1)[0].1, kept(&[]));
+        assert_eq!(files.first().1, kept(&[]));
     }
 
     #[test]

@@ -67,3 +67,9 @@ impl Kinds {
         std::array::from_fn(|kind| (NAMES[kind], all.clone().map(|it| it.0[kind]).sum()))
     }
 }
+
+impl std::ops::AddAssign for Kinds {
+    fn add_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, more)| *own += more);
+    }
+}

@@ -53,7 +53,7 @@ pub trait Sink {
 }
 
 /// What an [`Endpoint`] has done since it was made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::AddAssign)]
 pub struct Counters {
     /// Messages that it has handed to the machine.
     pub delivered: u64,

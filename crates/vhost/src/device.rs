@@ -245,6 +245,13 @@ impl Device {
         self.watches.pop_front()
     }
 
+    /// Returns every descriptor that is watched, and asks for each again, through [`Device::poll_watch`].
+    pub fn watch_afresh(&mut self) -> Vec<Arc<OwnedFd>> {
+        let kicks = Vec::from_iter(self.queues.iter().filter_map(|queue| queue.kick.clone()));
+        self.watches.extend(kicks.iter().cloned().map(Watch::Add));
+        kicks
+    }
+
     /// Asks, through [`Device::poll_watch`], for every watch to be removed.
     pub fn unwatch(&mut self) {
         let kicks = self.queues.iter_mut().filter_map(|queue| queue.kick.take());

@@ -28,19 +28,32 @@ struct Pool {
     max_bytes: usize,
 }
 
+/// A page may be dropped on any thread, and at any time, so a pool is never freed. These are of threads
+/// that have ended, and go to the next.
+static UNUSED: Mutex<Vec<&'static Mutex<Pool>>> = Mutex::new(Vec::new());
+
+struct OwnPool(&'static Mutex<Pool>);
+
 thread_local! {
-    /// A page may be dropped on any thread, and at any time, so a pool is never freed.
-    static POOL: &'static Mutex<Pool> =
-        Box::leak(Box::new(Mutex::new(Pool { free: Vec::new(), bytes: 0, max_bytes: DEFAULT_POOL_BYTES })));
+    static POOL: OwnPool = OwnPool(lock(&UNUSED).pop().unwrap_or_else(|| {
+        Box::leak(Box::new(Mutex::new(Pool { free: Vec::new(), bytes: 0, max_bytes: DEFAULT_POOL_BYTES })))
+    }));
 }
 
-fn lock(pool: &Mutex<Pool>) -> MutexGuard<'_, Pool> {
+impl Drop for OwnPool {
+    fn drop(&mut self) {
+        lock(self.0).max_bytes = DEFAULT_POOL_BYTES;
+        lock(&UNUSED).push(self.0);
+    }
+}
+
+fn lock<T>(pool: &Mutex<T>) -> MutexGuard<'_, T> {
     pool.lock().expect("nothing panics while it holds a pool")
 }
 
 /// Lets this thread's pool grow to `bytes`. Beyond that, single blocks are not aligned.
 pub fn set_pool_limit(bytes: usize) {
-    POOL.with(|pool| lock(pool).max_bytes = bytes);
+    POOL.with(|pool| lock(pool.0).max_bytes = bytes);
 }
 
 /// One aligned block of memory, which goes back to its pool when it is dropped.
@@ -52,7 +65,7 @@ pub struct Page {
 impl Page {
     /// Returns nothing if the pool is used up. The page still holds its last user's bytes.
     pub fn take() -> Option<Self> {
-        let pool = POOL.with(|pool| *pool);
+        let pool = POOL.with(|pool| pool.0);
         let mut locked = lock(pool);
         if locked.free.is_empty() && locked.bytes < locked.max_bytes {
             locked.free.extend(vec![Aligned([0; BLOCK_SIZE]); SLAB_PAGES].leak());

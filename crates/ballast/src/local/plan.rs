@@ -55,7 +55,7 @@ pub struct UpArgs {
     // cluster, or in tests. No journal entry covers it.
     #[arg(long)]
     any_ports: bool,
-    /// How many threads of each gateway serve volumes
+    /// The most threads that serve volumes in each gateway
     #[arg(long, value_parser = value_parser!(u8).range(1..))]
     lanes: Option<u8>,
     /// Have every wait sleep, which saves processor time and slows a guest at depth 1

@@ -17,6 +17,7 @@ mod hypervisor;
 mod initiator;
 mod isolation;
 mod keeper;
+mod lanes;
 mod large;
 mod late;
 mod libvirt;

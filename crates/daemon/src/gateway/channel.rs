@@ -83,7 +83,7 @@ impl Channel {
         reactor.register(self.stream.as_fd(), token, Interest::READABLE)
     }
 
-    pub fn dismiss(self, reactor: &Reactor) {
+    pub fn deregister(&self, reactor: &Reactor) {
         let _ = reactor.deregister(self.stream.as_fd());
     }
 

@@ -28,6 +28,9 @@ pub trait Guest: Send {
     /// Asks for events under `token`, the first of its [`TOKENS`].
     fn register(&mut self, reactor: &Reactor, token: u64) -> io::Result<()>;
 
+    /// It has been flushed, and goes to another lane, which registers it again.
+    fn deregister(&mut self, reactor: &Reactor);
+
     /// The lane is about to close it, and this is how its volume stands with its limits.
     fn handle_closing(&mut self, _throttle: Throttle) {}
 

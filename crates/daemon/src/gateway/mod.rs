@@ -35,7 +35,7 @@ use tokio::time::Instant;
 use crate::config::GatewayConfig;
 use crate::http::Server;
 use crate::metrics;
-use crate::metrics::gateway::{LaneSnapshot, describe};
+use crate::metrics::gateway::describe;
 use access::local_users::LocalUsers;
 pub use access::{domains, handover, notes, signpost};
 use lanes::Lanes;
@@ -115,13 +115,7 @@ async fn serve(
         config.metrics,
         move || {
             let lanes = scraped.clone();
-            async move {
-                describe(
-                    lanes
-                        .ask_all(|lane, _| LaneSnapshot::of(&lane.gateway, lane.reactor.counters()))
-                        .await,
-                )
-            }
+            async move { describe(lanes.snapshots().await) }
         },
     );
     start.tolerate(Some(metrics))?;
@@ -134,6 +128,7 @@ async fn serve(
     Resumption { lanes: lanes.clone(), nvme: nvme.clone(), tls: lobby.tls(), requires_tls }
         .run(inheritance)
         .await;
+    tokio::spawn(lanes::mover::run(lanes.clone()));
     let reload_or_stop = async {
         tokio::select! {
             biased;
@@ -182,8 +177,7 @@ fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-/// A hypervisor's cores belong to its guests. Each lane also needs its own link to every node, and
-/// batches only its own requests, so a few busy lanes cost less than many idle ones.
+/// The most that there may be. A hypervisor's cores belong to its guests.
 fn default_lanes(cores: usize) -> u8 {
     (cores / 4).clamp(1, 4).exact::<u8>()
 }

@@ -10,6 +10,7 @@ use super::{Page, describe_transport};
 /// Only so many volumes get series of their own: those that have done the most.
 const MAX_VOLUMES: usize = 500;
 
+#[derive(Clone, Default)]
 pub struct LaneSnapshot {
     latencies: Latencies,
     counters: Counters,
@@ -25,6 +26,15 @@ impl LaneSnapshot {
             transport,
             volumes: gateway.volumes().map(|(name, stats)| (name.to_owned(), *stats)).collect(),
         }
+    }
+
+    /// Takes in the counts of a lane that has ended.
+    pub fn add(&mut self, other: &Self) {
+        self.latencies.reads.add(&other.latencies.reads);
+        self.latencies.writes.add(&other.latencies.writes);
+        self.latencies.limited.add(&other.latencies.limited);
+        self.counters += other.counters;
+        self.transport += other.transport;
     }
 }
 
@@ -52,12 +62,9 @@ const FOR_EACH_VOLUME: [Count<VolumeStats>; 5] = [
 
 pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     let mut page = Page::default();
-    let mut all = Latencies::default();
-    for lane in &lanes {
-        all.reads.add(&lane.latencies.reads);
-        all.writes.add(&lane.latencies.writes);
-        all.limited.add(&lane.latencies.limited);
-    }
+    let mut sum = LaneSnapshot::default();
+    lanes.iter().for_each(|lane| sum.add(lane));
+    let all = &sum.latencies;
     page.family(
         "gateway_request_duration_seconds",
         "From a guest's request to its answer, less any wait for its limit.",
@@ -70,9 +77,9 @@ pub fn describe(lanes: Vec<LaneSnapshot>) -> Page {
     )
     .histogram(&[], &all.limited);
     for (name, help, count) in COUNTERS {
-        page.single(name, help, lanes.iter().map(|lane| count(&lane.counters)).sum::<u64>());
+        page.single(name, help, count(&sum.counters));
     }
-    describe_transport(&mut page, lanes.iter().map(|lane| &lane.transport));
+    describe_transport(&mut page, [&sum.transport].into_iter());
 
     let mut volumes: Vec<_> = lanes.into_iter().flat_map(|lane| lane.volumes).collect();
     page.single("gateway_open_volumes", "Volumes attached here.", volumes.len());

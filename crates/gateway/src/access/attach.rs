@@ -33,7 +33,7 @@ impl Gateway {
     pub fn open_for(&mut self, now: Time, name: &str, opener: Opener) -> ClientId {
         // Such an export is the cluster's own.
         if name.starts_with('@') {
-            let (client, result) = (ClientId(self.lane.next_number()), Err(AttachError::Unknown));
+            let (client, result) = (self.lane.next_client(), Err(AttachError::Unknown));
             self.lane.events.push_back(Event::Opened { client, result });
             return client;
         }
@@ -41,7 +41,7 @@ impl Gateway {
     }
 
     pub(crate) fn open_export(&mut self, now: Time, name: &str, opener: Opener) -> ClientId {
-        let (client, (name, key)) = (ClientId(self.lane.next_number()), split_token(name));
+        let (client, (name, key)) = (self.lane.next_client(), split_token(name));
         let slot = *self.lane.volumes.names.entry(name.to_owned()).or_insert_with(|| {
             VolumeSlot(
                 self.lane.volumes.all.insert(Volume { name: name.to_owned(), ..Volume::default() }),
@@ -213,6 +213,7 @@ impl Gateway {
         let is_other =
             |volume: &Volume| volume.newest_grant().is_some_and(|own| own.volume != stray);
         if let Some(incarnation) = self.lane.session.incarnation()
+            && !self.transfers.contains(stray)
             && self.lane.volumes.all.iter().all(|(_, volume)| is_other(volume))
         {
             let token = self.lane.next_number();
@@ -267,7 +268,7 @@ impl Gateway {
         }
     }
 
-    fn accept_offer(&mut self, now: Time, slot: VolumeSlot) {
+    pub(crate) fn accept_offer(&mut self, now: Time, slot: VolumeSlot) {
         let (moment, volume) = (self.lane.next_number(), &mut self.lane.volumes.all[slot.0]);
         let Some(offered) = &volume.offered else { return };
         self.lane.feed.want(now, offered.epoch, self.lane.feed.monitor());

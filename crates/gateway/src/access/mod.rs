@@ -13,3 +13,4 @@ pub(super) mod session;
 pub(super) mod source;
 pub(super) mod suspects;
 pub(super) mod trail;
+pub(super) mod transfer;

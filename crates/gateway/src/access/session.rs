@@ -55,6 +55,16 @@ impl Session {
         }
     }
 
+    /// For a further lane of the same process.
+    pub fn sibling(&self, nonce: u64) -> Self {
+        Self::new(self.name.clone(), self.machine_boot, nonce)
+    }
+
+    /// Whether the leader answers as soon as it is asked.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        self.holds_lease(now) && self.lateness(now) < ASK_AGAIN
+    }
+
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.incarnation
     }

@@ -83,7 +83,7 @@ pub enum LatencyNote {
 }
 
 /// Since the gateway started. Counted in pieces, which are what nodes are asked for.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, derive_more::AddAssign)]
 pub struct Counters {
     /// Reads that were sent to a node.
     pub reads: u64,

@@ -227,4 +227,10 @@ pub enum GatewayCommand {
         volume: VolumeId,
         earlier: Vec<ballast_wire::origin::Registered>,
     },
+    /// To another of its gateway's lanes. Only from format 10 on.
+    Transfer {
+        volume: VolumeId,
+        token: u64,
+        to: ballast_wire::control::Landing,
+    },
 }

@@ -51,7 +51,7 @@ pub(super) struct Guest {
 #[derive(Default)]
 pub(super) struct Guests {
     pub all: Vec<Guest>,
-    live: BTreeMap<(GatewayId, ClientId), Connection>,
+    pub live: BTreeMap<(GatewayId, ClientId), Connection>,
     by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
     waiting: BTreeSet<RequestNumber>,
     pub lost: LostGuests,

@@ -16,6 +16,7 @@ mod full;
 mod gateways;
 mod hindered;
 mod identity;
+mod lanes;
 mod last_copy;
 mod last_holders;
 mod layers;

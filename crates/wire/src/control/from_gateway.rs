@@ -200,6 +200,27 @@ pub enum FromGateway {
     },
     /// Repeated while it accepts no client for want of descriptors.
     LacksDescriptors,
+    /// Gives a volume, to which every write has been answered, to another lane of the same gateway.
+    /// Repeated until [`ToGateway::Transferred`]. It is sent from format 10 on.
+    Transfer {
+        /// The life that holds the volume.
+        incarnation: Incarnation,
+        /// From the same sequence as an attach's.
+        token: u64,
+        /// The volume.
+        volume: VolumeId,
+        /// The lane that expects it.
+        to: Landing,
+    },
+}
+
+/// Where a [`FromGateway::Transfer`] leads.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Landing {
+    /// The life of the lane that is to hold the volume.
+    pub incarnation: Incarnation,
+    /// From that lane's sequence, as if it had attached the volume.
+    pub token: u64,
 }
 
 impl FromGateway {

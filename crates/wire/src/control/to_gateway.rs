@@ -170,6 +170,15 @@ pub enum ToGateway {
         /// Those that may only read.
         readers: Origins,
     },
+    /// Answers [`FromGateway::Transfer`].
+    Transferred {
+        /// The life that asked.
+        incarnation: Incarnation,
+        /// Echoes the request's.
+        token: u64,
+        /// Which of the two lives holds the volume from now on, if either does, and its grant.
+        held: Option<(Incarnation, Box<Grant>)>,
+    },
 }
 
 /// What the monitors know of a lane's earlier lives, as it boots.

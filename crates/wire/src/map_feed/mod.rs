@@ -53,6 +53,12 @@ impl MapFeed {
         Self { map, ring, node, subscription: Subscription::new(seeds), sources, readers }
     }
 
+    /// For a further lane of the same process, which so needs no whole map.
+    pub fn fork(&self) -> Self {
+        let fresh = Self::new(self.subscription.seeds.clone());
+        Self { map: self.map.clone(), ring: self.ring.clone(), ..fresh }
+    }
+
     /// More monitors to ask, if those in the map do not answer.
     pub fn add_seeds(&mut self, seeds: &BTreeMap<MonitorId, SocketAddr>) {
         self.subscription.seeds.extend(seeds);

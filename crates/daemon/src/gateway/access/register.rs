@@ -29,6 +29,9 @@ struct Entry {
     is_lasting: bool,
 }
 
+/// A client on its way to another lane's part.
+pub struct Served(ClientId, String, Origin);
+
 impl Register {
     pub fn new(files: Files) -> Self {
         Self { files, ..Self::default() }
@@ -84,6 +87,18 @@ impl Register {
             !(is_own && has_left && was_last) || entry.is_lasting
         });
         self.write(&name, &entries);
+    }
+
+    /// All the name's other clients are to be taken too.
+    pub fn take(&mut self, client: ClientId) -> Option<Served> {
+        let (name, origin) = self.served.remove(&client)?;
+        self.counts.remove(&name);
+        Some(Served(client, name, origin))
+    }
+
+    pub fn put(&mut self, Served(client, name, origin): Served) {
+        *self.counts.entry(name.clone()).or_default().entry(origin).or_default() += 1;
+        self.served.insert(client, (name, origin));
     }
 
     fn read(&self, name: &str) -> Vec<Entry> {

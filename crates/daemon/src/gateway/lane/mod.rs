@@ -4,6 +4,7 @@
 //! once, and sends to each node and each guest once. The busier the lane, the larger its batches.
 
 mod arrivals;
+pub(super) mod moving;
 mod relief;
 mod saving;
 mod takeover;
@@ -15,13 +16,13 @@ use std::mem;
 use std::ops::Range;
 
 use ballast_gateway::{ClientId, Command, Cost, Event, Gateway, Opened, Opener, Parting, Ticket};
-use ballast_map::{Epoch, Time};
+use ballast_map::{Epoch, Incarnation, Time};
 use ballast_runtime::{Keyring, Mailbox, ProofFile, Reactor};
 use ballast_wire::Machine;
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
 use ballast_wire::origin::{Origin, Origins};
 use rustc_hash::FxHashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::access::probe::{self, Route};
 use super::access::register::Register;
@@ -47,6 +48,8 @@ struct Reservation {
     reply: Option<Reply<Opened>>,
     /// The lobby watches it. Nothing until the volume is open.
     grant: watch::Sender<Option<Grant>>,
+    /// The life that has the volume, if that has changed lanes.
+    moved_to: watch::Sender<Option<Incarnation>>,
     /// Dropped when the command of [`Lane::touch`] ends.
     touching: Option<oneshot::Sender<()>>,
 }
@@ -104,6 +107,7 @@ pub struct Lane {
     /// The gateway has had input since it last advanced.
     stirred: bool,
     stage: Stage,
+    departure: Option<moving::Departure>,
 }
 
 enum Stage {
@@ -155,6 +159,7 @@ impl Lane {
             next_review: Time::NEVER,
             stirred: true,
             stage: Stage::Serving,
+            departure: None,
         }
     }
 
@@ -164,11 +169,14 @@ impl Lane {
         keyring: &Keyring,
         mut proof_file: Option<ProofFile>,
         may_get_help: bool,
+        bell: &Notify,
     ) -> io::Result<()> {
-        let mut relief = relief::Relief::default();
+        let (mut relief, mut gauge) = (relief::Relief::default(), relief::Gauge::default());
         while !self.is_finished() {
             let busy = self.stirred || !self.to_pull.is_empty() || !self.to_flush.is_empty();
             let due = self.next_review.min(self.next_probe).min(self.next_retry);
+            let due =
+                self.departure.iter().map(moving::Departure::poll_timeout).fold(due, Time::min);
             let deadline = if busy { Time(0) } else { due };
             let epoch = self.gateway.map().epoch;
             let now = self.reactor.wait(&mut self.gateway, deadline)?;
@@ -214,6 +222,10 @@ impl Lane {
             self.accounts.settle(&self.gateway);
             self.wake_waiting(now);
             self.report_progress();
+            self.advance_departure(now);
+            if gauge.is_busy(now, self.writer.is_lane_full, || self.reactor.working_time()) {
+                bell.notify_one();
+            }
             if may_get_help && let Some(is_needed) = relief.review(now, || self.work()) {
                 self.reactor.use_courier(is_needed, &mut self.gateway)?;
                 self.stirred = true;
@@ -293,7 +305,7 @@ impl Lane {
         volume: String,
         (opener, origin): (Opener, Option<Origin>),
         reply: Reply<Opened>,
-        grant: watch::Sender<Option<Grant>>,
+        (grant, moved_to): (watch::Sender<Option<Grant>>, watch::Sender<Option<Incarnation>>),
     ) -> ClientId {
         self.close_hung_up(now, &volume);
         let client = match origin {
@@ -305,8 +317,15 @@ impl Lane {
                 .recall_clients(&volume, self.register.begin(client, &volume, origin.steady()));
         }
         let (is_resumed, reply) = (matches!(opener, Opener::Resumed(_)), Some(reply));
-        let reservation =
-            Reservation { volume, is_resumed, is_in_doubt: false, reply, grant, touching: None };
+        let reservation = Reservation {
+            volume,
+            is_resumed,
+            is_in_doubt: false,
+            reply,
+            grant,
+            moved_to,
+            touching: None,
+        };
         self.reservations.insert(client, reservation);
         client
     }
@@ -331,10 +350,10 @@ impl Lane {
         &mut self,
         now: Time,
         client: ClientId,
-        standing: Standing,
+        mut standing: Standing,
         mut guest: Box<dyn Guest>,
     ) {
-        let Some(Reservation { volume, is_resumed, is_in_doubt, .. }) =
+        let Some(Reservation { volume, is_resumed, is_in_doubt, moved_to, .. }) =
             self.reservations.remove(&client)
         else {
             return;
@@ -343,6 +362,7 @@ impl Lane {
             return self.release(now, client, Parting::Lost);
         };
         guest.resize(grant.size);
+        standing = standing.after_move(*moved_to.borrow());
         // Nobody tells a gateway that is reloading of a shared volume's newcomers.
         let may_have_missed = standing.is_in_doubt || is_resumed && !grant.exclusive;
         let is_in_doubt = is_in_doubt || may_have_missed && standing.undoubted_at.is_none();
@@ -460,6 +480,7 @@ impl Lane {
         let is_new = self.newcomers.iter().any(|(it, _)| *it == Newcomer::Here(client));
         let Some(seat) = self.seats.get_mut(&client) else { return Ok(()) };
         let is_behind = self.reactor.is_behind();
+        let is_leaving = self.departure.as_ref().is_some_and(|it| it.holds_back(&seat.volume));
         let mut intake = Intake {
             gateway: &mut self.gateway,
             accounts: &mut self.accounts,
@@ -472,7 +493,7 @@ impl Lane {
         };
         seat.pulled = if matches!(self.stage, Stage::Stopping { .. }) {
             Pulled::Last
-        } else if matches!(self.stage, Stage::Paused(_)) || is_new {
+        } else if matches!(self.stage, Stage::Paused(_)) || is_new || is_leaving {
             Pulled::All
         } else {
             seat.guest.pull(&mut intake)?

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use ballast_map::Time;
 
+use crate::gateway::lanes::BUSY;
+
 const WINDOW: Duration = Duration::from_millis(50);
 /// The share of its thread, in percent, at which a lane takes help. It gives that up when it does less
 /// than the same share of what it then did alone.
@@ -47,6 +49,27 @@ impl Relief {
             }
         };
         (self.alone.is_some() != had_help).then_some(!had_help)
+    }
+}
+
+/// Tells when it is worth looking whether some volume should change lanes.
+#[derive(Default)]
+pub struct Gauge {
+    since: Time,
+    worked: Duration,
+}
+
+impl Gauge {
+    /// True at most once in a window.
+    pub fn is_busy(
+        &mut self,
+        now: Time,
+        has_help: bool,
+        worked: impl FnOnce() -> Duration,
+    ) -> bool {
+        let Some(elapsed) = Some(now - self.since).filter(|it| *it >= WINDOW) else { return false };
+        let before = mem::replace(self, Self { since: now, worked: worked() });
+        has_help || self.worked.saturating_sub(before.worked) >= elapsed.mul_f64(BUSY)
     }
 }
 

@@ -65,6 +65,8 @@ impl Lane {
             reservations: _, lists: _, descriptions: _, diffs: _, last_arrivals: _, reports: _,
             // Only guests that cannot be saved have any.
             heralds: _, withholding: _, doubted: _, next_probe: _,
+            // A reload waits for it. If that has taken too long, the volume's guests reconnect.
+            departure: _,
             // Rebuilt from the configuration.
             reactor: _, witnesses: _, historian: _, writer: _, route: _,
             // Rebuilt as each guest is seated, and given a turn.

@@ -183,8 +183,12 @@ impl Guest for Connection {
         self.channel.register(reactor, token)
     }
 
+    fn deregister(&mut self, reactor: &Reactor) {
+        self.channel.deregister(reactor);
+    }
+
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
-        self.channel.dismiss(reactor);
+        self.channel.deregister(reactor);
     }
 
     fn handle_ready(&mut self, ready: Ready) -> io::Result<()> {

@@ -50,7 +50,7 @@ pub async fn serve(
                 // A newer controller has replaced it.
                 let Ok(saved) = saved else { return Ok(()) };
                 if let Some(guest) = link.save(connect, controller, &tether).await? {
-                    _ = saved.send(Kept { standing: claim.standing, guest });
+                    _ = saved.send(Kept { standing: claim.present_standing(), guest });
                 }
                 return Ok(());
             }

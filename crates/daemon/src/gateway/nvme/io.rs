@@ -219,12 +219,16 @@ impl Guest for Connection {
         self.throttle = throttle;
     }
 
+    fn deregister(&mut self, reactor: &Reactor) {
+        self.channel.deregister(reactor);
+    }
+
     fn dismiss(self: Box<Self>, reactor: &Reactor) {
         let oldest = self.pending.iter().map(|(_, it)| it).min_by_key(|it| it.since);
         let stalled = oldest.filter(|it| ballast_runtime::now() - it.since >= stalls::MIN_WAIT);
         let rehearsals = stalled.map(|it| it.rehearsals.to_vec());
         self.ties.stalls.note(&self.connect, rehearsals, self.left());
-        self.channel.dismiss(reactor);
+        self.channel.deregister(reactor);
     }
 
     fn handle_ready(&mut self, ready: Ready) -> io::Result<()> {

@@ -95,6 +95,14 @@ pub struct Standing {
     pub undoubted_at: Option<Epoch>,
 }
 
+impl Standing {
+    /// The volume has gone to the lane with this `life`, if there is one.
+    pub fn after_move(self, life: Option<ballast_map::Incarnation>) -> Self {
+        let incarnation = life.unwrap_or(self.tenure.incarnation);
+        Self { tenure: Tenure { incarnation, ..self.tenure }, ..self }
+    }
+}
+
 /// All that passes to the next program of one guest.
 #[derive(Serialize, Deserialize)]
 pub struct Kept<F = OwnedFd> {

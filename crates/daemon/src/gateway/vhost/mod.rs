@@ -156,6 +156,11 @@ impl Guest for Connection {
         reactor.register(self.device.as_fd(), token, Interest::READABLE)
     }
 
+    fn deregister(&mut self, reactor: &Reactor) {
+        let _ = reactor.deregister(self.device.as_fd());
+        self.device.watch_afresh().iter().for_each(|kick| _ = reactor.deregister(kick.as_fd()));
+    }
+
     fn dismiss(mut self: Box<Self>, reactor: &Reactor) {
         let _ = reactor.deregister(self.device.as_fd());
         self.device.unwatch();

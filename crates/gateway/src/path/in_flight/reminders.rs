@@ -55,8 +55,8 @@ pub struct Reminders {
     /// When to send next, and how long to wait after that.
     due: Option<(Time, Duration)>,
     pub relays: Relays,
-    /// How many lanes the process has.
-    lanes: u8,
+    /// How many lanes the process has. This one has the proofs of any further ones.
+    pub lanes: u8,
     showing: Option<Showing>,
 }
 
@@ -303,6 +303,23 @@ impl InFlight {
         let kept =
             || KeptProofs { incarnation: *incarnation, proofs: self.groups.proofs().collect() };
         left.is_none().then(kept)
+    }
+
+    /// The process is down to so many `lanes`, and the last has left these proofs.
+    pub fn take_over(&mut self, map: &Map, proofs: Vec<KeptProof>, lanes: u8) {
+        let reminders = &mut self.reminders;
+        reminders.left = Some(KeptProofs { proofs, ..KeptProofs::default() });
+        // Any showing begins again with them.
+        (reminders.lanes, reminders.showing) = (lanes, None);
+        // That lane has shown them to every node that has started, so a later proof does cover them.
+        let unseen = std::mem::take(&mut reminders.inherited);
+        reminders.inherit(map, &mut self.groups);
+        reminders.inherited = unseen;
+    }
+
+    /// With those that it has from other lanes.
+    pub fn all_proofs(&self) -> Vec<KeptProof> {
+        self.groups.proofs().chain(self.reminders.inherited.iter().copied()).collect()
     }
 
     pub fn take_new_proofs(&mut self, keep: impl FnMut(KeptProof)) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{Epoch, GatewayId, Incarnation, Peer, Time, UnknownFormat, Version, VolumeId};
 use ballast_wire::control::{
-    Arrival, AttachError, FromGateway, Grant, Listing, Tenure, ToGateway, split_token,
+    Arrival, AttachError, FromGateway, Grant, Landing, Listing, Tenure, ToGateway, split_token,
 };
 use ballast_wire::origin::{ClientReport, MAX_IDENTIFIED, Origins, Registered};
 
@@ -90,6 +90,7 @@ enum Waiting {
     Attach(Wanted),
     Arrive(Newcomer),
     Detach { volume: VolumeId },
+    Transfer { volume: VolumeId, to: Landing },
     Clients { volume: VolumeId, report: ClientReport, earlier: Vec<Registered> },
 }
 
@@ -224,6 +225,7 @@ impl Gateways {
                 let result = find(state, gateway, &name).map(|(_, volume)| listing(volume));
                 ToGateway::Described { token, result }
             }
+            FromGateway::Transfer { .. } if !state.has_format_10() => return false,
             FromGateway::Boot { nonce, machine_boot, .. }
                 if self.may_be_twin(world, gateway, nonce, machine_boot) =>
             {
@@ -265,6 +267,9 @@ impl Gateways {
             }
             FromGateway::Detach { incarnation, token, volume } => {
                 (incarnation, token, Waiting::Detach { volume })
+            }
+            FromGateway::Transfer { incarnation, token, volume, to } => {
+                (incarnation, token, Waiting::Transfer { volume, to })
             }
             FromGateway::Clients { incarnation, token, volume, report } if report.is_bounded() => {
                 (incarnation, token, Waiting::Clients { volume, report, earlier: Vec::new() })
@@ -389,6 +394,10 @@ impl Gateways {
                     let clients = GatewayCommand::Clients { volume, token, report };
                     commands.push(Command::Gateway(gateway, incarnation, clients));
                     None
+                }
+                &mut Waiting::Transfer { volume, to } => {
+                    let answer = super::transfer::decide(state, life, token, volume, to, commands);
+                    answer.inspect(|_| self.changed.iter_mut().for_each(|it| it.add(volume)))
                 }
                 Waiting::Detach { volume, .. }
                     if state.is_detached(gateway, incarnation, *volume, token) =>

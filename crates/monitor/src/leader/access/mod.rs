@@ -5,6 +5,7 @@ pub(super) mod gateway_twins;
 pub(super) mod gateways;
 pub(super) mod handover;
 pub(super) mod stale;
+mod transfer;
 pub(super) mod unheard;
 pub(super) mod writers;
 

@@ -61,7 +61,7 @@ impl Gateway {
         self.detached.get(&volume).copied().max(self.forgotten) >= Some(token)
     }
 
-    fn note_detach(&mut self, volume: VolumeId, token: u64) {
+    pub(super) fn note_detach(&mut self, volume: VolumeId, token: u64) {
         let last = self.detached.entry(volume).or_default();
         *last = token.max(*last);
         if self.detached.len() > DETACHES_KEPT {
@@ -271,6 +271,9 @@ impl State {
                 if self.holder(id, life, volume).is_some() {
                     self.recall_clients(volume, id.number, &earlier);
                 }
+            }
+            GatewayCommand::Transfer { volume, token, to } => {
+                self.transfer((id, life), volume, token, to)
             }
             GatewayCommand::Deserted { volume, token } => {
                 if let Some(holder) = self.holder_mut(id, life, volume) {

@@ -112,6 +112,18 @@ impl Bars {
         self.present.range(lane(0)..=lane(u8::MAX)).flat_map(|(_, (_, origins))| origins).copied()
     }
 
+    /// The volume's clients have gone to another lane, whose reports come after this token.
+    pub(crate) fn transfer(
+        &mut self,
+        id: VolumeId,
+        from: GatewayId,
+        (to, token): (GatewayId, u64),
+    ) {
+        if let Some((_, origins)) = self.present.remove(&(id, from)) {
+            self.present.insert((id, to), (token, origins));
+        }
+    }
+
     /// Keeps the entry only if `edit` leaves it some lost client.
     fn edit(&mut self, name: &str, gateway: &str, edit: impl FnOnce(&mut Lost)) {
         let gateways = self.lost.entry(name.to_owned()).or_default();

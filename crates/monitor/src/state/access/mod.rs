@@ -14,5 +14,6 @@ pub(super) mod review;
 pub(super) mod saves;
 pub(super) mod sharers;
 pub(super) mod takers;
+pub(super) mod transfer;
 pub(super) mod unheard;
 pub(super) mod writers;

@@ -3,37 +3,43 @@
 //! To the cluster each lane is a gateway of its own, so all of a volume's connections must land on
 //! one lane for as long as it is attached there. The lanes are asked, so no table can go stale.
 
+mod balance;
+pub(super) mod mover;
+mod roster;
+mod way;
+
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
-use std::{process, thread};
 
-use ballast_gateway::{ClientId, Command, Cost, Gateway, Opened, Opener, Parting};
+use ballast_gateway::{ClientId, Command, Cost, Opened, Opener, Parting};
 use ballast_map::{Epoch, Incarnation, Time, VolumeId};
 use ballast_runtime::trust::{Identity, Keyring};
-use ballast_runtime::{ProofFile, Reactor, ReactorConfig, Sender};
 use ballast_wire::control::{AttachError, DomainStep, Grant, Listing, split_token};
-use ballast_wire::old_disks::KeptProofs;
 use ballast_wire::origin::{Origin, Origins};
 use tokio::sync::{Mutex, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::balance::BUSY;
+use self::roster::{Kit, LaneHandle, Recipient, Roster, ask_each};
+use self::way::{Way, Ways};
 use super::access::bare_names::BareNames;
 use super::access::domains::clients::{self, Relation};
 use super::access::domains::departures::Departures;
 use super::access::domains::plugged;
 use super::access::origin;
 use super::access::probe::Route;
-use super::access::register::{self, Register};
+use super::access::register;
 use super::guest::Guest;
-use super::lane::writer::Writer;
-use super::lane::{Lane, Order, Witnesses};
+use super::lane::Lane;
 use super::latencies::Historian;
 use super::memory::accounts::Pool;
 use super::reload::Standing;
 use super::reload::gate::Gate;
 use super::vhost::ledger::Ledgers;
 use crate::config::GatewayConfig;
+use crate::metrics::gateway::LaneSnapshot;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_POLL: Duration = Duration::from_millis(5);
@@ -45,8 +51,6 @@ const MIGRATION_LIMIT: Duration = Duration::from_secs(60);
 /// Each guest has a reserve of memory, so their number needs a bound too. A volume's own count
 /// twice when it asks for another, so that it never takes more places than it leaves.
 const MAX_GUESTS_ON_A_LANE: usize = 4096;
-/// With fewer processors than this for each lane, a full lane's helpers would only take them from others.
-const PROCESSORS_FOR_HELP: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -69,14 +73,10 @@ pub struct Lanes {
     keyring: Keyring,
     /// Where libvirt's hook leaves its notes.
     pub vhost: Option<PathBuf>,
-    lane_handles: Vec<LaneHandle>,
+    roster: Roster,
     /// Held from asking where a volume is until its lane has been told to open it.
-    choosing: Mutex<()>,
+    ways: Mutex<Ways>,
 }
-
-/// With the lane's number.
-#[derive(Clone)]
-struct LaneHandle(Sender<Order>, u8);
 
 /// A guest, and the open volume that waits for it.
 pub type Unseated = (Claim, Box<dyn Guest>);
@@ -87,19 +87,20 @@ pub struct Claim {
     pub standing: Standing,
     /// Follows the volume's size and hosts, and closes if the lane loses the volume.
     pub grant: watch::Receiver<Option<Grant>>,
+    moved_to: watch::Receiver<Option<Incarnation>>,
     place: Place,
 }
 
 /// A reservation on a lane, which is given up when this is dropped.
 struct Place {
-    lane_handle: LaneHandle,
+    way: Way,
     client: Option<ClientId>,
     /// See [`Claim::set_left`].
     has_left: bool,
 }
 
 impl Lanes {
-    /// The `config` is that of the file at `path`.
+    /// The `config` is that of the file at `path`. There will be at most `count` lanes.
     pub fn start(
         path: &Path,
         config: &GatewayConfig,
@@ -108,25 +109,18 @@ impl Lanes {
     ) -> anyhow::Result<Self> {
         let route = if config.behind_proxy { Route::Proxied } else { Route::Direct };
         let historian = Historian::start(&keyring.identity(), path)?;
-        let may_get_help = super::cores() >= PROCESSORS_FOR_HELP * usize::from(count);
-        let pool = Pool::default();
         let register = register::Files::open(&keyring.identity(), path, &config.credential);
-        let complain = |error: &std::io::Error| {
-            tracing::warn!(%error, "cannot keep the proofs of writes for the next process");
+        let kit = Kit {
+            config: config.clone(),
+            keyring: keyring.clone(),
+            most: count,
+            route,
+            historian: historian.clone(),
+            register: register.clone(),
+            pool: Pool::default(),
+            proofs: None,
+            bell: Default::default(),
         };
-        let files = ProofFile::open(&keyring.identity(), path, count).inspect_err(complain);
-        let mut files = files.into_iter().flatten();
-        let lane_handles = (0..count).map(|lane| {
-            spawn(
-                config,
-                keyring,
-                (lane, count, may_get_help),
-                pool.clone(),
-                route,
-                files.next(),
-                (historian.clone(), Register::new(register.clone())),
-            )
-        });
         Ok(Self {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
@@ -135,28 +129,37 @@ impl Lanes {
             keyring: keyring.clone(),
             vhost: config.vhost.clone(),
             route,
-            lane_handles: lane_handles.collect::<anyhow::Result<_>>()?,
-            choosing: Mutex::new(()),
+            roster: Roster::start(kit, path)?,
+            ways: Mutex::default(),
             historian,
             register,
         })
     }
 
     /// Tells every lane when the file at `path` names other monitors than `config` does.
-    pub fn follow_monitors(&self, path: PathBuf, config: &GatewayConfig) -> std::io::Result<()> {
-        let lane_handles = self.lane_handles.clone();
+    pub fn follow_monitors(
+        self: &Arc<Self>,
+        path: PathBuf,
+        config: &GatewayConfig,
+    ) -> std::io::Result<()> {
+        let lanes = self.clone();
         crate::monitors_file::follow(path, config.monitors.clone(), move |monitors| {
-            for lane_handle in &lane_handles {
+            for lane_handle in lanes.roster.all() {
                 let monitors = monitors.clone();
                 lane_handle.tell(move |lane, _| lane.gateway.handle_configuration(&monitors));
             }
         })
     }
 
+    /// What the lanes have counted, with those that have ended.
+    pub async fn snapshots(&self) -> Vec<LaneSnapshot> {
+        self.roster.snapshots().await
+    }
+
     /// The volumes that may be opened here, or those of them that name an NVMe `host`.
     pub async fn list(&self, host: Option<String>) -> Result<Vec<Listing>, AttachError> {
         let (reply, listed) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.list(now, host, reply));
+        self.roster.first.tell(move |lane, now| lane.list(now, host, reply));
         answered(listed).await
     }
 
@@ -167,7 +170,7 @@ impl Lanes {
         host: Option<String>,
     ) -> Result<Listing, AttachError> {
         let (reply, described) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.describe(now, &volume, host, reply));
+        self.roster.first.tell(move |lane, now| lane.describe(now, &volume, host, reply));
         answered(described).await
     }
 
@@ -179,7 +182,7 @@ impl Lanes {
         step: DomainStep,
     ) -> Result<(), AttachError> {
         let (names, (reply, taken)) = ((volume.into(), holder.into()), oneshot::channel());
-        self.lane_handles[0].tell(move |lane, now| lane.domain_step(now, names, step, reply));
+        self.roster.first.tell(move |lane, now| lane.domain_step(now, names, step, reply));
         answered(taken).await.map(drop)
     }
 
@@ -190,14 +193,14 @@ impl Lanes {
         let mut base = self.open_for(format!("{volume}@{old}"), Opener::Newcomer, None).await?;
         base.set_left(true);
         let (reply, diffed) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.diff(now, name, old, reply));
+        self.roster.first.tell(move |lane, now| lane.diff(now, name, old, reply));
         Ok(answered(diffed).await?)
     }
 
     /// No newcomer to the volume has been let in under a later map than this, if the leader says so.
     pub async fn last_arrival(&self, volume: VolumeId) -> Option<Epoch> {
         let (reply, told) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.ask_last_arrival(now, volume, reply));
+        self.roster.first.tell(move |lane, now| lane.ask_last_arrival(now, volume, reply));
         answered(told).await.ok()
     }
 
@@ -255,7 +258,7 @@ impl Lanes {
 
     async fn report_ended(&self, volume: String, ended: Origins) -> Result<(), AttachError> {
         let (reply, heard) = oneshot::channel();
-        self.lane_handles[0].tell(move |lane, now| lane.report_ended(now, volume, ended, reply));
+        self.roster.first.tell(move |lane, now| lane.report_ended(now, volume, ended, reply));
         answered(heard).await.map(drop)
     }
 
@@ -266,18 +269,20 @@ impl Lanes {
         origin: Option<Origin>,
     ) -> Result<Claim, OpenError> {
         self.await_boot().await?;
-        let choosing = self.choosing.lock().await;
-        let lane_handle = self.choose(&volume).await?.clone();
+        let mut ways = self.ways.lock().await;
+        let way = match ways.held(&volume) {
+            Some(way) => way,
+            None => ways.lead(&volume, self.choose(&volume).await?),
+        };
         let (name, (reply, opened)) = (volume.clone(), oneshot::channel());
         let (give, place) = oneshot::channel();
-        lane_handle.clone().tell(move |lane, now| {
-            let (show, grant) = watch::channel(None);
-            let client = lane.open(now, volume, (opener, origin), reply, show);
-            let _ =
-                give.send((Place { lane_handle, client: Some(client), has_left: false }, grant));
+        let ((show, grant), (show_move, moved_to)) = (watch::channel(None), watch::channel(None));
+        way.clone().tell(move |lane, now| {
+            let client = lane.open(now, volume, (opener, origin), reply, (show, show_move));
+            let _ = give.send(Place { way, client: Some(client), has_left: false });
         });
-        drop(choosing);
-        let (place, grant) = place.await.map_err(|_| AttachError::NoQuorum)?;
+        drop(ways);
+        let place = place.await.map_err(|_| AttachError::NoQuorum)?;
         let Opened { size, tenure } = answered(opened).await?;
         if opener == Opener::Newcomer {
             self.report_domains(&name, &place).await?;
@@ -292,14 +297,14 @@ impl Lanes {
             notes.and_then(|it| clients::meet(it, &name, origin.map(Origin::without_peer)));
         // A guest that has come through a reload has the rights that it had.
         if let Some(client) = place.client.filter(|_| !matches!(opener, Opener::Resumed(_))) {
-            place.lane_handle.tell(move |lane, _| match relation {
+            place.way.tell(move |lane, _| match relation {
                 Some(Relation::Stranger) => lane.gateway.note_stranger(client),
                 Some(Relation::IsIt) => lane.gateway.note_domain(client),
                 Some(Relation::MayBeIt) | None => {}
             });
             if let (Some(notes), Some(origin)) = (notes, origin) {
                 if let Some(relation @ (Relation::IsIt | Relation::MayBeIt)) = relation {
-                    let is_attached = place.lane_handle.ask(move |lane, _| {
+                    let is_attached = place.way.ask(move |lane, _| {
                         let is_private =
                             lane.gateway.grant_of(client).is_some_and(|it| it.exclusive);
                         let door = lane.gateway.door_of(client).filter(|it| it.token.is_some());
@@ -310,27 +315,25 @@ impl Lanes {
                         clients::supersede(notes, &name, origin.without_peer(), relation);
                     }
                 }
-                let earlier = place
-                    .lane_handle
-                    .ask(move |lane, _| lane.gateway.earlier_origins(client))
-                    .await;
+                let earlier =
+                    place.way.ask(move |lane, _| lane.gateway.earlier_origins(client)).await;
                 if plugged::meet(notes, &name, origin, earlier.ok().flatten().as_ref()) {
-                    place.lane_handle.tell(move |lane, _| lane.gateway.note_reader(client));
+                    place.way.tell(move |lane, _| lane.gateway.note_reader(client));
                 }
             }
         }
         let standing =
             Standing { tenure, is_in_doubt: false, origin, rank: None, undoubted_at: None };
-        Ok(Claim { size, standing, grant, place })
+        Ok(Claim { size, standing, grant, moved_to, place })
     }
 
     /// Tells the monitors which domains a new client of a shared volume may be.
     async fn report_domains(&self, name: &str, place: &Place) -> Result<(), AttachError> {
         let (Some(directory), Some(client)) = (&self.vhost, place.client) else { return Ok(()) };
-        let origin = place.lane_handle.ask(move |lane, _| lane.gateway.sharers_origin(client));
+        let origin = place.way.ask(move |lane, _| lane.gateway.sharers_origin(client));
         let Ok(Some(origin)) = origin.await else { return Ok(()) };
         let domains = clients::candidates(directory, name, origin);
-        self.name_sharer(&place.lane_handle, (client, name, origin), domains).await
+        self.name_sharer(&place.way, (client, name, origin), domains).await
     }
 
     /// Does the same for clients that came before their volume was shared, or before format 9. It never
@@ -338,7 +341,7 @@ impl Lanes {
     pub async fn report_earlier_domains(&self) {
         loop {
             sleep(super::access::domains::REPEAT_EVERY).await;
-            for lane_handle in self.lane_handles.iter().filter(|_| self.vhost.is_some()) {
+            for lane_handle in self.roster.all().iter().filter(|_| self.vhost.is_some()) {
                 let unnamed = lane_handle.ask(|lane, _| lane.gateway.unnamed_sharers()).await;
                 for (client, name, origin) in unnamed.unwrap_or_default() {
                     let domain = clients::domain_of(origin).flatten();
@@ -350,7 +353,7 @@ impl Lanes {
 
     async fn name_sharer(
         &self,
-        lane_handle: &LaneHandle,
+        lane_handle: &impl Recipient,
         (client, name, origin): (ClientId, &str, Origin),
         domains: impl IntoIterator<Item = String>,
     ) -> Result<(), AttachError> {
@@ -366,13 +369,7 @@ impl Lanes {
         &self,
         question: impl FnOnce(&mut Lane, Time) -> T + Clone + Send + 'static,
     ) -> Vec<T> {
-        let asked: Vec<_> =
-            self.lane_handles.iter().map(|lane_handle| lane_handle.ask(question.clone())).collect();
-        let mut answers = Vec::new();
-        for answer in asked {
-            answers.extend(answer.await);
-        }
-        answers
+        ask_each(&self.roster.all(), question).await
     }
 
     /// Lets live migrations end before a stop. One that ended between the stop and its guest's return
@@ -416,9 +413,9 @@ impl Lanes {
         }
     }
 
-    /// Whether every lane has booted, and has a map.
+    /// Whether the lanes that it begins with have booted, and have a map.
     pub async fn are_ready(&self) -> bool {
-        !self.ask_all(|lane, _| lane.gateway.is_ready()).await.contains(&false)
+        self.roster.has_booted().await
     }
 
     /// Waits for that, but not for long.
@@ -433,18 +430,25 @@ impl Lanes {
         }
     }
 
-    /// The lane that holds the volume or its limits, or else the one with the fewest volumes.
-    async fn choose(&self, volume: &str) -> Result<&LaneHandle, OpenError> {
-        let volume = volume.to_owned();
+    /// The lane that holds the volume or its limits, or else the first with room for guests. Where volumes
+    /// cannot change lanes yet, it is the one with the fewest.
+    async fn choose(&self, volume: &str) -> Result<LaneHandle, OpenError> {
+        let (volume, lanes) = (volume.to_owned(), self.roster.all());
         let rank = move |lane: &mut Lane, _| {
             let is_crowded = lane.guest_count() + lane.guests_of(&volume) >= MAX_GUESTS_ON_A_LANE;
-            (!lane.gateway.holds(&volume), is_crowded, lane.gateway.volume_count())
+            let fixed = if lane.gateway.can_transfer() { 0 } else { lane.gateway.volume_count() };
+            (!lane.gateway.holds(&volume), is_crowded, fixed)
         };
-        let ranks = self.ask_all(rank).await;
-        match ranks.into_iter().zip(&self.lane_handles).min_by_key(|(rank, _)| *rank) {
-            Some(((_, false, _), lane_handle)) => Ok(lane_handle),
-            _ => Err(OpenError::Crowded),
+        let ranks = ask_each(&lanes, rank).await;
+        let best = ranks.into_iter().zip(lanes).min_by_key(|(rank, _)| *rank);
+        let ((is_new, is_crowded, fixed), lane) = best.ok_or(OpenError::Crowded)?;
+        if is_new
+            && (is_crowded || fixed > 0)
+            && let Some(lane) = self.roster.grow().await
+        {
+            return Ok(lane);
         }
+        if is_crowded { Err(OpenError::Crowded) } else { Ok(lane) }
     }
 }
 
@@ -453,63 +457,12 @@ async fn answered<T>(answer: oneshot::Receiver<Result<T, AttachError>>) -> Resul
     answer.await.unwrap_or(Err(AttachError::NoQuorum))
 }
 
-fn spawn(
-    config: &GatewayConfig,
-    keyring: &Keyring,
-    (lane, lanes, may_get_help): (u8, u8, bool),
-    pool: Pool,
-    route: Route,
-    proofs: Option<(ProofFile, KeptProofs)>,
-    (historian, register): (Historian, Register),
-) -> anyhow::Result<LaneHandle> {
-    let (proof_file, proofs) = proofs.unzip();
-    let gateway = Gateway::new(ballast_gateway::Config {
-        name: keyring.identity().name.clone(),
-        monitors: config.monitors.clone(),
-        machine_boot: *origin::BOOT,
-        nonce: rand::random(),
-        proofs: proofs.unwrap_or_default(),
-        lanes,
-    });
-    let (keyring, source) = (keyring.clone(), config.address);
-    let mut reactor =
-        Reactor::new(ReactorConfig { keyring: keyring.clone(), source, listen: None, lane })?;
-    if config.never_poll {
-        reactor.never_poll();
-    }
-    let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
-    let (lane_handle, orders) = reactor.mailbox();
-    let witnesses =
-        config.vhost.clone().map(|directory| Witnesses { directory, lane: lane_handle.clone() });
-    let historian = Some((historian, lane_handle.clone()));
-    thread::Builder::new().name(format!("lane-{lane}")).spawn(move || {
-        let mut own = Lane::new(gateway, reactor, writer, pool, route);
-        (own.witnesses, own.historian, own.register) = (witnesses, historian, register);
-        if let Err(error) = own.run(&orders, &keyring, proof_file, may_get_help) {
-            tracing::error!(lane, "cannot go on: {error}");
-            process::exit(1);
-        }
-    })?;
-    Ok(LaneHandle(lane_handle, lane))
-}
-
-impl LaneHandle {
-    fn tell(&self, order: impl FnOnce(&mut Lane, Time) + Send + 'static) {
-        // A lane that has stopped drops the order, and with it whatever would carry the answer.
-        let _ = self.0.send(Box::new(order));
-    }
-
-    fn ask<T: Send + 'static>(
-        &self,
-        question: impl FnOnce(&mut Lane, Time) -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
-        let (reply, answer) = oneshot::channel();
-        self.tell(move |lane, now| _ = reply.send(question(lane, now)));
-        answer
-    }
-}
-
 impl Claim {
+    /// Its volume may have changed lanes since it was opened.
+    pub fn present_standing(&self) -> Standing {
+        self.standing.after_move(*self.moved_to.borrow())
+    }
+
     /// Which volume the name led to.
     pub fn volume(&self) -> Option<VolumeId> {
         self.grant.borrow().as_ref().map(|grant| grant.volume)
@@ -518,14 +471,14 @@ impl Claim {
     /// Returns once `command` has ended, however it did. It waits as a guest's would, but not for the limits.
     pub async fn touch(&self, command: Command) {
         let (Some(client), (done, wait)) = (self.place.client, oneshot::channel()) else { return };
-        self.place.lane_handle.tell(move |lane, now| lane.touch(now, client, command, done));
+        self.place.way.tell(move |lane, now| lane.touch(now, client, command, done));
         _ = wait.await;
     }
 
     /// See [`Gateway::save_up`].
     pub async fn save_up(&self, owed: Cost) -> Option<(Cost, Duration)> {
-        let (lane_handle, client) = (&self.place.lane_handle, self.place.client?);
-        lane_handle.ask(move |lane, now| lane.gateway.save_up(now, client, owed)).await.ok()?
+        let client = self.place.client?;
+        self.place.way.ask(move |lane, now| lane.gateway.save_up(now, client, owed)).await.ok()?
     }
 
     /// Says whether its client has ended its connection for good. If not, it is lost when this is dropped.
@@ -535,22 +488,20 @@ impl Claim {
 
     /// For the guest that is given this place. Its lane closes that before any later opening.
     pub fn closer(&self) -> Closer {
-        Closer { lane_handle: self.place.lane_handle.clone(), client: self.place.client }
+        Closer { way: self.place.way.clone(), client: self.place.client }
     }
 
     /// See [`Gateway::note_queue`](ballast_gateway::Gateway::note_queue).
     pub fn note_queue(&self, host: Origin) {
         if let Some(client) = self.place.client {
-            self.place
-                .lane_handle
-                .tell(move |lane, _| lane.gateway.note_queue(client, host.identity));
+            self.place.way.tell(move |lane, _| lane.gateway.note_queue(client, host.identity));
         }
     }
 
     /// Its client only reads.
     pub fn forbid_writes(&self) {
         if let Some(client) = self.place.client {
-            self.place.lane_handle.tell(move |lane, _| lane.gateway.note_reader(client));
+            self.place.way.tell(move |lane, _| lane.gateway.note_reader(client));
         }
     }
 
@@ -559,10 +510,10 @@ impl Claim {
         Self::seat_all(vec![(self, Box::new(guest))]);
     }
 
-    /// The same for several. No lane serves one of them before it has all that are its own.
+    /// The same for several. None is served before all those of its volume are seated.
     pub fn seat_all(mut guests: Vec<Unseated>) {
-        while let Some(handle) = guests.first().map(|(claim, _)| claim.place.lane_handle.clone()) {
-            let is_own = |(claim, _): &mut Unseated| claim.place.lane_handle.1 == handle.1;
+        while let Some(handle) = guests.first().map(|(claim, _)| claim.place.way.clone()) {
+            let is_own = |(claim, _): &mut Unseated| claim.place.way.is(&handle);
             let own: Vec<_> = guests.extract_if(.., is_own).collect();
             handle.tell(move |lane, now| {
                 for (Self { mut place, standing, .. }, guest) in own {
@@ -576,7 +527,7 @@ impl Claim {
 
 /// Closes a guest on its lane, from the lobby.
 pub struct Closer {
-    lane_handle: LaneHandle,
+    way: Way,
     client: Option<ClientId>,
 }
 
@@ -584,7 +535,7 @@ impl Closer {
     /// It does nothing if the guest has gone.
     pub fn close(&self) {
         if let Some(client) = self.client {
-            self.lane_handle.tell(move |lane, now| lane.close(now, client));
+            self.way.tell(move |lane, now| lane.close(now, client));
         }
     }
 }
@@ -593,7 +544,7 @@ impl Drop for Place {
     fn drop(&mut self) {
         if let Some(client) = self.client {
             let parting = if self.has_left { Parting::Closed } else { Parting::Lost };
-            self.lane_handle.tell(move |lane, now| lane.part(now, client, parting));
+            self.way.tell(move |lane, now| lane.part(now, client, parting));
         }
     }
 }

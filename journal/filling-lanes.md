@@ -1,0 +1,46 @@
+# One lane until it is busy, and how a volume moves to another
+
+**The problem.** A gateway began with up to four lanes, and dealt its volumes out as they opened. To the cluster each lane is a gateway: a life in the map, a lease,
+a subscription, a whole map and a key for every node. So the target's 1,000 gateways were 4,000, and every figure of the cold start had been taken with `--lanes 1`.
+A real gateway has 2,000 requests a second, and a trial with one lane took 0.70 to 0.78 of the processor time of four.
+
+Filling one lane first is easy. The hard part is a volume that turns busy after it has opened, which [lane-threads](lane-threads.md) left unbuilt.
+
+## The options for a move
+
+| option | outcome |
+| --- | --- |
+| Detach on one lane, and attach on the other | Not built. In between, another gateway can take the volume, and a crash leaves no record of its guests, so none would be barred. |
+| Reload one lane: end its life, and resume its volumes on any | Not built, though release 0.4's monitors would do it. It pauses every volume of the lane, takes a step of the map, and every group then needs a fence. |
+| All lanes share one life, and the monitors know only the first | Not built. A move would need no monitor, and fencing would cover every lane, so **this is the design to try for one volume on several lanes.** But nodes, keys, reminders and proofs all go by lane today. |
+| **One entry gives the hold to another lane of the same gateway** | Built. It needs format 10, takes no step of the map and no fence, and pauses only that volume. |
+
+The volume and its clients leave the first lane as one value, once nothing is under way. Neither lane serves it until the monitors have answered. A refusal is committed
+too, by raising the holder's token, because the first lane then goes on and a stray copy of the request must do nothing. The new grant waits for its map like any other, which is all
+that a read from one member needs. The guests are not saved and restored as in a reload: the same objects go to another thread, so TLS and vhost's mappings are untouched.
+
+**What it costs.** If the monitors lose their quorum during those milliseconds, that volume waits for them, though other open volumes go on. A move begins only while the leader
+is answering both lanes. While a cluster is still in format 9 nothing can move, so volumes are dealt out as before, to lanes that begin as they are needed.
+
+## One map and one feed
+
+We meant to share one map and one feed among a process's lanes. With lanes that run only while they are needed, a calm gateway has one of each anyway, and
+the cold start has no others. A further lane begins with a copy of the first's map, and then **has its own subscription.** Sharing that would save work only on a hypervisor that fills a core.
+
+Three things had relied on every lane being there.
+
+- **Proofs.** The first lane answers for those of all lanes that are not running, as a process with fewer lanes already did. A lane that ends leaves its own with the first.
+  It ends only a minute after its last volume, because restarted nodes wait only for lanes that run.
+- **A crash.** The old process's lanes hold their volumes until they boot again, or for five seconds. So a new process starts as many as the map shows for it.
+- **Pages.** Each thread's pool was leaked when the thread ended, which no thread used to do. The next thread now gets it.
+
+## Which volumes move
+
+A lane that works for three quarters of its time sheds half of the difference to a lane with room. We first weighed a full lane's volumes by what they might want, and a lane with room by
+what it does. On paper that sends volumes to and fro for ever, so the two measures are now never compared with each other. Loads decide while some lane has room. Once all are full,
+their loads say nothing, and they even out their numbers of busy volumes.
+
+The load is processor time. So a lane that is starved by its host does not count as busy, and another thread would not help it either.
+
+`BALLAST_RESTLESS_LANES` moves volumes ten times a second whatever the load. `guests/lanes.rs` uses it beneath NBD, NVMe and vhost guests, with snapshots and reloads.
+`sim/tests/protocol/lanes.rs` races moves with elections, lost answers and dying nodes. **The random seeds make no moves yet,** and nobody else has tried to break this.
