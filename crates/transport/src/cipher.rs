@@ -12,10 +12,10 @@
 //! a wrong clock hit on an old stream's number, its packet numbers still start at random.
 
 use ballast_wire::keys::{Key, Secret};
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use zerocopy::IntoBytes;
 
+use crate::aes::{Aes, Nonce};
 use crate::packet::{Correction, HEADER_LEN, Header, KeyId, Kind, Name, TAG_LEN};
 
 /// A cipher seals 2^22 datagrams at most, which is fewer bytes than TLS 1.3 allows AES-GCM.
@@ -81,7 +81,7 @@ pub(crate) struct PairKey {
 /// Seals or opens the packets of one era of one stream.
 pub(crate) struct Cipher {
     scope: Scope,
-    key: LessSafeKey,
+    key: Aes,
 }
 
 type Scope = (Kind, KeyId, u64, u64);
@@ -91,9 +91,9 @@ fn scope(header: &Header) -> Scope {
 }
 
 fn nonce(header: &Header) -> Nonce {
-    let mut nonce = [0; NONCE_LEN];
+    let mut nonce = Nonce::default();
     nonce[..size_of::<u64>()].copy_from_slice(header.number.as_bytes());
-    Nonce::assume_unique_for_key(nonce)
+    nonce
 }
 
 impl Cipher {
@@ -103,8 +103,7 @@ impl Cipher {
             ticket,
             &[b"cipher", kind.as_bytes(), &stream.to_le_bytes(), &era.to_le_bytes()],
         );
-        let key = UnboundKey::new(&AES_128_GCM, &key.0).expect("the key has 128 bits");
-        Self { scope, key: LessSafeKey::new(key) }
+        Self { scope, key: Aes::new(&key.0) }
     }
 
     pub fn fits(&self, header: &Header) -> bool {
@@ -116,13 +115,12 @@ impl Cipher {
         let end = datagram.len() - TAG_LEN;
         let (front, tag_place) = datagram.split_at_mut(end);
         let (clear, body) = front.split_at_mut(HEADER_LEN);
-        let tag = self.key.seal_in_place_separate_tag(nonce(header), Aad::from(clear), body);
-        tag_place.copy_from_slice(tag.expect("a datagram is short enough").as_ref());
+        self.key.seal(nonce(header), clear, body, tag_place);
     }
 
     /// Decrypts in place. Returns nothing if the datagram was forged or damaged.
     pub fn open<'a>(&self, header: &Header, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (clear, sealed) = datagram.split_at_mut(HEADER_LEN);
-        Some(self.key.open_in_place(nonce(header), Aad::from(clear), sealed).ok()?)
+        self.key.open(nonce(header), clear, sealed)
     }
 }

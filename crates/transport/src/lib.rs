@@ -17,6 +17,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod aes;
 mod assembler;
 pub mod budget;
 mod cipher;
