@@ -22,7 +22,7 @@ mod switch_secret;
 pub mod units;
 
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
@@ -31,7 +31,7 @@ use ballast_runtime::trust::Role;
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
-use crate::config::{LogConfig, MonitorConfig, NodeConfig};
+use crate::config::{LogConfig, MonitorConfig};
 pub use monitor::restore;
 pub use node::{
     MayFormat, check_middle, check_size, claim, erase, give_disk, inventory, open_vetted, owner,
@@ -47,12 +47,12 @@ pub fn run_monitor(path: &Path) -> anyhow::Result<()> {
     logged(&config.log, || monitor::run(&config, path))
 }
 
-/// Runs a node. With `force`, it formats a disk that holds foreign data, or another cluster's.
-pub fn run_node(path: &Path, force: bool) -> anyhow::Result<()> {
+/// Runs the nodes that these files configure, on one thread. With `force`, each formats a disk that holds
+/// foreign data, or another cluster's.
+pub fn run_nodes(paths: &[PathBuf], force: bool) -> anyhow::Result<()> {
     raise_descriptor_limit();
-    let path = path::absolute(path)?;
-    let config: NodeConfig = load(&path)?;
-    logged(&config.log, || node::run(&config, path, force))
+    let recruits = node::recruit(paths)?;
+    logged(&recruits[0].config.log.clone(), || node::run(recruits, force))
 }
 
 /// Runs the gateway that the file at `path` configures, until it is told to stop.

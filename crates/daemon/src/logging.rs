@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{env, io, panic};
 
 use anyhow::Context;
-use tracing::Level;
+use tracing::{Dispatch, Level};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
@@ -13,6 +13,17 @@ use tracing_subscriber::prelude::*;
 use crate::config::{LogConfig, LogFormat, LogLevel};
 
 pub fn start(config: &LogConfig) -> anyhow::Result<()> {
+    subscriber(config)?.init();
+
+    // A daemon that has lost a thread would look alive and do nothing.
+    panic::set_hook(Box::new(|panic| {
+        tracing::error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
+        std::process::abort();
+    }));
+    Ok(())
+}
+
+pub fn subscriber(config: &LogConfig) -> anyhow::Result<Dispatch> {
     let writer = match &config.file {
         None => BoxMakeWriter::new(io::stderr),
         Some(path) => BoxMakeWriter::new(open(path)?),
@@ -29,14 +40,7 @@ pub fn start(config: &LogConfig) -> anyhow::Result<()> {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
     };
-    tracing_subscriber::registry().with(layer).with(filter).init();
-
-    // A daemon that has lost a thread would look alive and do nothing.
-    panic::set_hook(Box::new(|panic| {
-        tracing::error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
-        std::process::abort();
-    }));
-    Ok(())
+    Ok(tracing_subscriber::registry().with(layer).with(filter).into())
 }
 
 /// For a start that must not fail: the log goes to the standard error if its file cannot be opened.

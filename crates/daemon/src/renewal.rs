@@ -25,6 +25,8 @@ pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
 const RENEW_WITH_LEFT: Duration = Duration::from_secs(365 * 24 * 3600);
 const MAX_RETRY: Duration = Duration::from_secs(3600);
 
+pub(crate) const RENEWED: &str = "BALLAST_RENEWED_CREDENTIAL";
+
 /// Where renewed credentials go. The package's units name a file, since `/etc` is read-only to them.
 pub(crate) fn renewed_path(given: &Path) -> PathBuf {
     // Unset by default, though the package's units set it. Gain: a daemon can renew a credential
@@ -32,7 +34,7 @@ pub(crate) fn renewed_path(given: &Path) -> PathBuf {
     // replaced, and no second path is needed. Set it wherever that file is read-only. No journal
     // entry covers the default; journal/bugs/operator2-1-a-new-zeroed-device.md says which file is
     // used.
-    env::var_os("BALLAST_RENEWED_CREDENTIAL").map_or(given.to_owned(), PathBuf::from)
+    env::var_os(RENEWED).map_or(given.to_owned(), PathBuf::from)
 }
 
 /// The credential in `given`, unless the same holder has renewed it since.

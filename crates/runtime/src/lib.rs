@@ -7,6 +7,7 @@
 
 mod clock;
 mod courier;
+mod crew;
 mod disk;
 pub mod fault;
 mod heap;
@@ -24,6 +25,7 @@ pub mod trust;
 
 pub use ballast_transport::{Counters, Kinds};
 pub use clock::now;
+pub use crew::{Call, Crew};
 pub use disk::{Disk, DiskError, DiskQueue};
 pub use heap::tune_heap;
 pub use keepsake::Keepsake;

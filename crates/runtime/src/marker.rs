@@ -46,6 +46,9 @@ struct Mapping {
     _lock: File,
 }
 
+// SAFETY: `words` points into a mapping that it owns, and that belongs to no thread.
+unsafe impl Send for Mapping {}
+
 impl MarkerFile {
     /// Opens or makes the marker of this daemon and disk. Failing that it logs why, and keeps none.
     pub fn open(owner: &Identity, disk: &Path) -> Self {

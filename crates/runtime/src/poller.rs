@@ -68,6 +68,11 @@ impl Poller {
         self.poll.registry()
     }
 
+    /// Has another epoll become readable whenever this one has events.
+    pub fn report_to(&self, other: &Registry, token: Token) -> io::Result<()> {
+        other.register(&mut SourceFd(&self.poll.as_raw_fd()), token, Interest::READABLE)
+    }
+
     /// Returns the time, by which every event has been passed on.
     pub fn wait(
         &mut self,
@@ -130,7 +135,7 @@ impl Poller {
         Ok(now())
     }
 
-    fn gather(
+    pub fn gather(
         &mut self,
         mut sleep: bool,
         on_link: &mut impl FnMut(usize, &Event),

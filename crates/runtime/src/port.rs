@@ -5,10 +5,11 @@ use std::io;
 use ballast_map::Time;
 use ballast_transport::Endpoint;
 use ballast_wire::Machine;
-use mio::Registry;
 use mio::event::Event;
+use mio::{Registry, Token};
 
 use crate::Keyring;
+use crate::crew::{Berth, Source};
 use crate::net::{Input, LinkInput, Udp};
 
 pub struct Port {
@@ -26,7 +27,13 @@ impl Port {
 
     /// Has another thread hear of its datagrams.
     pub fn move_events(&self, from: &Registry, to: &Registry) -> io::Result<()> {
-        self.udp.iter().try_for_each(|udp| udp.move_events(from, to))
+        self.udp.iter().try_for_each(|udp| udp.move_events(from, to, Token(Udp::TOKEN)))
+    }
+
+    /// Has the thread's crew hear of them.
+    pub fn join(&self, own: &Registry, berth: &Berth) -> io::Result<()> {
+        let token = berth.token(Source::Datagrams);
+        self.udp.iter().try_for_each(|udp| udp.move_events(own, &berth.registry, token))
     }
 
     pub fn handle_event(&mut self, event: &Event) {

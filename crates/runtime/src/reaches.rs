@@ -38,6 +38,9 @@ pub struct ReachFile {
     places: FxHashMap<u64, usize>,
 }
 
+// SAFETY: `first` points into a mapping that it owns, and that belongs to no thread.
+unsafe impl Send for ReachFile {}
+
 impl ReachFile {
     pub(crate) fn open(path: &Path, is_outdated: bool) -> io::Result<Self> {
         let file =

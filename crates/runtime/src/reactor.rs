@@ -14,6 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::clock::{cpu_time, now};
 use crate::courier::Courier;
+use crate::crew::{Berth, Call, Crew, Source};
 use crate::net::{Connector, Links, Udp, socket};
 use crate::poller::{DISK, Poller, Ready, daemon_token};
 use crate::port::Port;
@@ -62,6 +63,10 @@ pub struct Reactor {
     delivered: u64,
     address: Option<SocketAddr>,
     poll_policy: PollPolicy,
+    /// Its place in a crew, which then sleeps for it.
+    berth: Option<Berth>,
+    /// The crew has seen that its own epoll has events.
+    is_called: bool,
 }
 
 /// The daemon's say in whether a wait polls.
@@ -118,6 +123,8 @@ impl Reactor {
             poller,
             address,
             poll_policy: PollPolicy::AsAsked,
+            berth: None,
+            is_called: true,
         })
     }
 
@@ -172,24 +179,65 @@ impl Reactor {
 
     /// Ends the wait whenever a disk's descriptor becomes readable.
     pub(crate) fn wake_on(&self, fd: &impl AsRawFd) -> io::Result<()> {
-        self.poller.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
+        let (registry, token) = match &self.berth {
+            Some(berth) => (&berth.registry, berth.token(Source::Disk)),
+            None => (self.poller.registry(), DISK),
+        };
+        registry.register(&mut SourceFd(&fd.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    /// From now on the `crew` sleeps for it, and [`Reactor::take_input`] stands for [`Reactor::wait`].
+    /// It must have no disk yet.
+    pub fn join(&mut self, crew: &Crew, place: usize) -> io::Result<()> {
+        let berth = crew.berth(place)?;
+        self.port.iter().try_for_each(|port| port.join(self.poller.registry(), &berth))?;
+        self.poller.report_to(&berth.registry, berth.token(Source::Rest))?;
+        self.berth = Some(berth);
+        Ok(())
+    }
+
+    /// Notes what has woken its crew.
+    pub fn handle_call(&mut self, call: &Call) {
+        match call.source {
+            Source::Datagrams => self.port.iter_mut().for_each(|it| it.handle_event(call.event)),
+            Source::Rest => self.is_called = true,
+            Source::Disk => {}
+        }
+    }
+
+    /// Hands the machine what its peers have sent, once the crew has woken.
+    pub fn take_input(&mut self, now: Time, machine: &mut impl Machine) -> io::Result<()> {
+        if std::mem::take(&mut self.is_called) {
+            self.poller.gather(false, &mut |token, event| self.links.handle_event(token, event))?;
+        }
+        self.deliver(now, machine);
+        Ok(())
+    }
+
+    /// When a wait for this machine must end, if that is before `deadline`, and how it is best spent.
+    pub fn due(&self, machine: &impl Machine, deadline: Time) -> (Time, Tempo) {
+        let transport = self.port.as_ref().map_or(Time::NEVER, |port| port.endpoint.poll_timeout());
+        let due = machine.poll_timeout().min(transport).min(self.links.ration_due());
+        let deadline = if self.has_input() { Time(0) } else { deadline.min(due) };
+        (deadline, self.poll_policy.amend(machine.tempo()))
     }
 
     /// Sleeps until there is an input, or until `deadline` or the machine's own timeout. Hands the
     /// machine what its peers have sent, and returns the time at which to advance it.
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
-        let transport = self.port.as_ref().map_or(Time::NEVER, |port| port.endpoint.poll_timeout());
-        let due = machine.poll_timeout().min(transport).min(self.links.ration_due());
-        let deadline = if self.has_input() { Time(0) } else { deadline.min(due) };
-        let tempo = self.poll_policy.amend(machine.tempo());
+        let (deadline, tempo) = self.due(machine, deadline);
         let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.port {
             Some(port) if token == Udp::TOKEN => port.handle_event(event),
             _ => self.links.handle_event(token, event),
         })?;
+        self.deliver(now, machine);
+        Ok(now)
+    }
+
+    fn deliver(&mut self, now: Time, machine: &mut impl Machine) {
         let before = self.counters().delivered;
         self.receive(now, machine);
         self.delivered = self.counters().delivered - before;
-        Ok(now)
     }
 
     fn receive(&mut self, now: Time, machine: &mut impl Machine) {

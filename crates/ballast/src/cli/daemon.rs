@@ -7,8 +7,11 @@ pub enum Daemon {
     /// Keep the map and the volume catalogue
     Monitor { config: PathBuf },
     /// Store data on one disk
+    ///
+    /// With several files it runs a crew: those nodes of one host share a thread.
     Node {
-        config: PathBuf,
+        #[arg(required = true)]
+        config: Vec<PathBuf>,
         /// Format the disk even if it holds foreign data, or another cluster's
         #[arg(long)]
         force: bool,
@@ -46,10 +49,14 @@ impl Daemon {
         match self {
             Self::Monitor { config } => ballast_daemon::run_monitor(&config),
             Self::Node { config, give_disk_to: Some(user), .. } => {
-                ballast_daemon::give_disk(&ballast_daemon::load(&config)?, &user)
+                let paths: Vec<_> =
+                    config.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+                paths
+                    .iter()
+                    .try_for_each(|it| ballast_daemon::give_disk(&ballast_daemon::load(it)?, &user))
             }
             Self::Node { config, force, give_disk_to: None } => {
-                ballast_daemon::run_node(&config, force)
+                ballast_daemon::run_nodes(&config, force)
             }
             Self::Gateway { config, check: Some(format) } => {
                 ballast_daemon::check_gateway(&config, ballast_map::Format(format))

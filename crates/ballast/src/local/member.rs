@@ -93,7 +93,8 @@ impl Member<'_> {
     pub fn is_one_of_a_crowd(&self) -> bool {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let crowd = (8 * cores).max(200);
-        let count = |role| self.plan.all(role).count();
+        let size = |role| if role == Role::Node { self.plan.crew_of(0).len() } else { 1 };
+        let count = |role| self.plan.all(role).count() / size(role);
         self.role != Role::Monitor && count(Role::Node).min(count(self.role)) >= crowd
     }
 
@@ -169,10 +170,21 @@ impl Member<'_> {
         NodeId(self.index)
     }
 
+    pub fn config_path(&self) -> String {
+        self.path("config", "toml").display().to_string()
+    }
+
+    /// The members that its process runs.
+    pub fn crew(&self) -> impl Iterator<Item = Self> {
+        let (own, alone) = (*self, self.index..self.index + 1);
+        let indices = if self.role == Role::Node { self.plan.crew_of(self.index) } else { alone };
+        indices.map(move |index| Self { index, ..own })
+    }
+
     /// What follows the program's name in `argv`.
-    pub fn arguments(&self) -> [String; 3] {
-        let config = self.path("config", "toml").display().to_string();
-        ["daemon".into(), self.role_name().into(), config]
+    pub fn arguments(&self) -> impl Iterator<Item = String> {
+        let command = ["daemon", self.role_name()].map(String::from);
+        command.into_iter().chain(self.crew().map(|it| it.config_path()))
     }
 
     /// The size of this node's disk file, if that is ours to make and nothing is in its place. A

@@ -1,9 +1,11 @@
 //! What a local cluster is made of. It is kept in the cluster's directory, so that running `up`
 //! again needs no arguments; those that are given can add to the cluster, but never shrink it.
 
+use std::ops::Range;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use ballast_cast::Cast;
 use ballast_daemon::units::parse_size;
 use ballast_daemon::{config, drive, files};
 use clap::value_parser;
@@ -43,7 +45,12 @@ pub struct UpArgs {
     // journal/placement.md covers placement.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     racks: Option<u32>,
-    /// Label this many nodes as being on each host [default: 1]
+    /// Run this many nodes of a host in each process, on one thread [default: 1]
+    // Off by default, since scripts signal a node by its process. It saves processor time, and a crash
+    // then takes the whole crew. Use it for many nodes on few cores. See journal/crews.md.
+    #[arg(long, value_name = "NODES", value_parser = value_parser!(u32).range(1..=64))]
+    crew: Option<u32>,
+    /// Label this many nodes as being on each host [default: as many as --crew]
     #[arg(long, value_name = "NODES", value_parser = value_parser!(u32).range(1..))]
     nodes_per_host: Option<u32>,
     /// The first gateway's NBD port [default: 10809]
@@ -98,6 +105,9 @@ pub struct Plan {
     pub gateways: u32,
     pub racks: Option<u32>,
     pub nodes_per_host: Option<u32>,
+    crew: Option<u32>,
+    /// How many nodes were dealt into crews when `up` last began. Those added since have a process each.
+    crewed: Option<u32>,
     pub lanes: Option<u8>,
     pub checksum_cache: Option<u64>,
     #[serde(default)]
@@ -183,7 +193,30 @@ impl Plan {
             }
         }
         plan.check_failure_domains()?;
+        plan.crew = args.crew.or(plan.crew);
+        plan.crewed = plan.crew.map(|_| plan.disks.len().exact());
+        let on_a_host = plan.nodes_per_host.unwrap_or(1);
+        ensure!(
+            plan.crew.is_none_or(|crew| crew <= on_a_host),
+            "a crew's nodes fail together, so they must be on one host, and each host here has {on_a_host}"
+        );
         Ok(plan)
+    }
+
+    /// The nodes that share a process with this one, and itself.
+    pub fn crew_of(&self, node: u32) -> Range<u32> {
+        let Some((crew, crewed)) = self.crew.zip(self.crewed).filter(|it| node < it.1) else {
+            return node..node + 1;
+        };
+        let on_a_host = self.nodes_per_host.unwrap_or(1);
+        let host_begins = node - node % on_a_host;
+        let first = node - (node - host_begins) % crew;
+        first..(first + crew).min(host_begins + on_a_host).min(crewed)
+    }
+
+    /// This node and all later ones get a process each, until `up` is run again.
+    pub fn end_crews_at(&mut self, node: u32) {
+        self.crewed = self.crewed.min(Some(node));
     }
 
     fn empty(dir: &Path, args: &UpArgs) -> anyhow::Result<Self> {
@@ -193,7 +226,9 @@ impl Plan {
             monitors: args.monitors.unwrap_or(3),
             gateways: args.gateways.unwrap_or(1),
             racks: args.racks,
-            nodes_per_host: args.nodes_per_host,
+            nodes_per_host: args.nodes_per_host.or(args.crew),
+            crew: None,
+            crewed: None,
             lanes: None,
             checksum_cache: None,
             never_poll: false,

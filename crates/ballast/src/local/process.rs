@@ -66,15 +66,15 @@ pub fn last_words(member: Member, status: ExitStatus) -> String {
 }
 
 pub fn running(plan: &Plan) -> Vec<(String, u32)> {
-    let names: HashMap<_, _> =
-        plan.members().map(|member| (member.arguments().join("\0"), member.name())).collect();
-    let member = |entry: fs::DirEntry| {
+    let names: HashMap<_, _> = plan.members().map(|it| (it.config_path(), it.name())).collect();
+    let members = |entry: fs::DirEntry| {
         let pid = entry.file_name().to_str()?.parse().ok()?;
         let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        let arguments: Vec<_> = line.split('\0').skip(1).take(3).collect();
-        Some((names.get(&arguments.join("\0"))?.clone(), pid))
+        let mut arguments = line.split('\0').skip(1);
+        arguments.next().filter(|it| *it == "daemon")?;
+        Some(Vec::from_iter(arguments.filter_map(|it| Some((names.get(it)?.clone(), pid)))))
     };
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(member).collect()
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(members).flatten().collect()
 }
 
 /// SIGINT, unlike SIGTERM, has no member hand its work to others, who are stopping too.

@@ -66,6 +66,11 @@ pub fn up(args: &UpArgs) -> anyhow::Result<()> {
 fn run(plan: &mut Plan, force: bool) -> anyhow::Result<()> {
     let (tell, news) = mpsc::channel();
     forward_signals(tell.clone())?;
+    // A whole process is forced or none of it, and only new disks may be.
+    let first_new = nodes_with_new_disks(plan)?.first().map(|node| node.node_id().0);
+    if let Some(node) = first_new.filter(|_| force && plan.founded) {
+        plan.end_crews_at(node);
+    }
     let members: Vec<_> = plan.members().collect();
     let new = nodes_with_new_disks(plan)?;
     prepare(plan, &members, &new, force)?;
@@ -120,10 +125,14 @@ fn prepare(plan: &Plan, members: &[Member], new: &[Member], force: bool) -> anyh
 /// Those that are `forced` format a disk that holds foreign data.
 fn start(members: &[Member], forced: &[Member]) -> anyhow::Result<Pids> {
     let forced: BTreeSet<_> = forced.iter().map(Member::name).collect();
-    let start = |member: &Member| {
-        Ok((member.name(), process::start(*member, forced.contains(&member.name()))?))
-    };
-    members.iter().map(start).collect()
+    let mut pids = Pids::new();
+    for member in members {
+        if !pids.contains_key(&member.name()) {
+            let pid = process::start(*member, member.crew().all(|it| forced.contains(&it.name())))?;
+            pids.extend(member.crew().map(|it| (it.name(), pid)));
+        }
+    }
+    Ok(pids)
 }
 
 fn forward_signals(tell: Sender<News>) -> anyhow::Result<()> {

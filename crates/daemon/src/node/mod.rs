@@ -1,15 +1,18 @@
 //! The node daemon: claims a disk, and runs a node on it.
 
+mod apart;
 mod claim;
+mod crew;
 mod inventory;
 mod permission;
 mod removal;
 mod revival;
 mod signature;
+mod voice;
 
 use std::io;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{self, PathBuf};
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,23 +22,25 @@ use ballast_node::Node;
 use ballast_runtime::fault::Injector;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
-    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, ReachFile, Reactor, ReactorConfig, StopSignal,
-    now,
+    Disk, DiskQueue, Keyring, Mailbox, MarkerFile, ReachFile, Reactor, ReactorConfig, now,
 };
-use ballast_store::Recovered;
 use ballast_store::device::{Device, IoOp};
-use ballast_wire::Machine;
+use ballast_store::{Recovered, Store};
 use ballast_wire::control::{MAX_MACHINE_ADDRESSES, Rejection};
+use ballast_wire::{Machine, Tempo};
 use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::SockaddrStorage;
 use tokio::sync::oneshot;
 
 use self::claim::Claim;
 pub use self::claim::{MayFormat, check_middle, check_size, claim, erase, open_vetted, owner};
+use self::crew::Recruit;
+pub use self::crew::run;
 pub use self::inventory::inventory;
 use self::permission::Answer;
 use self::removal::Removal;
 use self::revival::{LACKS_RECORDS, Revival};
+use self::voice::Voice;
 use super::load_keyring;
 use crate::config::{Monitors, NodeConfig};
 use crate::http::Server;
@@ -45,12 +50,47 @@ use crate::metrics::{self, Page, node::Snapshot};
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
 /// And then for its disk, which may have hung.
 const CLEAN_STOP_LIMIT: Duration = Duration::from_secs(1);
-/// How often the node is told how much processor time it has used.
-const CPU_READING: Duration = Duration::from_millis(5);
 const LABEL_WATCH: Duration = Duration::from_secs(1);
 
+/// Reads the files of the nodes that are to share this process.
+pub fn recruit(paths: &[PathBuf]) -> anyhow::Result<Vec<Recruit>> {
+    let paths: Vec<_> = paths.iter().map(path::absolute).collect::<Result<_, _>>()?;
+    let is_crew = paths.len() > 1;
+    ensure!(
+        paths.iter().all(|it| it.parent() == paths[0].parent()),
+        "the files of nodes that share a process must be in one directory"
+    );
+    ensure!(
+        !is_crew || std::env::var_os(crate::renewal::RENEWED).is_none(),
+        "{} names one file, so only one node can use it",
+        crate::renewal::RENEWED
+    );
+    let recruit = |path: PathBuf| {
+        let config: NodeConfig = crate::load(&path)?;
+        let voice = if is_crew { Voice::of(&config, &path)? } else { Voice::default() };
+        Ok(Recruit { config, path, voice })
+    };
+    paths.into_iter().map(recruit).collect()
+}
+
+/// A node that has its store, and has yet to be given to its crew's thread.
+struct Opened {
+    config: NodeConfig,
+    node_config: ballast_node::Config,
+    reactor: Reactor,
+    disk: Disk,
+    store: Store,
+    sizes: ballast_store::Config,
+    marker_file: MarkerFile,
+    reach_file: Option<ReachFile>,
+    keyring: Keyring,
+    scrapes: Scrapes,
+    configurations: Mailbox<Monitors>,
+}
+
+/// Blocks for as long as the disk and the monitors take. Nothing if the node has been removed.
 /// `path` is the file that `config` was read from.
-pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()> {
+fn open(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<Option<Opened>> {
     ensure!(
         !config.listen.ip().is_unspecified(),
         "the map sends others to `listen`, so they must be able to dial it: {} will not do",
@@ -62,7 +102,7 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     let removal = Removal::of(&identity, &config.credential);
     if removal.is_on_record() {
         removal.record();
-        return Ok(());
+        return Ok(None);
     }
     let mut disk = Disk::open(&config.disk, config.sparse)?;
     let format = if force { MayFormat::Foreign } else { may_format(config, &mut disk) };
@@ -73,8 +113,6 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
     crate::monitors_file::follow(path, monitors.clone(), move |it| _ = reloaded.send(it))?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
-    // Nearly all the blocks that a node holds are in its journal too.
-    ballast_wire::buffer::set_pool_limit(sizes.journal_bytes.try_into()?);
     let marker_file = MarkerFile::open(&identity, &config.disk);
     let reach_file = marker_file.open_reaches();
     let address = reactor.address().unwrap_or(config.listen);
@@ -112,18 +150,11 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         Ok(opened) => opened,
         Err(Rejection::Removed) => {
             removal.record();
-            return Ok(());
+            return Ok(None);
         }
         Err(reason) => bail!("the monitors will not have this node: {reason}"),
     };
-    ballast_runtime::tune_heap()?;
-
-    let injector = config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
-    let injector = injector.transpose().context("cannot start the fault injector")?;
     let max_retained_bytes = ballast_node::retained_bytes_for(disk.size());
-    let revival = Revival::new(disk.try_clone()?, store.label(), sizes, &reactor);
-    let disk = DiskQueue::new(disk, &reactor, injector);
-    tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
     let date = UNIX_EPOCH.elapsed().unwrap_or_default();
     let node_config = ballast_node::Config {
         name: identity.name,
@@ -139,25 +170,20 @@ pub fn run(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<()
         reaches: reach_file.iter().flat_map(ReachFile::read).collect(),
         max_retained_bytes,
     };
-    let node = Node::new(node_config.clone(), store);
-    marker_file.keep(node.marker());
-    let next_cpu_reading = Time(0);
-    NodeDaemon {
-        node,
+    let config = config.clone();
+    Ok(Some(Opened {
+        config,
         node_config,
         reactor,
         disk,
+        store,
+        sizes,
         marker_file,
         reach_file,
-        credential: config.credential.clone(),
-        revival,
-        next_cpu_reading,
-        next_label_watch: Time(0),
         keyring,
         scrapes,
         configurations,
-    }
-    .serve()
+    }))
 }
 
 /// Makes `user` the owner of the node's disk, but of nothing else that has come to bear its name.
@@ -257,58 +283,121 @@ struct NodeDaemon {
     reach_file: Option<ReachFile>,
     credential: PathBuf,
     revival: Revival,
-    next_cpu_reading: Time,
+    stage: Stage,
     next_label_watch: Time,
     keyring: Keyring,
     scrapes: Scrapes,
     configurations: Mailbox<Monitors>,
 }
 
+#[derive(Clone, Copy)]
+enum Stage {
+    Serving,
+    HandingOver {
+        until: Time,
+    },
+    /// Nobody has relieved it, so its groups may have to rely on this disk after the host has rebooted.
+    Stopping {
+        until: Time,
+    },
+}
+
 impl NodeDaemon {
-    fn serve(mut self) -> anyhow::Result<()> {
-        let stop = StopSignal::install(self.reactor.waker())?;
-        while !stop.is_raised() {
-            self.turn(self.revival.poll_timeout())?;
-            while let Some(reply) = self.scrapes.take() {
-                _ = reply.send(Snapshot::of(&self.node, self.reactor.counters()));
-            }
-            while let Some(monitors) = self.configurations.take() {
-                self.node.handle_configuration(&monitors);
-                self.node_config.monitors = monitors;
-            }
-            if self.node.store().is_faulty() {
-                self.revive();
-            }
-            let dismissal = self.keyring.is_dismissed().then_some(Rejection::Removed);
-            match self.node.rejection().or(dismissal) {
-                None => {}
-                Some(Rejection::Removed) => {
-                    Removal::of(&self.keyring.identity(), &self.credential).record();
-                    return Ok(());
-                }
-                Some(reason) => bail!("the monitors will not have this node: {reason}"),
-            }
-        }
-        tracing::info!("handing over");
-        let give_up_at = now() + HAND_OVER_LIMIT;
-        self.node.leave(now());
-        self.turn(Time(0))?;
-        while !self.node.has_left() && now() < give_up_at {
-            self.turn(give_up_at)?;
-        }
-        tracing::info!(relieved = self.node.has_left(), "stopping");
-        if self.node.has_left() { Ok(()) } else { Ok(self.stop_cleanly()?) }
+    /// Call it on the thread that will run it.
+    fn new(opened: Opened) -> anyhow::Result<Self> {
+        let Opened {
+            config,
+            node_config,
+            reactor,
+            disk,
+            store,
+            sizes,
+            marker_file,
+            reach_file,
+            keyring,
+            scrapes,
+            configurations,
+        } = opened;
+        let injector =
+            config.faults.as_ref().map(|socket| Injector::listen(socket, reactor.waker()));
+        let injector = injector.transpose().context("cannot start the fault injector")?;
+        let revival = Revival::new(disk.try_clone()?, store.label(), sizes, &reactor);
+        let disk = DiskQueue::new(disk, &reactor, injector);
+        tracing::info!(disk = %config.disk.display(), engine = disk.engine(), "store opened");
+        let node = Node::new(node_config.clone(), store);
+        marker_file.keep(node.marker());
+        Ok(Self {
+            node,
+            node_config,
+            reactor,
+            disk,
+            marker_file,
+            reach_file,
+            credential: config.credential,
+            revival,
+            stage: Stage::Serving,
+            next_label_watch: Time(0),
+            keyring,
+            scrapes,
+            configurations,
+        })
     }
 
-    /// Its groups may have to rely on this disk after the host has rebooted.
-    fn stop_cleanly(&mut self) -> io::Result<()> {
-        let give_up_at = now() + CLEAN_STOP_LIMIT;
-        self.node.stop_cleanly();
-        self.turn(Time(0))?;
-        while self.node.is_stopping() && now() < give_up_at {
-            self.turn(give_up_at)?;
+    /// When it needs its next turn, and how the thread had best wait for that.
+    fn due(&self) -> (Time, Tempo) {
+        let own = match self.stage {
+            Stage::Serving => self.revival.poll_timeout(),
+            Stage::HandingOver { until } | Stage::Stopping { until } => until,
+        };
+        self.reactor.due(&self.node, own.min(self.disk.poll_timeout()))
+    }
+
+    /// Says whether the node has ended.
+    fn turn(&mut self, now: Time) -> anyhow::Result<bool> {
+        self.work(now)?;
+        match self.stage {
+            Stage::Serving => self.see_to_the_rest(),
+            Stage::HandingOver { until } if !self.node.has_left() && now < until => Ok(false),
+            Stage::HandingOver { .. } => {
+                tracing::info!(relieved = self.node.has_left(), "stopping");
+                if self.node.has_left() {
+                    return Ok(true);
+                }
+                self.node.stop_cleanly();
+                self.stage = Stage::Stopping { until: now + CLEAN_STOP_LIMIT };
+                self.turn(ballast_runtime::now())
+            }
+            Stage::Stopping { until } => Ok(!self.node.is_stopping() || now >= until),
         }
-        Ok(())
+    }
+
+    fn see_to_the_rest(&mut self) -> anyhow::Result<bool> {
+        while let Some(reply) = self.scrapes.take() {
+            _ = reply.send(Snapshot::of(&self.node, self.reactor.counters()));
+        }
+        while let Some(monitors) = self.configurations.take() {
+            self.node.handle_configuration(&monitors);
+            self.node_config.monitors = monitors;
+        }
+        if self.node.store().is_faulty() {
+            self.revive();
+        }
+        let dismissal = self.keyring.is_dismissed().then_some(Rejection::Removed);
+        match self.node.rejection().or(dismissal) {
+            None => Ok(false),
+            Some(Rejection::Removed) => {
+                Removal::of(&self.keyring.identity(), &self.credential).record();
+                Ok(true)
+            }
+            Some(reason) => bail!("the monitors will not have this node: {reason}"),
+        }
+    }
+
+    /// The node has been told to stop.
+    fn hand_over(&mut self, now: Time) {
+        tracing::info!("handing over");
+        self.node.leave(now);
+        self.stage = Stage::HandingOver { until: now + HAND_OVER_LIMIT };
     }
 
     /// Starts the node's next life, as a restart would, once the disk can be recovered afresh.
@@ -329,9 +418,9 @@ impl NodeDaemon {
         }
     }
 
-    fn turn(&mut self, deadline: Time) -> io::Result<()> {
+    fn work(&mut self, mut now: Time) -> io::Result<()> {
         let epoch = self.node.map().epoch;
-        let mut now = self.reactor.wait(&mut self.node, deadline.min(self.disk.poll_timeout()))?;
+        self.reactor.take_input(now, &mut self.node)?;
         self.collect(now);
         if now >= self.next_label_watch {
             self.next_label_watch = now + LABEL_WATCH;
@@ -374,10 +463,6 @@ impl NodeDaemon {
         self.transmit();
         self.disk.kick(now);
         self.reactor.stay_awake(self.disk.awake_until().filter(|_| self.node.is_awaited()));
-        if now >= self.next_cpu_reading {
-            self.next_cpu_reading = now + CPU_READING;
-            self.node.handle_cpu_time(self.reactor.working_time());
-        }
         if self.node.map().epoch != epoch {
             self.keyring.follow(self.node.map()).map_err(io::Error::other)?;
         }

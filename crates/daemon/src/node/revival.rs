@@ -220,7 +220,8 @@ impl Revival {
             ensure!(!is_full(disk), OutOfSpace);
             Ok(store)
         };
-        thread::spawn(move || drop(sender.send(recover())));
+        let voice = super::voice::Voice::current();
+        thread::spawn(move || drop(sender.send(voice.speak(recover))));
         self.stage = Stage::Recovering;
     }
 }

@@ -11,7 +11,7 @@ const MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LoadMeter {
-    /// The thread's processor time so far.
+    /// The processor time of its own turns so far. Its crew's would excuse a slow disk.
     cpu: Duration,
     /// The time, the disk's work and the processor time, at the last reading.
     last: (Time, u64, Duration),
@@ -32,7 +32,7 @@ impl LoadMeter {
     }
 
     /// Takes the disk's `work` so far. Returns how much it does in a second, and whether the disk or
-    /// the thread has lately had all that it could do.
+    /// the node has lately had all that it could do.
     pub fn read(&mut self, now: Time, work: u64) -> (u32, bool) {
         let (then, work_then, cpu_then) = replace(&mut self.last, (now, work, self.cpu));
         let kept = MEMORY.div_duration_f64(MEMORY + (now - then));

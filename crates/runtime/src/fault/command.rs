@@ -5,7 +5,7 @@ use std::time::Duration;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "expected slow READ_MS WRITE_MS FRACTION, limit MIB_PER_S IOPS, stall, eio FRACTION, \
-     flip FRACTION or heal"
+     flip FRACTION, crash or heal"
 )]
 pub struct BadCommand;
 
@@ -17,6 +17,8 @@ pub struct Faults {
     pub error_fraction: f64,
     pub flip_fraction: f64,
     pub is_stalled: bool,
+    /// The next operation fails an assertion.
+    pub is_fatal: bool,
     /// Zero is no limit.
     pub bytes_per_second: f64,
     pub operations_per_second: f64,
@@ -39,6 +41,7 @@ impl Faults {
                 self.operations_per_second = operations;
             }
             ("stall", []) => self.is_stalled = true,
+            ("crash", []) => self.is_fatal = true,
             ("eio", &[fraction @ ..=1.0]) => self.error_fraction = fraction,
             ("flip", &[fraction @ ..=1.0]) => self.flip_fraction = fraction,
             ("heal", []) => {

@@ -34,6 +34,7 @@ impl Injector {
 
     pub(crate) fn hold(&mut self, now: Time, io: Io) {
         let faults = self.faults();
+        assert!(!faults.is_fatal, "the fault injector was told to crash");
         let delay = match io.op {
             _ if !rand::random_bool(faults.slow_fraction) => Duration::ZERO,
             IoOp::Read { .. } => faults.read_delay,

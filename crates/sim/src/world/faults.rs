@@ -39,7 +39,10 @@ impl Cluster {
 
     /// Does nothing to a process that is up.
     pub fn start(&mut self, peer: impl Into<Peer>) {
-        let peer = peer.into();
+        self.crew_of(peer).into_iter().for_each(|it| self.start_one(it));
+    }
+
+    fn start_one(&mut self, peer: Peer) {
         if self.is_up(peer) {
             return;
         }
@@ -107,7 +110,10 @@ impl Cluster {
 
     /// The process dies. Its host closes its links, and its disk keeps what was in the cache.
     pub fn kill(&mut self, peer: impl Into<Peer>) {
-        let peer = peer.into();
+        self.crew_of(peer).into_iter().for_each(|it| self.kill_one(it));
+    }
+
+    fn kill_one(&mut self, peer: Peer) {
         if self.is_up(peer) {
             self.trace.note(self.now, format_args!("kill {peer}"));
             self.process(peer).keep_proofs();
@@ -119,7 +125,10 @@ impl Cluster {
 
     /// The host falls silent and loses its marker, and its disk tears whatever was not durable.
     pub fn power_off(&mut self, peer: impl Into<Peer>) {
-        let peer = peer.into();
+        self.crew_of(peer).into_iter().for_each(|it| self.power_off_one(it));
+    }
+
+    fn power_off_one(&mut self, peer: Peer) {
         self.trace.note(self.now, format_args!("power off {peer}"));
         if let Peer::Node(id) = peer {
             let seed = self.dice.any();
@@ -151,14 +160,20 @@ impl Cluster {
 
     /// Its clock, links and disk go on.
     pub fn pause(&mut self, peer: impl Into<Peer>) {
-        let peer = peer.into();
+        self.crew_of(peer).into_iter().for_each(|it| self.pause_one(it));
+    }
+
+    fn pause_one(&mut self, peer: Peer) {
         self.trace.note(self.now, format_args!("pause {peer}"));
         self.process(peer).paused = self.is_up(peer);
     }
 
     /// Lets a paused process go on.
     pub fn resume(&mut self, peer: impl Into<Peer>) {
-        let peer = peer.into();
+        self.crew_of(peer).into_iter().for_each(|it| self.resume_one(it));
+    }
+
+    fn resume_one(&mut self, peer: Peer) {
         if std::mem::take(&mut self.process(peer).paused) {
             self.trace.note(self.now, format_args!("resume {peer}"));
             self.wake(peer, self.now);

@@ -6,6 +6,7 @@
 mod admin;
 mod agenda;
 mod clock;
+mod crews;
 mod datagrams;
 mod dice;
 mod direct;

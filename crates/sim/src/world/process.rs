@@ -30,6 +30,8 @@ pub(super) struct Process {
     pub seat: Seat,
     pub clock: Clock,
     pub cpu: Cpu,
+    /// The other nodes of its crew.
+    pub mates: Vec<Peer>,
     pub paused: bool,
     /// It has been asked to hand over and stop.
     pub leaving: bool,
@@ -44,7 +46,7 @@ pub(super) struct Process {
     pub inbox: Vec<Input>,
     pub transport: Option<Box<Transport>>,
     next_turn: Time,
-    busy_until: Time,
+    pub busy_until: Time,
     cpu_time: std::time::Duration,
     idle_turns: u32,
 }
@@ -112,6 +114,7 @@ impl Process {
             seat: Seat::of(peer),
             clock: Clock::new(Time(0), Time(0)),
             cpu: spec.cpu,
+            mates: Vec::new(),
             paused: false,
             leaving: false,
             powered: true,
@@ -233,6 +236,11 @@ impl Cluster {
         if process.paused || !process.is_up() {
             return;
         }
+        if self.now < process.busy_until && !process.mates.is_empty() {
+            // The thread is awake, and comes to it next.
+            process.next_turn = process.busy_until;
+            return self.agenda.add(process.next_turn, Due::Turn(peer));
+        }
         self.trace.turn(self.now, peer);
         let local = process.clock.read(self.now);
         let inputs = process.inbox.len().exact::<u32>();
@@ -244,6 +252,7 @@ impl Cluster {
         if let Role::Node { machine: Some(node), .. } = &mut process.role {
             node.handle_cpu_time(process.cpu_time);
         }
+        self.occupy_mates(peer);
         self.open_inbox(peer, local);
         let process = self.process(peer);
         meter::count_turn(peer, inputs);

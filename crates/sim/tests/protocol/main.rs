@@ -5,6 +5,7 @@ mod advice;
 mod attachments;
 mod bars;
 mod catch_up;
+mod crews;
 mod cut_leader;
 mod damage;
 mod deep;

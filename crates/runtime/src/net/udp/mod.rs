@@ -90,9 +90,9 @@ impl Udp {
         })
     }
 
-    pub fn move_events(&self, from: &Registry, to: &Registry) -> io::Result<()> {
+    pub fn move_events(&self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
         let socket = &mut SourceFd(&self.sender.socket.as_raw_fd());
-        to.register(socket, Token(Self::TOKEN), Interest::READABLE)?;
+        to.register(socket, token, Interest::READABLE)?;
         from.deregister(socket)
     }
 
