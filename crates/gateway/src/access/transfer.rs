@@ -105,6 +105,9 @@ impl Volume {
             && self.again.is_none()
             && !self.arrivals.is_in_the_way()
             && self.doors.suspects.is_empty()
+            // The monitors go by whether this lane has kept a snapshot's pause.
+            && !self.layers.view.as_ref().is_some_and(|view| view.is_paused)
+            && !self.layers.pause.has_resumed()
     }
 }
 
