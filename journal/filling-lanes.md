@@ -31,7 +31,7 @@ Three things had relied on every lane being there.
 
 - **Proofs.** The first lane answers for those of all lanes that are not running, as a process with fewer lanes already did. A lane that ends leaves its own with the first.
   It ends only a minute after its last volume, because restarted nodes wait only for lanes that run.
-- **A crash.** The old process's lanes hold their volumes until they boot again, or for five seconds. So a new process starts as many as the map shows for it.
+- **A crash.** The old process's lanes hold their volumes until they boot again, or for five seconds. So a new process starts as many as the map shows for it, and asks for that map at once.
 - **Pages.** Each thread's pool was leaked when the thread ended, which no thread used to do. The next thread now gets it.
 
 ## Which volumes move

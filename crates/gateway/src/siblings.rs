@@ -24,7 +24,10 @@ impl Gateway {
 
     /// How many lanes the cluster believes this gateway to have, once the first can [fork](Self::fork).
     /// Those of an earlier process hold their volumes until they have booted again.
-    pub fn lanes_on_record(&self) -> Option<usize> {
+    pub fn lanes_on_record(&mut self, now: Time) -> Option<usize> {
+        // News of a boot travels with no hurry, but guests are waiting for this.
+        let welcomed_in = self.in_flight.reminders.past_epoch.filter(|_| self.is_ready())?;
+        self.lane.feed.want(now, welcomed_in, self.lane.feed.monitor());
         let lanes = &self.map().gateways;
         let (own, _) = lanes.iter().find(|(_, life)| self.lane.session.is(**life))?;
         let last = lanes.keys().rfind(|it| it.number == own.number)?;

@@ -108,6 +108,8 @@ pub struct Lane {
     stirred: bool,
     stage: Stage,
     departure: Option<moving::Departure>,
+    /// Since when it has had no volume.
+    idle_since: Option<Time>,
 }
 
 enum Stage {
@@ -160,6 +162,7 @@ impl Lane {
             stirred: true,
             stage: Stage::Serving,
             departure: None,
+            idle_since: None,
         }
     }
 
@@ -223,6 +226,7 @@ impl Lane {
             self.wake_waiting(now);
             self.report_progress();
             self.advance_departure(now);
+            self.idle_since = self.gateway.is_idle().then(|| self.idle_since.unwrap_or(now));
             if gauge.is_busy(now, self.writer.is_lane_full, || self.reactor.working_time()) {
                 bell.notify_one();
             }

@@ -17,6 +17,9 @@ use crate::metrics::gateway::LaneSnapshot;
 /// So many bytes cost a lane about as much as one more request.
 const BYTES_FOR_A_REQUEST: u64 = 16 << 10;
 
+/// Restarted nodes wait for a lane's proofs only while it runs. After so long their own marks vouch for its writes.
+const IDLE_FOR: Duration = Duration::from_secs(60);
+
 /// A volume that is leaving.
 pub struct Departure {
     name: String,
@@ -97,9 +100,11 @@ impl Lane {
         LaneSnapshot::of(&self.gateway, self.reactor.counters())
     }
 
-    /// Ends the lane, if it has nothing to do and the first lane's map, at `epoch`, is as new as its own.
-    pub fn retire(&mut self, epoch: Epoch) -> Option<(Legacy, LaneSnapshot)> {
-        let is_free = self.guest_count() == 0 && matches!(self.stage, Stage::Serving);
+    /// Ends the lane, if it has long had nothing to do and the first lane's map, at `epoch`, is as new as its own.
+    pub fn retire(&mut self, now: Time, epoch: Epoch) -> Option<(Legacy, LaneSnapshot)> {
+        let is_free = self.idle_since.is_some_and(|since| now - since >= IDLE_FOR)
+            && self.guest_count() == 0
+            && matches!(self.stage, Stage::Serving);
         let legacy = self.gateway.bequeath(epoch).filter(|_| is_free)?;
         self.stage = Stage::Stopping { _stopped: oneshot::channel().0 };
         self.stirred = true;

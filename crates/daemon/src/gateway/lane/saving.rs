@@ -71,7 +71,7 @@ impl Lane {
             reactor: _, witnesses: _, historian: _, writer: _, route: _,
             // Rebuilt as each guest is seated, and given a turn.
             to_pull: _, to_flush: _, starved: _, polled: _, accounts: _, stirred: _,
-            next_retry: _, next_review: _,
+            next_retry: _, next_review: _, idle_since: _,
             // In shared memory, or rebuilt as the guests are opened again.
             register: _,
         } = self;

@@ -21,8 +21,6 @@ const WINDOW: Duration = Duration::from_millis(100);
 const REVIEW: Duration = Duration::from_secs(1);
 /// How long lanes must have been calm before they merge.
 const CALM_FOR: Duration = Duration::from_secs(10);
-/// Restarted nodes wait for a lane's proofs only while it runs, and by then their own marks vouch for its writes.
-const IDLE_FOR: Duration = Duration::from_secs(60);
 /// How long a volume's guests wait for its slowest request, at first and after many failures.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
 /// After a failure they are served for so many times as long.
@@ -50,7 +48,7 @@ pub async fn run(lanes: Arc<Lanes>) {
             mover.shift(shift).await;
         }
     }
-    let (roster, mut unsettled_at, mut used_at) = (&lanes.roster, Instant::now(), Instant::now());
+    let (roster, mut unsettled_at) = (&lanes.roster, Instant::now());
     loop {
         match roster.all().len() {
             1 if !roster.can_grow() => return,
@@ -63,12 +61,9 @@ pub async fn run(lanes: Arc<Lanes>) {
         if spread.is_some() || gather.is_none() {
             unsettled_at = Instant::now();
         }
-        if spread.is_some() || loads.last().is_some_and(|it| !it.0.is_empty()) {
-            used_at = Instant::now();
-        }
         if let Some(shift) = spread.or(gather.filter(|_| unsettled_at.elapsed() >= CALM_FOR)) {
             mover.shift(shift).await;
-        } else if loads.len() > 1 && used_at.elapsed() >= IDLE_FOR {
+        } else if matches!(&loads[..], [_, .., last] if last.0.is_empty()) {
             let _choosing = lanes.ways.lock().await;
             roster.shrink().await;
         }

@@ -5,7 +5,6 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 use std::{process, thread};
 
 use ballast_cast::Cast;
@@ -14,7 +13,6 @@ use ballast_map::Time;
 use ballast_runtime::trust::Keyring;
 use ballast_runtime::{ProofFile, ProofFiles, Reactor, ReactorConfig, Sender};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
 
 use super::super::access::origin;
 use super::super::access::probe::Route;
@@ -28,7 +26,6 @@ use crate::metrics::gateway::LaneSnapshot;
 
 /// With fewer processors than this for each lane, a full lane's helpers would only take them from others.
 const PROCESSORS_FOR_HELP: usize = 6;
-const MAP_POLL: Duration = Duration::from_millis(5);
 
 pub struct Roster {
     kit: Kit,
@@ -111,7 +108,7 @@ impl Roster {
     /// Whether the lanes of any earlier process have been ended, so that its volumes can be had at once.
     pub async fn has_booted(&self) -> bool {
         if self.successors.load(Ordering::Relaxed) == 0 {
-            let on_record = self.first.ask(|lane, _| lane.gateway.lanes_on_record()).await;
+            let on_record = self.first.ask(|lane, now| lane.gateway.lanes_on_record(now)).await;
             let Ok(Some(count)) = on_record else { return false };
             let count = count.min(self.kit.most.into());
             // If one cannot be started, its predecessor's lease is waited out.
@@ -145,24 +142,16 @@ impl Roster {
         Some(lane)
     }
 
-    /// Ends the last lane, if it has nothing to do. Nothing may be opened meanwhile.
+    /// Ends the last lane, if it has long had nothing to do. Nothing may be opened meanwhile.
     pub async fn shrink(&self) {
         let changing = self.changing.lock().await;
         let [earlier @ .., last] = &self.all()[..] else { return };
         let number = earlier.len().exact::<u8>();
         assert!(number > 0, "the first lane never ends");
         // The first lane must be able to judge the last one's proofs.
-        let mut tries = 0..4;
-        let (legacy, counts) = loop {
-            let Ok(epoch) = self.first.ask(|lane, _| lane.gateway.map().epoch).await else {
-                return;
-            };
-            match last.ask(move |lane, _| lane.retire(epoch)).await {
-                Ok(Some(remains)) => break remains,
-                _ if tries.next().is_some() => sleep(MAP_POLL).await,
-                _ => return,
-            }
-        };
+        let Ok(epoch) = self.first.ask(|lane, _| lane.gateway.map().epoch).await else { return };
+        let remains = last.ask(move |lane, now| lane.retire(now, epoch)).await;
+        let Ok(Some((legacy, counts))) = remains else { return };
         self.first.tell(move |lane, _| lane.gateway.inherit(number, legacy));
         let mut running = self.running();
         running.lanes.pop();

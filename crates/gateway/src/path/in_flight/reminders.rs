@@ -36,7 +36,7 @@ pub struct Reminders {
     incarnation: Incarnation,
     /// What the process before has left, until it has been judged by a map as late as `past_epoch`.
     left: Option<KeptProofs>,
-    past_epoch: Option<Epoch>,
+    pub past_epoch: Option<Epoch>,
     /// What passed, until every node has seen it. Another lane's later proof need not cover it.
     inherited: Vec<KeptProof>,
     /// The latest incarnation of any node, and the epoch at which it was first seen.
