@@ -70,6 +70,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [speed-per-core](speed-per-core.md) | more work from each core | |
 | | [request-path](request-path.md) | a small request is held to a budget of instructions, allocations and wake-ups | |
 | | [crews](crews.md) | several nodes on one thread | |
+| | [profile-guided](profile-guided.md) | a build that has seen the daemons work, and two ciphers | |
 | | [scale](scale.md) | what broke at 1,500 nodes | |
 | | [relay](relay.md) | a relay on each host | [transport](transport.md) |
 | | [tls-records](tls-records.md) | making TLS records ourselves | [transport](transport.md) |
