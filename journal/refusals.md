@@ -31,3 +31,16 @@ A TCP port on loopback is left out. The packaged gateway sees no other user's pr
 ## What it did not remove
 
 We hoped to delete what the refusals made needless. But each has a setting that allows the old use, and release 0.4's guests go on until they end. Both need the old guards, so those stay.
+So the change added about six lines for each that it removed, tests and pages included.
+
+## Not yet tried
+
+| bug | the refusal to try | what it must not break |
+| --- | --- | --- |
+| mends18-2b, and the rest of fronts2-4, fronts2-5 and fronts5-5 | Refuse a bare writer on loopback whose process is hidden, with `ballast up` allowing it. | Scripts that run fio as another user. |
+| X8 | Confirm reads from the gateway's own machine, and give nodes a lease. | Reads that avoid a slow disk, and open volumes with no monitor. |
+| k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
+| core5-1 to core5-3 | Have a read wait for the parent, and let the returning copy vote. | |
+| k-64 | Fail the command, and say that it was carried out. | The orders that start a node after a power cut, whose commands must still print their tokens and credentials. |
+
+One bug that a trial found is also open: an imported snapshot shows the time of its import as "taken". A stream and the import's step would both have to carry the first time.

@@ -43,7 +43,7 @@ A guest that dies while its gateway is down leaves a file of some tens of KiB in
 An owed write is still simply done again in these cases. It then shows only if another client has read it and overwritten it meanwhile.
 
 - The cluster is still in format 8, or release 0.3 took the write.
-- The guest migrates while its gateway is dead, since the notes stay on the source.
+- The guest migrates while its gateway is dead, since the notes stay on the source. Its keeper now prevents that, if it has heard that the volume is shared.
 - The next gateway has neither the last one's `/dev/shm` nor its directory of sockets, or both were full. The first alone is enough if the volume was shared only after the guest's last write.
 - More lanes that wrote to the group are away at once than half of its room for ended lives holds, and then so many others end that it forgets this one. Or those end between the gateway's return and its question. Refusing then was rejected: a group cannot tell a life that it has forgotten from one that never wrote to it.
 
