@@ -33,7 +33,10 @@ fn copies_of_a_request_for_a_certificate_make_one() {
         ("admin", "/v1/credentials", "gateway", "gateway-0"),
         ("node-0", "/v1/renewal", "node", "node-0"),
     ] {
-        let body = json!({ "role": role, "name": name, "public_key": public_key });
+        let body = match path {
+            "/v1/renewal" => json!({ "public_key": public_key }),
+            _ => json!({ "role": role, "name": name, "public_key": public_key }),
+        };
         let before = count_of(&cluster, name);
         let serials = [7, 7, 8].map(|key| serial_from(&cluster, caller, key, path, &body));
         assert!(serials[0] == serials[1] && serials[1] != serials[2], "{serials:?}");
