@@ -18,6 +18,8 @@ mod forward;
 mod health;
 mod leader;
 mod monitor;
+mod outflow;
+mod packer;
 #[cfg(test)]
 mod pinned;
 mod planner;

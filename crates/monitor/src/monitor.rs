@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
-use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
+use ballast_wire::{Backlog, Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
 use crate::admin::{Answer, Error, Key, MonitorInfo, MonitorState, Order, Reply, Request};
 use crate::announcement::{Announcement, fresh_start};
@@ -15,6 +15,7 @@ use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
 use crate::leader::{Leader, World};
+use crate::outflow::Outflow;
 use crate::seekers::Seekers;
 use crate::shadow::{Finished, Job, Shadow};
 use crate::share::Shares;
@@ -52,6 +53,7 @@ pub struct Monitor {
     has_news: bool,
     /// The last turn only sent Raft's messages.
     has_yielded: bool,
+    outflow: Outflow,
     outbox: Outbox,
 }
 
@@ -111,6 +113,7 @@ impl Monitor {
             has_heard_of_cluster: false,
             has_news: false,
             has_yielded: false,
+            outflow: Outflow::default(),
             outbox: Outbox::new(),
         };
         monitor.apply_committed(now);
@@ -317,6 +320,7 @@ impl Monitor {
             history: &self.history,
             awaits_node: self.awaits_node,
             consensus: &self.consensus,
+            outflow: &mut self.outflow,
             outbox: &mut self.outbox,
             admin_messages: Vec::new(),
         };
@@ -484,6 +488,10 @@ impl Machine for Monitor {
         }
     }
 
+    fn review_links(&mut self, now: Time, backlog_of: &mut dyn FnMut(Peer) -> Option<Backlog>) {
+        self.outflow.review(now, backlog_of);
+    }
+
     fn advance(&mut self, now: Time) {
         // An entry may take long to apply. If the others hear of it first, all are busy at once, and
         // none takes another for dead.
@@ -515,7 +523,11 @@ impl Machine for Monitor {
         let is_idle = self.consensus.is_idle();
         let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
         let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
-        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe) }
+        let bulk = match self.leader.as_ref().is_some_and(Leader::has_bulk) {
+            true => self.outflow.poll_timeout(),
+            false => Time::NEVER,
+        };
+        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe).min(bulk) }
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

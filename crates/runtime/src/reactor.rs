@@ -237,6 +237,7 @@ impl Reactor {
     fn deliver(&mut self, now: Time, machine: &mut impl Machine) {
         let before = self.counters().delivered;
         self.receive(now, machine);
+        machine.review_links(now, &mut |peer| self.links.backlog(peer));
         self.delivered = self.counters().delivered - before;
     }
 

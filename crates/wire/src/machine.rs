@@ -35,6 +35,15 @@ impl Tempo {
     pub const MAX_PERIOD: Duration = Duration::from_millis(1);
 }
 
+/// What has been sent over a link, and has yet to be acknowledged by the machine at its far end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    /// How much that is.
+    pub bytes: usize,
+    /// It waits only because the receiver does not read.
+    pub is_held_by_receiver: bool,
+}
+
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.
 ///
 /// The driver hands over every input that is ready, calls [`Machine::advance`] once, and then
@@ -55,6 +64,10 @@ pub trait Machine {
 
     /// The path to `peer` silently drops long packets. Messages get through all the same.
     fn handle_narrow_path(&mut self, _peer: Peer) {}
+
+    /// Lets a machine that sends bulk look at its links, before each [`Machine::advance`]. A peer
+    /// without a link has no backlog.
+    fn review_links(&mut self, _now: Time, _backlog_of: &mut dyn FnMut(Peer) -> Option<Backlog>) {}
 
     /// Ends a batch of inputs and runs the timers that are due.
     fn advance(&mut self, now: Time);

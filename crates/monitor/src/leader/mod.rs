@@ -26,6 +26,7 @@ use crate::admin::{Key, Request};
 use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
+use crate::outflow::Outflow;
 use crate::seekers::Reach;
 use crate::state::{Command, NodeCommand, State};
 pub use access::gateways::LIST_PAGE;
@@ -51,6 +52,7 @@ pub struct World<'a> {
     /// See [`vouching`].
     pub awaits_node: bool,
     pub consensus: &'a Consensus,
+    pub outflow: &'a mut Outflow,
     pub outbox: &'a mut Outbox,
     pub admin_messages: Vec<(MonitorId, AdminMessage)>,
 }
@@ -76,8 +78,6 @@ enum Deferred {
     Admin(MonitorId, Key, Request),
     /// A node's [`FromNode::AskToOpen`], with its nonce.
     Opening(NodeId, u64),
-    /// So many bytes of [`transfers`] have gone ahead of the round.
-    Transfers(u64),
 }
 
 pub struct Leader {
@@ -278,7 +278,6 @@ impl Leader {
                 Deferred::Gateway(gateway, request) => {
                     self.has_news |= self.access.gateways.serve(world, gateway, request);
                 }
-                Deferred::Transfers(sent) => self.publisher.transfers.confirm(sent),
                 Deferred::Admin(from, key, request) => {
                     self.orders.operator.accept(world, from, key, request);
                     self.has_news = true;
@@ -303,9 +302,7 @@ impl Leader {
     pub fn tick(&mut self, world: &mut World) {
         self.has_ticked = true;
         self.barrier.tick();
-        if let Some(sent) = self.publisher.tick(world.real_now) {
-            self.barrier.defer_reserved(Deferred::Transfers(sent));
-        }
+        self.publisher.tick(world.real_now);
         self.fleet.lag.ping(world);
         self.fleet.liveness.inquire(world);
         self.fleet.health.tick(world.now, world.state, self.fleet.lag.round_trip(), world.outbox);
@@ -328,6 +325,11 @@ impl Leader {
 
     pub fn has_work(&self, is_idle: bool) -> bool {
         self.publisher.has_work() || self.barrier.can_begin() || is_idle && self.has_news
+    }
+
+    /// Whether something waits for room on the link.
+    pub fn has_bulk(&self) -> bool {
+        self.publisher.has_bulk() || self.fleet.boots.owes_welcomes()
     }
 
     /// Whether it has found its state outdated, and so answers no node.
@@ -354,7 +356,7 @@ impl Leader {
         }
         self.log_events(world.state);
         self.review_vouching(world);
-        self.fleet.boots.welcome(world, &mut self.fleet.liveness, &mut self.publisher.transfers);
+        self.fleet.boots.welcome(world, &mut self.fleet.liveness);
         if world.now >= self.rests_until {
             self.judge(world, has_ticked, &mut commands);
         }
@@ -413,13 +415,14 @@ impl Leader {
     }
 
     pub fn publish(&mut self, world: &mut World) {
+        self.fleet.boots.send_large_welcomes(world, &mut self.fleet.liveness);
         let stock = feed::publish::Stock {
             now: world.real_now,
             ring: world.history,
             map: &world.state.map,
             is_for_gateways: self.recovery.vouching.admits_gateways(world.state),
         };
-        self.publisher.publish(stock, world.outbox);
+        self.publisher.publish(stock, world.outflow, world.outbox);
     }
 
     fn log_events(&mut self, state: &State) {

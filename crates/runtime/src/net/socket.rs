@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use ballast_cast::Cast;
+use ballast_wire::Backlog;
 use mio::net::{TcpListener, TcpStream};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -87,6 +88,16 @@ fn hasten_retransmission(stream: &Socket) -> bool {
 /// Whether the oldest packet has been lost so often that its next try may be long in coming.
 pub fn is_backing_off(stream: &TcpStream) -> bool {
     info(stream).tcpi_retransmits >= 3
+}
+
+/// What the kernel holds, with the packets that are on their way counted as full.
+pub fn backlog(stream: &TcpStream) -> Backlog {
+    let info = info(stream);
+    let on_its_way = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
+    Backlog {
+        bytes: (on_its_way + u64::from(info.tcpi_notsent_bytes)).clamped(),
+        is_held_by_receiver: info.tcpi_unacked == 0 && info.tcpi_snd_wnd < 4 * MAX_SEGMENT,
+    }
 }
 
 /// What an older kernel does not know is left at zero.

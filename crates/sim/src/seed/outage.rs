@@ -278,6 +278,7 @@ fn bad_port(dice: &mut Dice) -> Port {
         delay: dice.any_scale(micros(500), millis(64)),
         packet_loss: dice.pick(&[0.0, 0.05]),
         bytes_per_second: dice.pick(&[None, Some(4 << 20)]),
+        is_fair: false,
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! In fair [`Conditions`] a link behaves as TCP does: in order, once, and late rather than lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use super::pipe::Pipe;
 
 /// What one lost packet costs a TCP link.
 const RETRANSMISSION: Duration = millis(200);
+/// A message that is no longer than this leaves in one burst of packets.
+const SHORT: usize = 12_000;
 
 /// The shares of all messages that are mistreated in each way.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -41,6 +43,8 @@ pub struct Port {
     pub quick_recovery: Option<Duration>,
     /// The limit on bandwidth, if there is one.
     pub bytes_per_second: Option<u64>,
+    /// What it sends shares that bandwidth fairly, so a short message waits only behind its own link's.
+    pub is_fair: bool,
 }
 
 /// What a cut does with the messages that meet it.
@@ -99,6 +103,8 @@ struct Socket {
     receiving: Pipe,
     /// The open links, with when the last message sent on each arrives.
     links: FxHashMap<Peer, Time>,
+    /// When each long message on a link arrives, and its size.
+    bulk: FxHashMap<Peer, VecDeque<(Time, usize)>>,
     /// When the last datagram for each peer arrives.
     last_datagrams: FxHashMap<Peer, Time>,
 }
@@ -137,6 +143,13 @@ impl Network {
             socket.links.iter().chain(&socket.last_datagrams).map(|(to, due)| ([*from, *to], *due))
         });
         links.filter(|(_, due)| *due > now).collect()
+    }
+
+    /// The bytes of the long messages that `from` has on their way to `to`, if it has a link there.
+    pub(super) fn backlog(&self, now: Time, from: Peer, to: Peer) -> Option<usize> {
+        let socket = self.sockets.get(&from).filter(|it| it.links.contains_key(&to))?;
+        let bulk = socket.bulk.get(&to).into_iter().flatten();
+        Some(bulk.filter(|(due, _)| *due > now).map(|(_, bytes)| bytes).sum())
     }
 
     pub(super) fn cut_on(&self, from: Peer, to: Peer, kind: &str) -> Option<Cut> {
@@ -179,10 +192,16 @@ impl Network {
         let far_delay = far_delay + path.map_or(Duration::ZERO, |it| it.draw(dice));
         let sender = self.socket(from);
         let sent = sender.sending.pass(now, bytes, sender.port.bytes_per_second);
+        let sent = if sender.port.is_fair && bytes <= SHORT { now } else { sent };
         let due = sent.max(received) + latency + far_delay + sender.port.draw(dice);
         let last = sender.links.entry(to).or_default();
         *last = due.max(*last);
         let due = *last;
+        if bytes > SHORT {
+            let bulk = sender.bulk.entry(to).or_default();
+            bulk.retain(|(due, _)| *due > now);
+            bulk.push_back((due, bytes));
+        }
         self.conditions.mistreat(due, dice)
     }
 

@@ -13,7 +13,7 @@ use ballast_map::{Format, Map, MonitorId, NodeId, Peer, Time, Version};
 use ballast_monitor::admin::{Answer, Key, MonitorState, Request};
 use ballast_monitor::{Config, Save, Stored};
 use ballast_wire::control::{FromGateway, FromNode};
-use ballast_wire::{Machine, Marker, Message, frame};
+use ballast_wire::{Backlog, Machine, Marker, Message, frame};
 use bytes::Bytes;
 #[allow(unused_imports, reason = "it is another trait only where the releases differ")]
 use old::wire::Machine as _;
@@ -150,6 +150,13 @@ impl Machine for PreviousMonitor {
 
     fn handle_disconnect(&mut self, now: Time, peer: Peer) {
         self.monitor.handle_disconnect(old::map::Time(now.0), recode(&peer));
+    }
+
+    fn review_links(&mut self, now: Time, backlog_of: &mut dyn FnMut(Peer) -> Option<Backlog>) {
+        self.monitor.review_links(old::map::Time(now.0), &mut |peer| {
+            let Backlog { bytes, is_held_by_receiver } = backlog_of(recode(&peer))?;
+            Some(old::wire::Backlog { bytes, is_held_by_receiver })
+        });
     }
 
     fn advance(&mut self, now: Time) {

@@ -11,7 +11,7 @@ use ballast_node::Node;
 use ballast_store::device::{IoId, IoResult};
 use ballast_store::testing::SimDisk;
 use ballast_wire::old_disks::{KeptProofs, Reach};
-use ballast_wire::{Machine, Marker, Message};
+use ballast_wire::{Backlog, Machine, Marker, Message};
 
 use super::clock::Clock;
 use super::datagrams::{Packet, Transport};
@@ -254,14 +254,21 @@ impl Cluster {
         }
         self.occupy_mates(peer);
         self.open_inbox(peer, local);
-        let process = self.process(peer);
+        let (process, network, now) = (&mut self.processes[peer], &self.network, self.now);
+        let mut backlog_of = |to| {
+            network
+                .backlog(now, peer, to)
+                .map(|bytes| Backlog { bytes, is_held_by_receiver: false })
+        };
         meter::count_turn(peer, inputs);
         meter::charge(peer, || {
             for input in process.inbox.drain(..) {
                 process.role.handle(local, input);
             }
             process.keep_marker();
-            process.role.machine().expect("it is up").advance(local);
+            let machine = process.role.machine().expect("it is up");
+            machine.review_links(local, &mut backlog_of);
+            machine.advance(local);
             process.keep_reaches();
         });
         match peer {

@@ -12,6 +12,8 @@ use ballast_wire::{LARGE_NEWS, MapMessage, Message, Outbox, Ring};
 
 use super::transfers::Transfers;
 use crate::announcement::Audience;
+use crate::outflow::Outflow;
+use crate::packer::Packer;
 
 /// How many bytes of steps are sent in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 1 << 20;
@@ -26,7 +28,8 @@ pub struct Publisher {
     subscribers: BTreeMap<Peer, Subscriber>,
     queue: VecDeque<Peer>,
     queued: BTreeSet<Peer>,
-    pub transfers: Transfers,
+    transfers: Transfers,
+    packer: Packer,
     /// The epoch of the last general news, until everyone has been sent it.
     general: Option<Epoch>,
     /// Who was last sent such news, and how many have been in this tick.
@@ -103,23 +106,27 @@ impl Publisher {
         }
     }
 
-    /// Returns what [`Transfers::tick`] does.
-    pub fn tick(&mut self, now: Time) -> Option<u64> {
+    pub fn tick(&mut self, now: Time) {
         self.unhurried = 0;
-        self.transfers.tick(now)
+        self.packer.tick(now);
     }
 
     pub fn has_work(&self) -> bool {
-        !self.queue.is_empty() || self.transfers.first().is_some() && self.transfers.has_room()
+        !self.queue.is_empty()
     }
 
-    pub fn publish(&mut self, stock: Stock, out: &mut Outbox) {
+    /// Whether somebody waits for room on the link.
+    pub fn has_bulk(&self) -> bool {
+        self.transfers.first().is_some()
+    }
+
+    pub fn publish(&mut self, stock: Stock, outflow: &mut Outflow, out: &mut Outbox) {
         self.queue_unhurried();
         let mut spent = 0;
         while spent < BUDGET / 2
             && let Some(peer) = self.transfers.first()
         {
-            match self.serve(stock, peer, self.transfers.has_room(), out) {
+            match self.serve(stock, peer, Some(outflow), out) {
                 Served::Partly(cost) => spent += cost,
                 Served::Fully => self.transfers.end_turn(),
                 Served::NotYet => break,
@@ -129,8 +136,8 @@ impl Publisher {
         while spent < BUDGET
             && let Some(&peer) = self.queue.front()
         {
-            let has_room = self.transfers.first().is_none() && self.transfers.has_room();
-            match self.serve(stock, peer, has_room, out) {
+            let outflow = self.transfers.first().is_none().then_some(&mut *outflow);
+            match self.serve(stock, peer, outflow, out) {
                 Served::Partly(cost) => {
                     spent += cost;
                     continue;
@@ -161,7 +168,14 @@ impl Publisher {
         }
     }
 
-    fn serve(&mut self, stock: Stock, peer: Peer, has_room: bool, out: &mut Outbox) -> Served {
+    /// There is no `outflow` for one that has others ahead of it.
+    fn serve(
+        &mut self,
+        stock: Stock,
+        peer: Peer,
+        outflow: Option<&mut Outflow>,
+        out: &mut Outbox,
+    ) -> Served {
         let Stock { now, ring, map, is_for_gateways } = stock;
         if matches!(peer, Peer::Gateway(_)) && !is_for_gateways {
             return Served::Fully;
@@ -170,8 +184,9 @@ impl Publisher {
         let Some(subscriber) = self.subscribers.get_mut(&peer).filter(is_owed) else {
             return Served::Fully;
         };
-        let is_large = ring.size_after(subscriber.sent).is_none_or(|size| size >= LARGE_NEWS);
-        if is_large && !has_room {
+        let steps_size = ring.size_after(subscriber.sent);
+        let outflow = outflow.filter(|it| it.has_room());
+        if steps_size.is_none_or(|size| size >= LARGE_NEWS) && outflow.is_none() {
             return Served::NotYet;
         }
         let (message, size, copied) = if let Some(steps) = ring.after(subscriber.sent, BUDGET) {
@@ -179,12 +194,12 @@ impl Publisher {
             subscriber.sent = steps.epoch();
             (MapMessage::Steps(steps), size, size)
         } else {
-            let pack = self.transfers.pack_whole(stock);
-            subscriber.sent = pack.epoch;
+            let pack = self.packer.pack(now, ring, map);
+            subscriber.sent = pack.reach.epoch;
             (MapMessage::Whole(pack.bytes.clone()), pack.bytes.size(), 0)
         };
-        if size >= LARGE_NEWS {
-            self.transfers.note_sent(size);
+        if let Some(outflow) = outflow.filter(|_| size >= LARGE_NEWS) {
+            outflow.note_sent(now, peer, size);
         }
         out.push_back((peer, Message::Map(message)));
         Served::Partly(MESSAGE_COST + copied)

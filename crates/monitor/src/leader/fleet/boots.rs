@@ -16,7 +16,6 @@ use super::liveness::Liveness;
 use super::marks::Marks;
 use super::twins::{Applicant, Twins};
 use crate::leader::World;
-use crate::leader::feed::transfers::Transfers;
 use crate::state::{Command, State};
 
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
@@ -35,6 +34,8 @@ pub struct Boots {
     believed: BTreeMap<NodeId, Boot>,
     /// Those that are to be welcomed, if the state has them by then.
     proposed: Vec<(NodeId, u64)>,
+    /// Those whose welcomes wait for room on the link.
+    owed: BTreeMap<NodeId, u64>,
     /// When each was last sent a large welcome.
     welcomed: BTreeMap<NodeId, Time>,
     /// When this leader last proposed each node's boot.
@@ -58,8 +59,8 @@ impl Boots {
         if has_booted && self.is_welcome_large(world) {
             let is_on_its_way =
                 self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
-            if !is_on_its_way && !self.proposed.contains(&(node, nonce)) {
-                self.proposed.push((node, nonce));
+            if !is_on_its_way {
+                self.owed.insert(node, nonce);
             }
             return liveness.hear_boot_again(world.now, node);
         }
@@ -135,22 +136,29 @@ impl Boots {
         now - self.started.get(&node).copied().unwrap_or_default() < LATELY
     }
 
-    pub fn welcome(
-        &mut self,
-        world: &mut World,
-        liveness: &mut Liveness,
-        transfers: &mut Transfers,
-    ) {
+    /// All earlier proposals have been applied.
+    pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
         for (node, nonce) in std::mem::take(&mut self.proposed) {
-            let is_large = self.is_welcome_large(world);
-            if is_large && !transfers.has_room() {
-                self.proposed.push((node, nonce));
+            if self.is_welcome_large(world) {
+                self.owed.insert(node, nonce);
             } else if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
-                if is_large {
-                    transfers.note_sent(self.writers_bytes);
-                    self.welcomed.insert(node, world.now);
-                }
+            }
+        }
+    }
+
+    pub fn owes_welcomes(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
+    pub fn send_large_welcomes(&mut self, world: &mut World, liveness: &mut Liveness) {
+        while world.outflow.has_room()
+            && let Some((node, nonce)) = self.owed.pop_first()
+        {
+            if self.welcome_one(world, node, nonce) {
+                liveness.hear_boot(world.now, node);
+                world.outflow.note_sent(world.real_now, node.into(), self.writers_bytes);
+                self.welcomed.insert(node, world.now);
             }
         }
     }

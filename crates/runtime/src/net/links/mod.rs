@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ballast_map::{Format, Peer, Time};
 use ballast_transport::{Endpoint, budget};
-use ballast_wire::{Message, frame};
+use ballast_wire::{Backlog, Message, frame};
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -154,6 +154,14 @@ impl Links {
     /// When a link that has had its ration may be read again.
     pub fn ration_due(&self) -> Time {
         self.ration.as_ref().map_or(Time::NEVER, Ration::due)
+    }
+
+    /// All that waits for `peer`, here and in the kernel.
+    pub fn backlog(&self, peer: Peer) -> Option<Backlog> {
+        let route = self.routes.get(&peer)?;
+        let link = &self.open[route.sending?].link;
+        let in_kernel = socket::backlog(&link.stream);
+        Some(Backlog { bytes: route.unsent.len() + link.backlog() + in_kernel.bytes, ..in_kernel })
     }
 
     pub fn handle_event(&mut self, key: Key, event: &Event) {
