@@ -359,7 +359,7 @@ impl Monitor {
     fn handle_delta(&mut self, delta: &Delta) {
         let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);
         self.history.push(&steps, Ring::capacity_for(&self.state.map));
-        self.leader.iter_mut().for_each(|it| it.handle_delta(delta, &audience));
+        self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, delta, &audience));
     }
 
     fn redirect(&self) -> Message {

@@ -145,6 +145,9 @@ impl Leader {
             _ if self.recovery.evidence.outdated_by().is_some() => {}
             (_, Message::Map(MapMessage::Subscribe { have, lost, seen })) => {
                 self.hear_signature(world, from, &seen);
+                if let Peer::Node(node) = from {
+                    self.fleet.start.hear(world, node, have);
+                }
                 let epoch = self.publisher.subscribe(world.real_now, from, have, lost);
                 // The next step would make its map pass for one of this history.
                 if matches!(from, Peer::Gateway(lane) if self.recovery.evidence.is_astray(lane)) {
@@ -286,7 +289,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_delta(&mut self, delta: &Delta, audience: &Audience) {
+    pub fn handle_delta(&mut self, state: &State, delta: &Delta, audience: &Audience) {
+        self.fleet.start.handle_delta(self.clock.1, state, delta);
         self.publisher.announce(delta.epoch, audience);
         if delta.changes.iter().any(|it| matches!(it, Change::Node(..))) {
             let counts = self.errands.counts;
@@ -316,6 +320,7 @@ impl Leader {
         self.fleet.steps.starvation = self.fleet.liveness.starvation();
         // Probes that wait in the leader's own queue, or for a processor, say little of the nodes.
         if self.fleet.steps.is_behind()
+            || self.fleet.start.is_under_way()
             || self.fleet.liveness.is_starved()
             || !self.fleet.lag.get(world.now).is_zero()
         {
@@ -395,6 +400,8 @@ impl Leader {
         self.volumes.censuses.advance(world);
         self.recovery.acceptances.advance(world);
         self.recovery.vouching.decide(world.state, &mut commands);
+        commands
+            .retain(|it| !(self.fleet.start.is_under_way() && matches!(it, Command::Leave(..))));
         self.fleet.overrule.decide(world.state, &mut commands);
         self.fleet
             .steps

@@ -71,6 +71,7 @@ impl Leader {
                 self.has_news = true;
             }
             FromNode::Groups(statuses) => self.fleet.groups.hear(world, node, statuses),
+            FromNode::Stalls(_) if self.fleet.start.is_under_way() => {}
             FromNode::Stalls(stalls) => self.fleet.stalls.hear_primary(world, node, &stalls),
             FromNode::Reclaimed { round, groups } => {
                 self.volumes.layers.hear_reclaimed(world.state, node, round, groups);
@@ -118,6 +119,9 @@ impl Leader {
             let is_current = world.state.incarnation_of(node) == Some(incarnation);
             match trouble {
                 _ if !is_current || !world.state.map.is_alive(node) => {}
+                Trouble::Silent(_)
+                    if self.fleet.start.excuses(node)
+                        && self.fleet.liveness.is_heard_lately(world.now, node) => {}
                 Trouble::Full(group) if from == Peer::Node(node) => {
                     self.fleet.groups.hear_full(world.state, node, group);
                 }

@@ -12,7 +12,7 @@ impl Leader {
         has_ticked: bool,
         commands: &mut Vec<Command>,
     ) {
-        let lag = self.fleet.lag.get(world.now);
+        let lag = self.fleet.lag.get(world.now).max(self.fleet.start.lag());
         if has_ticked || self.fleet.liveness.is_calling_roll(world.now) {
             self.fleet.liveness.decide(world, self.fleet.cuts.storm(world.now), lag, commands);
             self.fleet.boots.decide(world, &self.fleet.liveness, &self.fleet.marks, commands);
@@ -24,6 +24,8 @@ impl Leader {
             commands.extend(self.fleet.long_lags.decide(world.now, world.state));
             self.fleet.groups.decide(commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);
+        }
+        if has_ticked && !self.fleet.start.is_under_way() {
             self.fleet.stalls.decide(
                 world,
                 &self.fleet.liveness,

@@ -16,6 +16,7 @@ pub(super) mod narrow;
 pub(super) mod overrule;
 pub(super) mod roll_call;
 pub(super) mod stalls;
+pub(super) mod start;
 pub(super) mod steps;
 pub(super) mod strain;
 pub(super) mod twins;
@@ -45,6 +46,7 @@ pub(super) struct Fleet {
     pub overrule: overrule::Overrule,
     pub marks: marks::Marks,
     pub stalls: stalls::Stalls,
+    pub start: start::Start,
     pub steps: steps::Steps,
     pub waits: waits::Waits,
 }
@@ -69,6 +71,7 @@ impl Fleet {
             overrule: Default::default(),
             marks: Default::default(),
             stalls: Default::default(),
+            start: start::Start::new(state),
             steps: Default::default(),
             waits: Default::default(),
         }
