@@ -13,6 +13,7 @@ mod leaves;
 mod map;
 pub mod placement;
 mod rewrites;
+mod table;
 mod tally;
 mod time;
 mod version;
@@ -37,6 +38,7 @@ pub use placement::FailureDomain;
 pub use rewrites::{
     Hold, ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing,
 };
+pub use table::Table;
 pub use tally::{LEAP, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};

@@ -18,6 +18,8 @@ use crate::packer::Packer;
 /// How many bytes of steps are sent in one turn of the loop, and what a message costs besides.
 const BUDGET: usize = 1 << 20;
 const MESSAGE_COST: usize = 4 << 10;
+/// A whole map takes no fewer bytes for each group, so it is not packed to be compared with shorter steps.
+const LEAST_FOR_A_GROUP: usize = 3;
 /// How many subscribers are sent general news in a tick.
 const UNHURRIED_IN_TICK: usize = 64;
 /// One that has not checked in for this long is sent nothing more until it does.
@@ -189,7 +191,13 @@ impl Publisher {
         if steps_size.is_none_or(|size| size >= LARGE_NEWS) && outflow.is_none() {
             return Served::NotYet;
         }
-        let (message, size, copied) = if let Some(steps) = ring.after(subscriber.sent, BUDGET) {
+        // After a restart of the whole fleet, the steps name every group.
+        let is_whole_shorter = steps_size.is_some_and(|size| {
+            size >= LARGE_NEWS.max(LEAST_FOR_A_GROUP * map.groups.len())
+                && size > self.packer.pack(now, ring, map).bytes.size() * 5 / 4
+        });
+        let steps = (!is_whole_shorter).then(|| ring.after(subscriber.sent, BUDGET)).flatten();
+        let (message, size, copied) = if let Some(steps) = steps {
             let size = steps.bytes.len();
             subscriber.sent = steps.epoch();
             (MapMessage::Steps(steps), size, size)
