@@ -23,6 +23,7 @@ mod packer;
 #[cfg(test)]
 mod pinned;
 mod planner;
+mod referred;
 mod reports;
 mod seekers;
 mod shadow;

@@ -16,6 +16,7 @@ use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
 use crate::leader::{Leader, World};
 use crate::outflow::Outflow;
+use crate::referred::Referred;
 use crate::seekers::Seekers;
 use crate::shadow::{Finished, Job, Shadow};
 use crate::share::Shares;
@@ -53,6 +54,7 @@ pub struct Monitor {
     has_news: bool,
     /// The last turn only sent Raft's messages.
     has_yielded: bool,
+    referred: Referred,
     outflow: Outflow,
     outbox: Outbox,
 }
@@ -113,6 +115,7 @@ impl Monitor {
             has_heard_of_cluster: false,
             has_news: false,
             has_yielded: false,
+            referred: Referred::default(),
             outflow: Outflow::default(),
             outbox: Outbox::new(),
         };
@@ -464,6 +467,9 @@ impl Machine for Monitor {
             }
             (Peer::Monitor(_), _) => {}
             (_, Message::Map(MapMessage::Standby)) => _ = self.standbys.insert(from),
+            (_, Message::Map(MapMessage::Referred { reach })) => {
+                self.referred.hear(now, from, reach)
+            }
             (_, message) if leader == Some(self.id) => {
                 self.lead(now, |leader, world| leader.handle_message(world, from, message));
             }
@@ -517,6 +523,7 @@ impl Machine for Monitor {
         self.propose(now);
         self.apply_committed(now);
         self.lead(now, Leader::publish);
+        self.referred.serve(now, (&self.state, &self.history), &mut self.outflow, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Time {
@@ -525,7 +532,8 @@ impl Machine for Monitor {
         let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
         let bulk = match self.leader.as_ref().is_some_and(Leader::has_bulk) {
             true => self.outflow.poll_timeout(),
-            false => Time::NEVER,
+            false if self.referred.is_empty() => Time::NEVER,
+            false => self.outflow.next_review(),
         };
         if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe).min(bulk) }
     }

@@ -57,6 +57,11 @@ impl Outflow {
         self.room > 0
     }
 
+    /// When the links are next looked at.
+    pub fn next_review(&self) -> Time {
+        self.next_review
+    }
+
     /// When there may next be room.
     pub fn poll_timeout(&self) -> Time {
         if self.has_room() { Time(0) } else { self.next_review }

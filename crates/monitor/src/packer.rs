@@ -25,6 +25,10 @@ impl Packer {
         self.pack.take_if(|pack| now - pack.made >= PACKED_FOR);
     }
 
+    pub fn forget_if_before(&mut self, epoch: Epoch) {
+        self.pack.take_if(|pack| pack.reach.epoch < epoch);
+    }
+
     /// An earlier map will do for as long as the steps since are short. The ring ends at the map's epoch.
     pub fn pack(&mut self, now: Time, ring: &Ring, map: &Map) -> &Pack {
         self.pack.take_if(|pack| {

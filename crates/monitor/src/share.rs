@@ -50,7 +50,9 @@ impl Kind {
         match message {
             Message::FromNode(FromNode::Boot(_))
             | Message::FromGateway(FromGateway::Boot { .. })
-            | Message::Map(MapMessage::Subscribe { lost: true, .. }) => Self::Start,
+            | Message::Map(
+                MapMessage::Subscribe { lost: true, .. } | MapMessage::Referred { .. },
+            ) => Self::Start,
             Message::FromGateway(
                 FromGateway::Attach { .. }
                 | FromGateway::Arrive { .. }

@@ -22,7 +22,7 @@ use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{FromGateway, FromNode, Rejection, ToGateway, ToNode};
 use ballast_wire::{MapMessage, Message, Outbox, Ring};
 
-use crate::admin::{Key, Request};
+use crate::admin::{Key, MonitorState, Request};
 use crate::announcement::Audience;
 use crate::consensus::{Consensus, TICK};
 use crate::forward::AdminMessage;
@@ -423,11 +423,17 @@ impl Leader {
 
     pub fn publish(&mut self, world: &mut World) {
         self.fleet.boots.send_large_welcomes(world, &mut self.fleet.liveness);
+        let may_refer = self.publisher.has_bulk() && world.state.map.has_format_10();
+        let follows = |id: &MonitorId| {
+            may_refer && world.consensus.state_of(world.real_now, *id) == MonitorState::Follower
+        };
+        let followers: Vec<_> = world.state.monitors.keys().copied().filter(follows).collect();
         let stock = feed::publish::Stock {
             now: world.real_now,
             ring: world.history,
             map: &world.state.map,
             is_for_gateways: self.recovery.vouching.admits_gateways(world.state),
+            followers: &followers,
         };
         self.publisher.publish(stock, world.outflow, world.outbox);
     }

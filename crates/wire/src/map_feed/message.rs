@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ballast_map::{Change, Delta, Epoch, GroupId, MonitorId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Packed, Signature, Steps};
+use crate::{Packed, Reach, Signature, Steps};
 
 /// How the map is asked for, and how it travels.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,18 @@ pub enum MapMessage {
         have: Epoch,
         /// Its primary keeps the asker waiting.
         group: GroupId,
+    },
+    /// From a leader whose link is full, to a subscriber that needs a whole map. From format 10 on.
+    Referral {
+        /// It is sent [`MapMessage::Referred`].
+        follower: MonitorId,
+        /// To be passed on.
+        reach: Reach,
+    },
+    /// To a follower, which answers with [`MapMessage::Whole`]. If it does not, the leader will.
+    Referred {
+        /// The history of the map must have passed through this.
+        reach: Reach,
     },
 }
 

@@ -194,6 +194,9 @@ impl MapFeed {
             (Peer::Monitor(id), &MapMessage::Redirect { leader }) => {
                 self.subscription.handle_redirect(now, &self.map, id, leader);
             }
+            (Peer::Monitor(_), &MapMessage::Referral { follower, reach }) => {
+                out.push_back((follower.into(), Message::Map(MapMessage::Referred { reach })));
+            }
             _ => {}
         }
     }

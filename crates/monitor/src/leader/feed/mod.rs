@@ -1,4 +1,5 @@
 //! How the map reaches those who follow it.
 
 pub(super) mod publish;
+mod referrals;
 pub(super) mod transfers;

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Map, NodeId, Peer, Time};
+use ballast_map::{Epoch, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::{LARGE_NEWS, MapMessage, Message, Outbox, Ring};
 
+use super::referrals::Referrals;
 use super::transfers::Transfers;
 use crate::announcement::Audience;
 use crate::outflow::Outflow;
@@ -32,6 +33,7 @@ pub struct Publisher {
     queued: BTreeSet<Peer>,
     transfers: Transfers,
     packer: Packer,
+    referrals: Referrals,
     /// The epoch of the last general news, until everyone has been sent it.
     general: Option<Epoch>,
     /// Who was last sent such news, and how many have been in this tick.
@@ -47,6 +49,8 @@ pub struct Stock<'a> {
     pub map: &'a Map,
     /// Not until the nodes have [vouched](crate::leader::recovery::vouching) for it.
     pub is_for_gateways: bool,
+    /// Those that could send a whole map in the leader's place.
+    pub followers: &'a [MonitorId],
 }
 
 #[derive(Default)]
@@ -56,6 +60,8 @@ struct Subscriber {
     offered: Epoch,
     polled: Time,
     has_map: bool,
+    /// No follower has sent it a map when one should have.
+    was_let_down: bool,
 }
 
 enum Served {
@@ -76,6 +82,7 @@ impl Publisher {
         let subscriber = self.subscribers.entry(peer).or_default();
         let sent = if lost { have } else { subscriber.sent.max(have) };
         (subscriber.sent, subscriber.polled, subscriber.has_map) = (sent, now, have > Epoch(0));
+        self.referrals.hear(peer, have);
         self.hurry(peer);
         sent
     }
@@ -111,6 +118,10 @@ impl Publisher {
     pub fn tick(&mut self, now: Time) {
         self.unhurried = 0;
         self.packer.tick(now);
+        for peer in self.referrals.take_lapsed(now) {
+            self.subscribers.entry(peer).and_modify(|it| it.was_let_down = true);
+            self.hurry(peer);
+        }
     }
 
     pub fn has_work(&self) -> bool {
@@ -131,6 +142,7 @@ impl Publisher {
             match self.serve(stock, peer, Some(outflow), out) {
                 Served::Partly(cost) => spent += cost,
                 Served::Fully => self.transfers.end_turn(),
+                Served::NotYet if self.refer(stock, peer, out) => self.transfers.end_turn(),
                 Served::NotYet => break,
             }
         }
@@ -170,6 +182,21 @@ impl Publisher {
         }
     }
 
+    /// Says whether a follower is to send `peer` what it lacks.
+    fn refer(&mut self, stock: Stock, peer: Peer, out: &mut Outbox) -> bool {
+        let Stock { now, ring, map, followers, .. } = stock;
+        let Subscriber { sent, was_let_down, .. } = self.subscribers[&peer];
+        if was_let_down || !needs_whole(stock, ring.size_after(sent), &mut self.packer) {
+            return false;
+        }
+        let reach = self.packer.pack(now, ring, map).reach;
+        let follower = self.referrals.open(now, peer, reach.epoch, followers);
+        out.extend(
+            follower.map(|follower| (peer, Message::Map(MapMessage::Referral { follower, reach }))),
+        );
+        follower.is_some()
+    }
+
     /// There is no `outflow` for one that has others ahead of it.
     fn serve(
         &mut self,
@@ -178,8 +205,8 @@ impl Publisher {
         outflow: Option<&mut Outflow>,
         out: &mut Outbox,
     ) -> Served {
-        let Stock { now, ring, map, is_for_gateways } = stock;
-        if matches!(peer, Peer::Gateway(_)) && !is_for_gateways {
+        let Stock { now, ring, map, is_for_gateways, .. } = stock;
+        if matches!(peer, Peer::Gateway(_)) && !is_for_gateways || self.referrals.is_open(peer) {
             return Served::Fully;
         }
         let is_owed = |it: &&mut Subscriber| it.sent < map.epoch && now - it.polled < LAPSE;
@@ -191,12 +218,8 @@ impl Publisher {
         if steps_size.is_none_or(|size| size >= LARGE_NEWS) && outflow.is_none() {
             return Served::NotYet;
         }
-        // After a restart of the whole fleet, the steps name every group.
-        let is_whole_shorter = steps_size.is_some_and(|size| {
-            size >= LARGE_NEWS.max(LEAST_FOR_A_GROUP * map.groups.len())
-                && size > self.packer.pack(now, ring, map).bytes.size() * 5 / 4
-        });
-        let steps = (!is_whole_shorter).then(|| ring.after(subscriber.sent, BUDGET)).flatten();
+        let is_whole = needs_whole(stock, steps_size, &mut self.packer);
+        let steps = (!is_whole).then(|| ring.after(subscriber.sent, BUDGET)).flatten();
         let (message, size, copied) = if let Some(steps) = steps {
             let size = steps.bytes.len();
             subscriber.sent = steps.epoch();
@@ -212,4 +235,13 @@ impl Publisher {
         out.push_back((peer, Message::Map(message)));
         Served::Partly(MESSAGE_COST + copied)
     }
+}
+
+/// Whether the steps are gone, or longer than the map. After a restart of the whole fleet, they name every group.
+fn needs_whole(stock: Stock, steps_size: Option<usize>, packer: &mut Packer) -> bool {
+    let Stock { now, ring, map, .. } = stock;
+    steps_size.is_none_or(|size| {
+        size >= LARGE_NEWS.max(LEAST_FOR_A_GROUP * map.groups.len())
+            && size > packer.pack(now, ring, map).bytes.size() * 5 / 4
+    })
 }
