@@ -143,6 +143,12 @@ mod tests {
     }
 
     #[test]
+    fn the_table_is_pinned() {
+        let write = |_, table: Table| postcard::to_extend(&table, Vec::new()).unwrap();
+        ballast_shape::pin("map-table", write, |_, bytes| postcard::from_bytes(bytes).unwrap());
+    }
+
+    #[test]
     fn no_damage_to_a_packed_map_causes_a_panic() {
         let Packed(whole) = pack(&weathered(6));
         for (at, mask) in (0..whole.len()).flat_map(|at| [(at, 1), (at, 0x7f), (at, 0xff)]) {

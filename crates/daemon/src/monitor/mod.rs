@@ -36,6 +36,9 @@ const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
 /// How fast one node or gateway is read. It is more than its share of the monitor's work can use.
 const MEMBER_BYTES_PER_SECOND: u64 = 4 << 20;
 
+/// A turn that takes a quarter of the silence that leads to an election is worth a line in the log.
+const LONG_TURN: Duration = Duration::from_millis(100);
+
 const PRIORITY: i32 = -20;
 
 pub use founded::Founded;
@@ -269,6 +272,10 @@ impl MonitorDaemon {
         self.keyring.follow_removals(self.monitor.removed_nodes());
         if self.monitor.map().epoch != epoch {
             self.keyring.follow(self.monitor.map())?;
+        }
+        let took = ballast_runtime::now() - now;
+        if took >= LONG_TURN {
+            tracing::warn!(ms = took.as_millis(), "a long turn has kept everyone waiting");
         }
         Ok(())
     }

@@ -61,12 +61,12 @@ impl Start {
                 Change::Found(_) => {
                     self.awaited = state.nodes.keys().map(|node| (*node, delta.epoch)).collect();
                 }
-                Change::Node(node, Some(info)) if info.state.is_alive() => {
-                    if info.incarnation > self.last_incarnation {
-                        self.awaited.insert(*node, delta.epoch);
-                    }
+                Change::Node(node, Some(info)) if info.incarnation > self.last_incarnation => {
+                    self.awaited.insert(*node, delta.epoch);
                 }
-                Change::Node(node, _) => _ = self.awaited.remove(node),
+                Change::Node(node, _) if !state.map.is_alive(*node) => {
+                    _ = self.awaited.remove(node)
+                }
                 _ => {}
             }
         }
@@ -79,8 +79,9 @@ impl Start {
     /// The node has checked in with the map of this epoch.
     pub fn hear(&mut self, world: &World, node: NodeId, have: Epoch) {
         if world.history.size_after(have).is_none() && world.state.map.is_alive(node) {
-            if !self.awaited.contains_key(&node) {
-                self.awaited.insert(node, have.next());
+            let before = self.awaited.len();
+            self.awaited.entry(node).or_insert(have.next());
+            if self.awaited.len() > before {
                 self.begin_if_many(world.now, world.state);
             }
         } else if self.awaited.get(&node).is_some_and(|needed| have >= *needed) {
