@@ -542,6 +542,10 @@ impl Machine for Gateway {
         self.lane.out.pop_front()
     }
 
+    fn is_starting(&self) -> bool {
+        !self.is_ready()
+    }
+
     fn format(&self) -> ballast_map::Format {
         self.map().settings.format
     }

@@ -6,7 +6,7 @@
 //! It is only a cache, and is kept in memory alone. A peer that finds nothing here asks the node.
 //!
 //! When a node restarts, its new ticket travels ahead of the next message for each peer. So it
-//! arrives before the map that brings the node back, and no request waits for a monitor. Only nodes that
+//! arrives before the map that brings the node back, and no request waits for a monitor. Only those that
 //! start together are not told of each other, or a cold start would be news to everyone about everyone.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +33,8 @@ pub(crate) struct Directory {
     version: u64,
     /// The nodes whose secrets were new when they were deposited, by version.
     news: BTreeMap<u64, NodeId>,
+    /// Those of them that took the place of an earlier one.
+    restarts: BTreeMap<u64, NodeId>,
     holders: FxHashMap<Peer, Holder>,
     /// When each credential will have paid for its questions.
     paid_at: FxHashMap<Peer, Time>,
@@ -42,8 +44,6 @@ struct Deposit {
     secret: Secret,
     node_serial: u64,
     version: u64,
-    /// It took the place of an earlier one.
-    is_restart: bool,
 }
 
 /// A node or a lane that has a link to this monitor.
@@ -54,8 +54,8 @@ struct Holder {
     answered: u64,
     /// And the news up to this one.
     told: u64,
-    /// A node that had only just started when it made this link, and so had no tickets.
-    is_new_node: bool,
+    /// It has only just started, and so has no tickets. A lane is new until it asks for them.
+    is_new: bool,
 }
 
 impl Holder {
@@ -77,9 +77,14 @@ impl Directory {
     /// Some message has come from `peer`, which showed the certificate `serial`.
     pub fn hear(&mut self, peer: Peer, serial: u64) {
         if let Some(name) = Name::of(peer) {
-            let new = Holder { name, serial, answered: 0, told: self.version, is_new_node: false };
+            let new = Holder { name, serial, answered: 0, told: self.version, is_new: false };
             self.holders.entry(peer).or_insert(new).serial = serial;
         }
+    }
+
+    /// `lane` has asked to boot.
+    pub fn hear_new_lane(&mut self, lane: Peer) {
+        self.holders.entry(lane).and_modify(|holder| holder.is_new = holder.answered == 0);
     }
 
     /// Returns any answer.
@@ -88,11 +93,12 @@ impl Directory {
         match (from, message) {
             (Peer::Node(node), KeyMessage::Deposit { secret, is_new }) => {
                 self.version += 1;
-                holder.is_new_node = is_new;
-                let (node_serial, is_restart) = (holder.serial, self.deposits.contains_key(&node));
-                let deposit = Deposit { secret, node_serial, version: self.version, is_restart };
+                holder.is_new = is_new;
+                let deposit = Deposit { secret, node_serial: holder.serial, version: self.version };
                 if let Some(old) = self.deposits.insert(node, deposit) {
                     self.news.remove(&old.version);
+                    self.restarts.remove(&old.version);
+                    self.restarts.extend(is_new.then_some((self.version, node)));
                 }
                 self.news.extend(is_new.then_some((self.version, node)));
                 None
@@ -112,7 +118,7 @@ impl Directory {
                     return Some(holder.tickets(unknown, named));
                 }
                 let known = holder.answered;
-                (holder.answered, holder.told) = (self.version, self.version);
+                (holder.answered, holder.told, holder.is_new) = (self.version, self.version, false);
                 let is_due = |(node, deposit): &(&NodeId, &Deposit)| {
                     deposit.version > known || nodes.binary_search(node).is_ok()
                 };
@@ -126,9 +132,9 @@ impl Directory {
     pub fn take_news(&mut self, peer: Peer) -> Option<KeyMessage> {
         let holder = self.holders.get_mut(&peer)?;
         let told = std::mem::replace(&mut holder.told, self.version);
-        let nodes = self.news.range(told + 1..).map(|(_, node)| node);
-        let deposits = nodes.filter_map(|node| self.deposits.get_key_value(node));
-        let mut news = deposits.filter(|(_, it)| it.is_restart || !holder.is_new_node).peekable();
+        let news = if holder.is_new { &self.restarts } else { &self.news };
+        let nodes = news.range(told + 1..).map(|(_, node)| node);
+        let mut news = nodes.filter_map(|node| self.deposits.get_key_value(node)).peekable();
         news.peek()?;
         Some(holder.tickets(Vec::new(), news))
     }
@@ -179,6 +185,19 @@ mod tests {
         directory.hear(lane, 1);
         let want = KeyMessage::Want(vec![NodeId(7)]);
         assert_eq!(named(directory.handle(Time(0), lane, want)).len(), 1500);
+    }
+
+    #[test]
+    fn a_new_lane_hears_of_new_nodes_only_once_it_has_asked_for_tickets() {
+        let (mut directory, lane) =
+            (Directory::default(), Peer::Gateway(GatewayId { number: 1, lane: 0 }));
+        directory.hear(lane, 1);
+        directory.hear_new_lane(lane);
+        (0..3).for_each(|node| start(&mut directory, node));
+        assert_eq!(named(directory.take_news(lane)), []);
+        assert_eq!(named(directory.handle(Time(0), lane, KeyMessage::Want(Vec::new()))), [0, 1, 2]);
+        start(&mut directory, 3);
+        assert_eq!(named(directory.take_news(lane)), [3]);
     }
 
     #[test]

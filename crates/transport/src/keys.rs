@@ -4,7 +4,7 @@
 //! fails is it asked of the node itself, so the monitors stay off the data path. That takes a TLS
 //! handshake, so it is done for a few nodes at a time.
 //!
-//! A lane asks as soon as the leader first answers it, so that its tickets are there before its guests.
+//! A lane asks once it has its map, so that its tickets are there before its guests, and come no faster than maps.
 //!
 //! In a cold start every node wants hundreds at once, and the leader takes seconds to answer them all.
 //! Their handshakes would be far more work than the rest of the start, so a node then waits for longer.

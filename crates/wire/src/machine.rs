@@ -83,6 +83,11 @@ pub trait Machine {
     /// Takes the next message to be sent, with its receiver.
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
 
+    /// Whether it is a lane that can take no guests yet, and so has no use for tickets.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     /// The format to write its messages in. One that follows the map gives the format that that names.
     fn format(&self) -> Format {
         Format::OLDEST
