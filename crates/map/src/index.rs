@@ -6,6 +6,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{Change, Group, GroupId, Map, NodeId};
 
+/// About the most groups that a node has.
+const USUAL: usize = 180;
+
 type GroupsByNode = FxHashMap<NodeId, Vec<GroupId>>;
 
 /// It follows from a map's groups, and so is neither sent nor compared.
@@ -52,12 +55,19 @@ impl Index {
 fn build(groups: &[Group]) -> Arc<GroupsByNode> {
     let mut index = GroupsByNode::default();
     for (id, group) in (0..).map(GroupId).zip(groups) {
-        let guests = group.informed().filter(|node| !group.home.contains(node));
-        for node in group.home.iter().copied().chain(guests) {
-            let ids = index.entry(node).or_default();
+        let mut add = |node| {
+            let ids =
+                index.entry(node).or_insert_with(|| Vec::with_capacity(USUAL.min(groups.len())));
             if ids.last() != Some(&id) {
                 ids.push(id);
             }
+        };
+        group.home.iter().copied().for_each(&mut add);
+        if group.acting != group.home
+            || !group.learners.is_empty()
+            || !group.former_holders.is_empty()
+        {
+            group.informed().for_each(add);
         }
     }
     Arc::new(index)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Change, Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Backlog, Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
@@ -25,6 +25,8 @@ use crate::{Config, Save, Stored, StoredError};
 
 /// How often a monitor asks for its name or its address, for as long as the state has another.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
+/// So many changes take longer than a tick to make.
+const LONG_DELTA: usize = 8192;
 
 /// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
 /// decisions.
@@ -260,7 +262,7 @@ impl Monitor {
                 Committed::Entry(bytes) => {
                     match self.applier.apply(&mut self.state, &bytes) {
                         Applied::Step(None) => {}
-                        Applied::Step(Some(delta)) => self.handle_delta(&delta),
+                        Applied::Step(Some(delta)) => self.handle_delta(now, &delta),
                         Applied::Conversion => {
                             tracing::info!("the state has been converted to format 9");
                             self.restart_history();
@@ -359,7 +361,11 @@ impl Monitor {
         self.history.push(&fresh_start(&self.signer, &self.state), 0);
     }
 
-    fn handle_delta(&mut self, delta: &Delta) {
+    fn handle_delta(&mut self, now: Time, delta: &Delta) {
+        let is_whole = |it: &Change| matches!(it, Change::Found(_) | Change::Split);
+        if delta.changes.len() >= LONG_DELTA || delta.changes.iter().any(is_whole) {
+            self.consensus.long_entry.note(now);
+        }
         let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);
         self.history.push(&steps, Ring::capacity_for(&self.state.map));
         self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, delta, &audience));

@@ -93,6 +93,7 @@ pub struct Consensus {
     applied: u64,
     disk: disk::Disk,
     meter: delay::Meter,
+    pub long_entry: election::LongEntry,
     handover: handover::Handover,
     /// With the mark of the last write that is durable.
     marker: Marker,
@@ -190,6 +191,7 @@ impl Consensus {
             format: Format::default(),
             disk: disk::Disk::default(),
             meter: delay::Meter::default(),
+            long_entry: Default::default(),
             handover: handover::Handover::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
             was_behind_marker: config.marker.is_some() && lineage.is_none(),

@@ -21,6 +21,8 @@ use crate::state::{Command, State};
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
 /// interval instead of three; but not once the leader is this old.
 const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(30));
+/// A new node is compared with every other, so one entry takes only so many of a new cluster's.
+const MAX_FOUNDERS: usize = 256;
 /// Several times as long as a node waits for writers after its start.
 const LATELY: Duration = Duration::from_secs(30);
 /// A welcome names every open volume. One of so many bytes waits its turn as a whole map does, and is
@@ -100,7 +102,9 @@ impl Boots {
             return;
         }
         let waiting = self.arrivals_that_wait(world, liveness);
-        for (node, mut boot) in self.believed.extract_if(.., |node, _| !waiting.contains(node)) {
+        let most = if world.state.map.groups.is_empty() { MAX_FOUNDERS } else { usize::MAX };
+        let ready = self.believed.extract_if(.., |node, _| !waiting.contains(node));
+        for (node, mut boot) in ready.take(most) {
             // A whole cluster that has been restored from a copy is behind its markers, and must come up.
             boot.behind_marker &=
                 !world.consensus.was_behind_marker() || marks.has_heard(world.state, node);

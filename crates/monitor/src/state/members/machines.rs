@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use ballast_map::{FailureDomain, Members, NodeId};
+use ballast_map::{FailureDomain, Members, NodeId, NodeInfo};
 use ballast_wire::control::{Boot, MAX_MACHINE_ADDRESSES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -66,13 +66,19 @@ impl State {
         if !has_moved && gained.is_empty() {
             return Vec::new();
         }
-        let is_holder = |id: &NodeId| {
-            let mut addresses = self.addresses_of(*id).peekable();
-            addresses.peek().is_some_and(|its_own| gained.contains(its_own))
-                || has_moved && addresses.any(|it| it == listens)
+        let is_holder = |info: &NodeInfo, said: &Whereabouts| {
+            let own = info.address.ip();
+            let has_it = || own == listens || said.addresses.contains(&listens);
+            !said.has_yielded && (gained.contains(&own) || has_moved && has_it())
         };
-        let others = self.map.nodes.keys().copied().filter(|id| *id != newcomer);
-        others.filter(is_holder).collect()
+        // Both are in order, and a search of one for each of the other would be most of a cold start's boots.
+        let mut records = self.nodes.iter().peekable();
+        let holders = self.map.nodes.iter().filter(|&(id, info)| {
+            while records.next_if(|(other, _)| *other < id).is_some() {}
+            let record = records.next_if(|(other, _)| *other == id);
+            *id != newcomer && record.is_some_and(|(_, it)| is_holder(info, &it.whereabouts))
+        });
+        holders.map(|(id, _)| *id).collect()
     }
 
     /// Those that the node's machine is known to have, beginning with the one on which it listens.

@@ -10,6 +10,7 @@ use std::ops::{Add, Sub};
 use ballast_cast::Cast;
 use ballast_map::{COPIES, Change, Group, NodeId};
 use ballast_wire::control::HELD_BACK;
+use rustc_hash::FxHashMap;
 
 use crate::state::State;
 
@@ -53,7 +54,7 @@ impl Sub for Load {
 }
 
 /// Each node that takes data, with its failure domain.
-type Loads = BTreeMap<NodeId, (u32, Load)>;
+type Loads = FxHashMap<NodeId, (u32, Load)>;
 
 impl State {
     /// The percentage that two deaths would take, unless the operator has given that room up.
