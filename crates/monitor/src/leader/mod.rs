@@ -400,8 +400,7 @@ impl Leader {
         self.volumes.censuses.advance(world);
         self.recovery.acceptances.advance(world);
         self.recovery.vouching.decide(world.state, &mut commands);
-        commands
-            .retain(|it| !(self.fleet.start.is_under_way() && matches!(it, Command::Leave(..))));
+        self.fleet.start.hold_back(&mut commands);
         self.fleet.overrule.decide(world.state, &mut commands);
         self.fleet
             .steps

@@ -43,7 +43,8 @@ pub struct Port {
     pub quick_recovery: Option<Duration>,
     /// The limit on bandwidth, if there is one.
     pub bytes_per_second: Option<u64>,
-    /// What it sends shares that bandwidth fairly, so a short message waits only behind its own link's.
+    /// What it sends shares that bandwidth fairly, so a short message, or one of Raft's, waits only behind
+    /// its own link's.
     pub is_fair: bool,
 }
 
@@ -192,7 +193,8 @@ impl Network {
         let far_delay = far_delay + path.map_or(Duration::ZERO, |it| it.draw(dice));
         let sender = self.socket(from);
         let sent = sender.sending.pass(now, bytes, sender.port.bytes_per_second);
-        let sent = if sender.port.is_fair && bytes <= SHORT { now } else { sent };
+        let is_thin = bytes <= SHORT || matches!(to, Peer::Monitor(_));
+        let sent = if sender.port.is_fair && is_thin { now } else { sent };
         let due = sent.max(received) + latency + far_delay + sender.port.draw(dice);
         let last = sender.links.entry(to).or_default();
         *last = due.max(*last);

@@ -55,6 +55,7 @@ impl Leader {
                 self.fleet.marks.hear(world.now, node, &heartbeat);
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
+            FromNode::Delays(_) | FromNode::Stalls(_) if self.fleet.start.is_under_way() => {}
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
                 let report = (Peer::Node(node), delays);
                 self.fleet.health.handle_delays(world.now, world.state, report, world.outbox);
@@ -71,7 +72,6 @@ impl Leader {
                 self.has_news = true;
             }
             FromNode::Groups(statuses) => self.fleet.groups.hear(world, node, statuses),
-            FromNode::Stalls(_) if self.fleet.start.is_under_way() => {}
             FromNode::Stalls(stalls) => self.fleet.stalls.hear_primary(world, node, &stalls),
             FromNode::Reclaimed { round, groups } => {
                 self.volumes.layers.hear_reclaimed(world.state, node, round, groups);

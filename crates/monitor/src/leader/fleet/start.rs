@@ -1,7 +1,7 @@
 //! While the fleet starts, a node that keeps others waiting is most likely waiting for its map.
 //!
 //! Every cure is a step of the map, which goes to every process over the very link that they wait for.
-//! So during a start nobody goes on leave, and no group is changed for making no progress. A node that
+//! So during a start nobody is blamed for being slow, and no group is changed for that. A node that
 //! has died is still dropped: it stops its heartbeats, as one that waits does not.
 //!
 //! Only the founding, or the boot of much of the fleet, begins a start. No failure can, however much
@@ -13,14 +13,15 @@ use std::time::Duration;
 use ballast_map::{Change, Delta, Epoch, Incarnation, NodeId, Time};
 
 use crate::leader::World;
-use crate::state::State;
+use crate::state::{Command, NodeCommand, State};
 
 /// A start begins when two nodes in five wait, which is more than a failure domain of three has. Fewer
 /// than this have so small a map that none waits for long.
 const FEWEST: usize = 32;
-/// It is over when under one node in so many waits, and under one group in so many is peering.
+/// The nodes have started when under one in so many waits, and under one group in so many is peering.
+/// The gateways' maps, tickets and reminders come last, so the start goes on for half as long again.
 const STRAGGLERS: usize = 64;
-/// Or when no node has got its map for this long.
+/// It also ends when no node has got its map for this long.
 const STANDSTILL: Duration = Duration::from_secs(10);
 /// An answer may be this late during a start, behind maps on the link or in the node.
 const LAG: Duration = Duration::from_millis(600);
@@ -29,8 +30,14 @@ pub struct Start {
     /// The epoch that each node must reach before it can serve its groups.
     awaited: BTreeMap<NodeId, Epoch>,
     last_incarnation: Incarnation,
-    /// When the present start began, and when a node last got its map.
-    under_way: Option<(Time, Time)>,
+    under_way: Option<Progress>,
+}
+
+struct Progress {
+    began: Time,
+    /// When a node last got its map.
+    fed: Time,
+    ends: Option<Time>,
 }
 
 impl Start {
@@ -51,6 +58,19 @@ impl Start {
     /// Whether the node has yet to get its map in the present start.
     pub fn excuses(&self, node: NodeId) -> bool {
         self.is_under_way() && self.awaited.contains_key(&node)
+    }
+
+    /// Takes out what would blame a node for being slow.
+    pub fn hold_back(&self, commands: &mut Vec<Command>) {
+        let blames = |it: &Command| {
+            matches!(
+                it,
+                Command::Leave(..)
+                    | Command::Detour { reason: Some(_), .. }
+                    | Command::Node(.., NodeCommand::Sideline { .. })
+            )
+        };
+        commands.retain(|it| !(self.is_under_way() && blames(it)));
     }
 
     /// `delta` has just led to `state`.
@@ -86,18 +106,22 @@ impl Start {
             }
         } else if self.awaited.get(&node).is_some_and(|needed| have >= *needed) {
             self.awaited.remove(&node);
-            self.under_way.iter_mut().for_each(|(_, fed)| *fed = world.now);
+            self.under_way.iter_mut().for_each(|it| it.fed = world.now);
         }
     }
 
     /// Takes the number of groups that were peering `then`.
     pub fn handle_count(&mut self, world: &World, then: Time, peering: u32) {
-        let Some((began, fed)) = self.under_way else { return };
-        let is_done = then > began
+        let Some(Progress { began, fed, ends }) = &mut self.under_way else { return };
+        let (now, took) = (world.now, world.now - *began);
+        if then > *began
             && self.awaited.len() <= world.state.nodes.len() / STRAGGLERS
-            && peering as usize <= world.state.map.groups.len() / STRAGGLERS;
-        if is_done || world.now - fed >= STANDSTILL {
-            tracing::info!(took = ?world.now - began, waiting = self.awaited.len(), peering, "the start is over");
+            && peering as usize <= world.state.map.groups.len() / STRAGGLERS
+        {
+            ends.get_or_insert(now + (took / 2).min(STANDSTILL));
+        }
+        if now >= ends.unwrap_or(*fed + STANDSTILL) {
+            tracing::info!(?took, waiting = self.awaited.len(), peering, "the start is over");
             self.under_way = None;
         }
     }
@@ -106,7 +130,7 @@ impl Start {
         let are_many = self.awaited.len() >= FEWEST.max(state.nodes.len() * 2 / 5);
         if are_many && !state.map.groups.is_empty() && !self.is_under_way() {
             tracing::info!(waiting = self.awaited.len(), "the fleet is starting");
-            self.under_way = Some((now, now));
+            self.under_way = Some(Progress { began: now, fed: now, ends: None });
         }
     }
 }
