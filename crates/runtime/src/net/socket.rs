@@ -61,6 +61,9 @@ pub fn use_short_packets(socket: &impl AsFd) -> io::Result<()> {
 pub fn tune(stream: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
+    // BBR takes a link's few heartbeats for its speed, and after a loss has paced a map at 13 kbit/s.
+    // Every kernel has Reno, and lets any user choose it.
+    socket.set_tcp_congestion(b"reno")?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     let limit =
         if hasten_retransmission(&socket) { UNACKNOWLEDGED_LIMIT } else { LIMIT_IF_DOUBLING };
