@@ -110,6 +110,11 @@ impl Gateway {
         self.lane.session.incarnation().is_some() && !self.map().groups.is_empty()
     }
 
+    /// Whether a leading monitor answers.
+    pub fn has_leader(&self) -> bool {
+        self.lane.feed.term().is_some()
+    }
+
     /// Whether every volume has been drained and detached, so that stopping is clean.
     pub fn is_idle(&self) -> bool {
         self.lane.volumes.all.is_empty() && self.transfers.is_empty()

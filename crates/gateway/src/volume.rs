@@ -34,12 +34,14 @@ pub struct Volumes {
     pub debts: Debts,
     /// When some volume next needs a word with the monitor.
     pub due: Time,
+    /// Until then, the want of a leader may be only an election, and no client is turned away for it.
+    pub awaits_leader_until: Time,
 }
 
 impl Default for Volumes {
     fn default() -> Self {
-        let (all, names, clients, debts) = Default::default();
-        Self { all, names, clients, debts, due: Time::NEVER }
+        let (all, names, clients, debts, awaits_leader_until) = Default::default();
+        Self { all, names, clients, debts, awaits_leader_until, due: Time::NEVER }
     }
 }
 

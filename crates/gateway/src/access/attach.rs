@@ -224,6 +224,11 @@ impl Gateway {
     /// Moves every volume towards what its clients need.
     pub(crate) fn advance_attachments(&mut self, now: Time) {
         self.lane.volumes.due = Time::NEVER;
+        if self.has_leader() {
+            self.lane.volumes.awaits_leader_until = now + catalogue::PATIENCE;
+        }
+        let is_led = now < self.lane.volumes.awaits_leader_until;
+        let patience = if is_led { TAKEOVER } else { catalogue::PATIENCE };
         let slots: Vec<_> = self.lane.volumes.names.values().copied().collect();
         for slot in slots {
             if let Some(incarnation) = self.lane.session.incarnation() {
@@ -241,8 +246,6 @@ impl Gateway {
                 self.report_made_way(incarnation, slot);
                 self.ask_monitor(now, incarnation, slot);
             }
-            let patience =
-                if self.lane.feed.term().is_some() { TAKEOVER } else { catalogue::PATIENCE };
             let volume = &mut self.lane.volumes.all[slot.0];
             self.lane.events.extend(volume.turn_away(now, patience, &AttachError::NoQuorum));
             if matches!(volume.state, State::Detached) && volume.is_unused() {

@@ -25,6 +25,24 @@ fn a_restarted_gateway_fences_the_group_before_it_reads() {
 }
 
 #[test]
+fn an_open_that_has_waited_long_is_not_refused_for_an_election() {
+    let mut s = Script::exclusive();
+    s.create_volume("other", 1 << 20, false);
+    let requests = s.lose(Route::out_of(gateway(1)).only("Attach"));
+    let guest = s.connect(gateway(1), "other");
+    s.run_for(seconds(10));
+    let leader = s.leader().expect("there is one");
+    s.power_off(leader);
+    s.run_for(seconds(2));
+    let leader = s.leader().expect("another has been elected");
+    s.break_link(leader.into(), gateway(1).into());
+    s.run_for(seconds(1));
+    s.mend(requests);
+    s.run_for(seconds(3));
+    assert_eq!(*s.state_of(guest), ConnectionState::Open);
+}
+
+#[test]
 fn a_volume_is_detached_only_once_its_writes_are_done() {
     let mut s = Script::exclusive();
     let writes = s.hold(Route::out_of(gateway(0)).only("Blocks"));

@@ -42,6 +42,7 @@ use crate::config::GatewayConfig;
 use crate::metrics::gateway::LaneSnapshot;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
+const BOOT_LIMITS_WHILE_LED: u32 = 7;
 const BOOT_POLL: Duration = Duration::from_millis(5);
 const CLOSE_POLL: Duration = Duration::from_millis(50);
 /// How long a stop waits for writes that a stalled group holds up.
@@ -268,7 +269,7 @@ impl Lanes {
         opener: Opener,
         origin: Option<Origin>,
     ) -> Result<Claim, OpenError> {
-        self.await_boot().await?;
+        self.await_start().await?;
         let mut ways = self.ways.lock().await;
         let way = match ways.held(&volume) {
             Some(way) => way,
@@ -421,6 +422,19 @@ impl Lanes {
     /// Waits for that, but not for long.
     pub async fn await_boot(&self) -> Result<(), AttachError> {
         timeout(BOOT_LIMIT, self.booted()).await.map_err(|_| AttachError::NoQuorum)
+    }
+
+    /// As that, and for longer while a leader answers, as it does while the whole fleet starts.
+    async fn await_start(&self) -> Result<(), AttachError> {
+        for _ in 1..BOOT_LIMITS_WHILE_LED {
+            let booted = self.await_boot().await;
+            if booted.is_ok()
+                || !self.ask_all(|lane, _| lane.gateway.has_leader()).await.contains(&true)
+            {
+                return booted;
+            }
+        }
+        self.await_boot().await
     }
 
     /// After a restart a volume may still be attached to the previous incarnation of any lane.
