@@ -11,9 +11,8 @@ use ballast_sim::world::{Cluster, Port, Spec, Trace, gateway, millis, seconds};
 const NODES: u32 = 144;
 const GATEWAYS: u32 = 240;
 
-/// A new fleet, whose monitors can each send so many bytes a second.
-fn fleet(bytes_per_second: u64) -> Cluster {
-    let bytes_per_second = std::env::var("RATE").map_or(bytes_per_second, |it| it.parse().unwrap());
+/// A new fleet, whose monitors have narrow links.
+fn fleet() -> Cluster {
     let spec = Spec {
         nodes: NODES,
         gateways: GATEWAYS,
@@ -25,7 +24,7 @@ fn fleet(bytes_per_second: u64) -> Cluster {
     };
     let mut cluster = Cluster::new(spec, Trace::default());
     for monitor in Vec::from_iter(cluster.monitors()) {
-        let bytes_per_second = Some(bytes_per_second);
+        let bytes_per_second = Some(2_000_000);
         *cluster.network.port(monitor) =
             Port { bytes_per_second, is_fair: true, ..Port::default() };
     }
@@ -53,9 +52,6 @@ impl Start {
             start.note(cluster, began, before);
         }
         println!("{start:?}");
-        let mut kinds = Vec::from_iter(std::mem::take(&mut cluster.traffic).by_kind);
-        kinds.sort_by_key(|(_, tally)| std::cmp::Reverse(tally.bytes));
-        println!("{:?}", &kinds[..6]);
         start
     }
 
@@ -80,9 +76,8 @@ impl Start {
     #[track_caller]
     fn assert_calm(&self, within: Duration) {
         let is_calm = self.leaders.len() == 1 && self.blamed.is_empty();
-        if std::env::var("SOFT").is_err() {
-            assert!(is_calm && self.longest_queue < seconds(1) && self.took < within, "{self:?}");
-        }
+
+        assert!(is_calm && self.longest_queue < seconds(1) && self.took < within, "{self:?}");
     }
 }
 
@@ -103,21 +98,19 @@ fn restart(cluster: &mut Cluster, stop: fn(&mut Cluster, Peer)) {
     peers.iter().for_each(|peer| cluster.start(*peer));
 }
 
-const NARROW: u64 = 2_000_000;
-
 #[test]
 fn a_fleet_is_founded_and_restarted_over_narrow_links_and_nobody_is_blamed() {
-    let mut cluster = fleet(NARROW);
-    Start::of(&mut cluster).assert_calm(seconds(50));
+    let mut cluster = fleet();
+    Start::of(&mut cluster).assert_calm(seconds(5));
     restart(&mut cluster, Cluster::kill);
-    Start::of(&mut cluster).assert_calm(seconds(50));
+    Start::of(&mut cluster).assert_calm(seconds(5));
     restart(&mut cluster, Cluster::power_off);
-    Start::of(&mut cluster).assert_calm(seconds(50));
+    Start::of(&mut cluster).assert_calm(seconds(9));
 }
 
 #[test]
 fn a_node_that_dies_while_it_waits_for_its_map_is_dropped() {
-    let mut cluster = fleet(NARROW);
+    let mut cluster = fleet();
     assert!(cluster.run_until(seconds(30), |it| !it.map().groups.is_empty()));
     cluster.run_for(millis(500));
     let waits =
@@ -127,10 +120,6 @@ fn a_node_that_dies_while_it_waits_for_its_map_is_dropped() {
     cluster.kill(killed);
     cluster.power_off(silent);
     let down = |it: &Cluster| Vec::from_iter(it.nodes().filter(|id| !it.map().is_alive(*id)));
-    let began = cluster.now();
-    assert!(cluster.run_until(seconds(15), |it| !it.map().is_alive(killed)));
-    println!("{:?}", cluster.now() - began);
-    assert!(cluster.run_until(seconds(15), |it| down(it).len() >= 2));
-    println!("{:?}", cluster.now() - began);
+    assert!(cluster.run_until(seconds(6), |it| down(it).len() >= 2));
     assert_eq!(down(&cluster), [killed, silent]);
 }

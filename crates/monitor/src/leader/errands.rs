@@ -141,7 +141,7 @@ impl Leader {
         }
         world.outbox.extend(found.outbox);
         self.fleet.steps.handle_count(found.peering.0, found.peering.1);
-        self.fleet.start.handle_count(world, found.peering.0, found.peering.1);
+        self.fleet.start.handle_count(world, found.peering, self.publisher.has_bulk());
     }
 
     fn remarks(&self, world: &World) -> Remarks {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ballast_map::{Epoch, Group, GroupId, NodeId, Time};
 use ballast_wire::control::{GroupStatus, Promotion, ToNode};
 
+use super::start::Start;
 use crate::admin::{NodeOrder, Order};
 use crate::consensus::TICK;
 use crate::leader::World;
@@ -116,8 +117,12 @@ impl Groups {
     }
 
     /// This can wait for the tick, and share an entry.
-    pub fn decide(&mut self, commands: &mut Vec<Command>) {
-        let news = std::mem::take(&mut self.news).into_iter();
+    ///
+    /// After a power cut each group changes once more when it is active. Those changes are gathered, so
+    /// that they travel as one whole map, and not as steps that are four times as long.
+    pub fn decide(&mut self, start: &Start, commands: &mut Vec<Command>) {
+        let can_wait = |news: &GroupCommand| start.is_peering() && *news == GroupCommand::Active;
+        let news = self.news.extract_if(.., |_, (_, news)| !can_wait(news));
         commands.extend(news.map(|(id, (interval, news))| Command::Group(id, interval, news)));
     }
 

@@ -22,7 +22,7 @@ impl Leader {
             self.fleet.cuts.decide(world, &self.fleet.liveness, !lag.is_zero(), commands);
             commands.extend(world.state.steadied(world.unix_ms).next().map(|_| Command::Calm));
             commands.extend(self.fleet.long_lags.decide(world.now, world.state));
-            self.fleet.groups.decide(commands);
+            self.fleet.groups.decide(&self.fleet.start, commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);
         }
         if has_ticked && !self.fleet.start.is_under_way() {

@@ -50,6 +50,11 @@ impl Start {
         self.under_way.is_some()
     }
 
+    /// Whether many groups have yet to become active.
+    pub fn is_peering(&self) -> bool {
+        self.under_way.as_ref().is_some_and(|it| it.ends.is_none())
+    }
+
     /// How late the start may make any node's answer.
     pub fn lag(&self) -> Duration {
         if self.is_under_way() { LAG } else { Duration::ZERO }
@@ -75,14 +80,16 @@ impl Start {
 
     /// `delta` has just led to `state`.
     pub fn handle_delta(&mut self, now: Time, state: &State, delta: &Delta) {
-        let before = self.awaited.len();
+        let mut has_newcomers = false;
         for change in &delta.changes {
             match change {
                 Change::Found(_) => {
                     self.awaited = state.nodes.keys().map(|node| (*node, delta.epoch)).collect();
+                    has_newcomers = true;
                 }
                 Change::Node(node, Some(info)) if info.incarnation > self.last_incarnation => {
                     self.awaited.insert(*node, delta.epoch);
+                    has_newcomers = true;
                 }
                 Change::Node(node, _) if !state.map.is_alive(*node) => {
                     _ = self.awaited.remove(node)
@@ -91,7 +98,7 @@ impl Start {
             }
         }
         self.last_incarnation = state.last_incarnation();
-        if self.awaited.len() > before {
+        if has_newcomers {
             self.begin_if_many(now, state);
         }
     }
@@ -110,8 +117,8 @@ impl Start {
         }
     }
 
-    /// Takes the number of groups that were peering `then`.
-    pub fn handle_count(&mut self, world: &World, then: Time, peering: u32) {
+    /// Takes the number of groups that were peering `then`, and whether maps still wait for the link.
+    pub fn handle_count(&mut self, world: &World, (then, peering): (Time, u32), is_feeding: bool) {
         let Some(Progress { began, fed, ends }) = &mut self.under_way else { return };
         let (now, took) = (world.now, world.now - *began);
         if then > *began
@@ -120,7 +127,8 @@ impl Start {
         {
             ends.get_or_insert(now + (took / 2).min(STANDSTILL));
         }
-        if now >= ends.unwrap_or(*fed + STANDSTILL) {
+        let end = ends.map(|at| if is_feeding { at + STANDSTILL } else { at });
+        if now >= end.unwrap_or(*fed + STANDSTILL) {
             tracing::info!(?took, waiting = self.awaited.len(), peering, "the start is over");
             self.under_way = None;
         }
