@@ -42,7 +42,7 @@ From the sixth row on the cluster was founded 3 s sooner, perhaps only because t
 | **Reno** on the links | See the straggler, below |
 | Tickets go to a lane once, when it has its map. A new cluster's boots go 256 to an entry, and are compared without a search | Together they ended the turns of 0.5 to 0.7 s before the founding, which had caused an election in three starts of five |
 | A monitor that has applied a long entry gives the others three times as long | Not timed alone |
-| Groups that become active after a power cut are settled in one entry | See what is left |
+| Groups that become active after a power cut are settled in one entry | In the simulator, with 144 nodes, 240 gateways and links of 2 MB a second, the fleet served after 3.1 s and not 17.9, and no node was blamed until then, where eight had been. The same commit mended a start that was not noticed |
 
 ## The straggler was BBR
 
@@ -87,8 +87,7 @@ Glancing at the newest descriptors of many processes would be quicker still. We 
 
 Each is of one run.
 
-- **A start after a power cut, with 60,000 guests waiting, had not ended after about a minute,** when the run was stopped. That was before groups were settled in one entry. Without that, the simulator's fleet took 18 s
-  and not 3, sent 49 MB of steps, and had eight nodes blamed. Steps under 16 KiB still pass the pacing.
+- **A start after a power cut, with 60,000 guests waiting, had not ended after about a minute,** when the run was stopped. That was before groups were settled in one entry. Steps under 16 KiB still pass the pacing.
 - **Two turns are still long:** the founding takes 230 to 415 ms, and a restart's boots 480 to 540 ms. Both plan 65,536 groups. They are excused, and not short.
 - **Opening 60,000 volumes takes 13 to 18 s,** though none is refused. The target is 6 s.
 - **The leader's thread takes 0.6 of a core when idle, and 0.7 under load.** In a profile of the three idle monitors, two fifths of the samples were in the kernel's wake-ups and switches, and the passes over all nodes in each tick were a tenth.
