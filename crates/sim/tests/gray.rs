@@ -257,6 +257,17 @@ fn a_node_that_an_operator_readmits_starts_with_a_clean_slate() {
 }
 
 #[test]
+fn nor_is_it_sidelined_again_on_the_timings_that_its_disk_had_before() {
+    let mut rig = rig(Hardware::Fast, 500.0);
+    rig.sicken(SLOW);
+    rig.run(seconds(15), |_, _| {});
+    rig.cluster.afflict(rig.patient, None);
+    rig.cluster.order_node(rig.patient, NodeOrder::Readmit);
+    rig.run(seconds(3), |_, _| {});
+    assert_eq!(rig.verdicts().len(), 1);
+}
+
+#[test]
 fn any_number_of_nodes_are_sidelined_and_every_group_keeps_two_members() {
     let mut rig = rig(Hardware::Fast, 500.0);
     for node in rig.cluster.nodes().take(3).collect::<Vec<_>>() {

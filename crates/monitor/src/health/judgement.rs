@@ -159,6 +159,11 @@ impl Conduct {
         self.past + self.present.map(counted).unwrap_or_default()
     }
 
+    /// Whether the node was sidelined when it was last judged, and is no longer.
+    pub fn has_just_returned(&self, node: &Node) -> bool {
+        self.probation_since.is_some() && node.sideline.is_none()
+    }
+
     /// How much longer a node on probation must keep up.
     pub fn probation_left(&self, now: Time, node: &Node) -> Option<Duration> {
         Some(probation(node.offences).saturating_sub(now - self.probation_since?))

@@ -461,6 +461,9 @@ impl Health {
                 Circumstance::Plain
             };
             record.conduct.count(elapsed, circumstance);
+            if record.conduct.has_just_returned(node) {
+                record.trials = Trials::default();
+            }
             let slowness = record.trials.slowness(now).filter(|_| trials_tell);
             let is_slow = slowness.is_some();
             let verdict =
