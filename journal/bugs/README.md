@@ -27,7 +27,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-52, k-102, k-103, k-109, k-110, k-111, k-112](k-52-leads-of-03-that-needed-no-fix-of.md) | leads of 0.3 that needed no fix of their own | not ours | none by name | k-102 has not been run again. |
 | [k-87](k-87-volumes-from-02-can-share-a-serial-number.md) | volumes from 0.2 can share a serial number | **open** | `volumes_of_format_7_whose_names_begin_alike_have_different_serial_numbers` | Nothing has been tried. |
 | [mends16-2](mends16-2-a-kept-parent-leaves-a-rebuild-no-room.md) | a kept parent leaves a rebuild no room | **open** | `a_kept_parent_makes_room_for_the_rebuild_that_it_waits_for` | Freeing the parent sooner lost a block, and was undone. |
-| [core4-4](core4-4-elections-put-a-rebuild-off.md) | changes of leader put a rebuild off for ever | **open** | `rescue/elections-put-a-rebuild-off-for-ever.py` | A draft passes its script. It was not applied, since a test of seeds failed with it. |
+| [core4-4](core4-4-elections-put-a-rebuild-off.md) | changes of leader put a rebuild off for ever | mended | `the_wait_for_a_rebuild_goes_on_through_elections_and_begins_again_after_a_return` | From format 10 on. |
 | [tools5-3](tools5-3-restored-monitors-have-only-revoked-credentials.md) | restored monitors had only revoked credentials | mended | `rescue/restored-monitors-have-only-revoked-credentials.py` | |
 | [core5-1](core5-1-a-catch-up-leaves-a-dispute-unsettled.md) | a member that has to catch up never settles a dispute | **open** | `rescue/a-catch-up-leaves-a-dispute-unsettled.py` | Nothing has been tried. |
 | [core5-2, core5-3](core5-2-a-read-fails-before-the-kept-parent-is-asked.md) | a read fails though the kept parent has its block | **open** | `rescue/a-read-fails-before-the-kept-parent-is-asked.py` | Nothing has been tried. |

@@ -13,6 +13,8 @@ use super::World;
 use crate::state::{Command, Misfit, Node, NodeCommand, State};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// How much of a wait is lost with a leader, at most. Monitors' clocks cannot be compared, so each records its own part.
+const RECORD_EVERY: Duration = Duration::from_secs(2);
 /// How many times `rebuild-after` a node gets when it has gone with many others.
 const OUTAGE_PATIENCE: u32 = 6;
 /// A rack with fewer nodes than this is not much of an outage.
@@ -20,8 +22,8 @@ const MIN_RACK: usize = 4;
 
 #[derive(Default)]
 pub struct Rebuild {
-    /// A new leader starts every wait afresh.
-    away_since: BTreeMap<NodeId, Time>,
+    /// When this leader first saw each away, and for how long earlier ones had.
+    away_since: BTreeMap<NodeId, (Time, Duration)>,
     /// When each was last found to have no room elsewhere. Those go to the back of the queue.
     refused: BTreeMap<NodeId, Time>,
     last_check: Time,
@@ -40,7 +42,15 @@ impl Rebuild {
         }
         (self.last_check, self.warning, self.lacks_room) = (now, None, false);
         let away = state.nodes.iter().filter(|(_, node)| node.is_away());
-        away.for_each(|(id, _)| _ = self.away_since.entry(*id).or_insert(now));
+        for (&id, _) in away {
+            let recorded = state.ten.away_for.get(&id).copied().unwrap_or_default();
+            let (since, before) = *self.away_since.entry(id).or_insert((now, recorded));
+            let waited = before + (now - since);
+            let may_matter = recorded < state.policy.rebuild_after.saturating_mul(OUTAGE_PATIENCE);
+            if state.has_format_10() && may_matter && waited >= recorded + RECORD_EVERY {
+                commands.push(world.about(id, NodeCommand::AwayFor(waited)));
+            }
+        }
         if self.away_since.is_empty() {
             return;
         }
@@ -75,11 +85,11 @@ impl Rebuild {
                 self.away_since.len()
             ));
         }
-        let overdue = self.away_since.iter().filter(|(id, since)| {
+        let overdue = self.away_since.iter().filter(|(id, (since, before))| {
             let node = &state.nodes[id];
             let in_outage = is_blackout || racks.contains(node.rack.as_str());
             let wait = if in_outage { longer } else { state.policy.rebuild_after };
-            node.state() == NodeState::Lost || now - **since >= wait
+            node.state() == NodeState::Lost || *before + (now - *since) >= wait
         });
         overdue.map(|(id, _)| *id).collect()
     }

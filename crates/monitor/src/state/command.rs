@@ -121,6 +121,8 @@ pub enum NodeCommand {
     Remnants(Vec<(GroupId, ballast_wire::old_disks::Remnant)>),
     /// As `Faulty`, where the file system or pool beneath its disk is full.
     OutOfSpace,
+    /// It has been down or sidelined for at least so long. From format 10 on.
+    AwayFor(std::time::Duration),
 }
 
 /// What is worth keeping of a node's heartbeats.

@@ -16,6 +16,8 @@ use super::State;
 pub struct Ten {
     pub(super) backups: super::volumes::backups::Backups,
     pub(super) pauses: super::volumes::together::Pauses,
+    /// For how long leaders have seen each node away, so that the next need not begin again.
+    pub away_for: std::collections::BTreeMap<ballast_map::NodeId, std::time::Duration>,
 }
 
 impl State {

@@ -116,3 +116,29 @@ fn a_catch_up_walks_several_pages_of_chunks_under_load() {
     cluster.check_replicas();
     cluster.history.check();
 }
+
+#[test]
+fn the_wait_for_a_rebuild_goes_on_through_elections_and_begins_again_after_a_return() {
+    let (mut cluster, node) = (Cluster::serving(Spec::default()), NodeId(0));
+    let is_rebuilt =
+        |cluster: &Cluster| cluster.map().groups.iter().all(|it| !it.home.contains(&node));
+    let replace_leaders = |cluster: &mut Cluster, times| {
+        for _ in 0..times {
+            cluster.run_for(seconds(6));
+            let leader = cluster.leader().expect("there is a leader");
+            cluster.kill(leader);
+            cluster.start(leader);
+        }
+        cluster.run_for(seconds(2));
+    };
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(20))));
+    for _ in 0..2 {
+        cluster.start(node);
+        assert!(cluster.becomes_clean(seconds(10)));
+        cluster.kill(node);
+        replace_leaders(&mut cluster, 3);
+        assert!(!is_rebuilt(&cluster));
+    }
+    replace_leaders(&mut cluster, 4);
+    assert!(is_rebuilt(&cluster));
+}

@@ -356,6 +356,7 @@ impl State {
             NodeCommand::Rebuild if node.state() != NodeState::Up && !node.in_maintenance => {
                 self.rebuild(id)
             }
+            NodeCommand::AwayFor(time) if node.is_away() => _ = self.ten.away_for.insert(id, time),
             NodeCommand::Remnants(remnants) => self.note_remnants(id, remnants),
             NodeCommand::Shareable(shareable_segments) => {
                 let info = NodeInfo { shareable_segments, ..self.map.nodes[&id].clone() };
@@ -429,6 +430,9 @@ impl State {
         if state != info.state {
             node.since_ms = unix_ms;
             self.change(Change::Node(id, Some(NodeInfo { state, ..info })));
+        }
+        if !self.nodes[&id].is_away() {
+            self.ten.away_for.remove(&id);
         }
         self.step.homes_outdated |= is_back || regains_address;
         self.step.nodes.insert(id);

@@ -392,6 +392,7 @@ impl State {
         for paths in [&mut self.cuts, &mut self.detours] {
             paths.retain(|&(from, to)| from != Peer::Node(id) && to != id);
         }
+        self.ten.away_for.remove(&id);
         self.removed.insert(id);
         self.forget_member(Role::Node, id.0.into(), &node.name);
         self.revoke_removed_node(&node.name);

@@ -43,7 +43,8 @@ impl KeptFleet {
     pub fn expect(&mut self, command: &Command) {
         match command {
             Command::Node(.., NodeCommand::Progress(_)) => self.is_room_outdated = true,
-            Command::Leave(..)
+            Command::Node(.., NodeCommand::AwayFor(_))
+            | Command::Leave(..)
             | Command::Back(..)
             | Command::Calm
             | Command::LongLag(_)
