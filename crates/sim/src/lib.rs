@@ -6,6 +6,7 @@
 //! - [`load`] drives a cluster open-loop and times each request, to compare policies.
 //! - [`repair`] times a repair under such a load, on hardware of many kinds.
 //! - [`costs`] counts what a small request costs, with the [`meter`].
+//! - [`troubles`] counts what a fleet sends when requests are late.
 //!
 //! `docs/internals/simulator.md` has the fault model, and how to replay a seed.
 
@@ -19,4 +20,5 @@ pub mod load;
 pub mod meter;
 pub mod repair;
 pub mod seed;
+pub mod troubles;
 pub mod world;

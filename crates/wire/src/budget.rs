@@ -47,6 +47,11 @@ impl Budget {
         self.full_at = (self.full_at.max(now) + price.cost).min(now + price.savings);
     }
 
+    /// Adds to what it has, beyond what time brings. It saves no more for that than it can anyway.
+    pub fn earn(&mut self, amount: Duration) {
+        self.full_at = self.full_at - amount;
+    }
+
     /// Whether it is as good as new, so that it can be forgotten.
     pub fn is_full(self, now: Time) -> bool {
         self.full_at <= now

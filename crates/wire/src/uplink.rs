@@ -38,12 +38,17 @@ impl Allowance {
         self.next_turn = Time(0);
     }
 
-    /// A packet may also go out of turn, beside something that had to. That runs up no debt.
-    pub fn spend(&mut self, now: Time, map: &Map) {
-        let gap = match map.nodes.len() + map.gateways.len() {
+    /// How often each process of this fleet may send something that all might want to send at once.
+    pub fn gap(map: &Map) -> Duration {
+        match map.nodes.len() + map.gateways.len() {
             0 => MAX_GAP,
             processes => (GAP_FOR_EACH_PROCESS * processes.clamped::<u32>()).min(MAX_GAP),
-        };
+        }
+    }
+
+    /// A packet may also go out of turn, beside something that had to. That runs up no debt.
+    pub fn spend(&mut self, now: Time, map: &Map) {
+        let gap = Self::gap(map);
         let spent = (self.full_at - now + gap).min(gap * BURST);
         self.full_at = now + spent;
         self.next_turn = now + spent.saturating_sub(gap * (BURST - 1));

@@ -3,7 +3,7 @@
 //! Whoever is kept waiting names a suspect. The suspect and two controls are then given one of the
 //! `probes`, and the `reflex` makes it *lagging* if it is far behind them. Delays that probes do not
 //! show add up in the `ledger`, which blames a node, or one path for which `detours` moves primaries.
-//! Lagging costs milliseconds and moves no data, so it may be wrong. The `judgement` sidelines a node
+//! Lagging costs milliseconds and moves no data, so it may be wrong, and gets a leave if that is `worth` it. The `judgement` sidelines a node
 //! that has lagged much, if there is `proof` that it was slow itself, and as far as the `ration` allows.
 //! Where lags say nothing, because all are short of processors, `trials` of the disk alone still do.
 //!
@@ -19,6 +19,7 @@ mod proof;
 mod ration;
 mod reflex;
 mod trials;
+mod worth;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +39,7 @@ use self::proof::{Proof, Standard};
 use self::ration::Ration;
 use self::reflex::{Norms, Reflex};
 use self::trials::{Limits, Trials};
+use self::worth::{Case, Purse};
 use crate::consensus::TICK;
 use crate::leader::Place;
 use crate::state::{Command, NodeCommand, State};
@@ -87,6 +89,7 @@ pub struct Health {
     has_news: bool,
     /// The nodes that have been told that they may return: from which leave, and when.
     released: std::collections::BTreeMap<NodeId, (ballast_map::Epoch, Time)>,
+    purse: Purse,
     ration: Ration,
     verdicts: Vec<Command>,
 }
@@ -97,6 +100,7 @@ struct Record {
     incarnation: Incarnation,
     heard: Time,
     reflex: Reflex,
+    case: Case,
     account: Account,
     conduct: Conduct,
     proof: Proof,
@@ -176,6 +180,12 @@ impl Health {
         (accuser, node, waited): (Peer, NodeId, Duration),
         out: &mut Outbox,
     ) {
+        if let Some(record) = self.records.get_mut(&node) {
+            let had_several = record.case.has_several_accusers(now);
+            record.case.hear(now, accuser);
+            let has_several = record.case.has_several_accusers(now);
+            self.has_news |= has_several && !had_several && self.changed.contains(&node);
+        }
         let is_new = state.map.settings.isolation && !self.probes.is_probing(node);
         let debt = self.probes_paid_at - now;
         if is_new
@@ -233,7 +243,10 @@ impl Health {
         }
         let (mut warned, mut next_deadline) = (Vec::new(), Time::NEVER);
         for node in self.probes.iter().map(|(node, _)| node).collect::<Vec<_>>() {
-            if now >= self.deadline_of(node) && self.probes.warn(now, node) {
+            let is_due = now >= self.deadline_of(node);
+            let pays =
+                || self.purse.pays_for_early_call(now, &state.map, node, &self.records[&node].case);
+            if is_due && self.probes.warn(now, node, pays) {
                 warned.push(node);
             }
             let deadline = self.deadline_of(node);
@@ -339,7 +352,10 @@ impl Health {
         for node in std::mem::take(&mut self.changed) {
             let Some(lags) = self.change_of(now, state, node) else { continue };
             if lags {
-                commands.extend(Leave::of(map, node).map(|it| Command::Leave(node, it)));
+                let case = &mut self.records.get_mut(&node).expect("it lags").case;
+                let leave = Leave::of(map, node)
+                    .filter(|_| self.purse.pays_for_leave(now, map, node, case));
+                commands.extend(leave.map(|it| Command::Leave(node, it)));
             } else if self
                 .released
                 .get(&node)
@@ -394,6 +410,7 @@ impl Health {
             record.conduct.excuse();
         }
         record.conduct.follow(record.reflex.lags(now));
+        record.case.follow(now, record.reflex.lags(now), self.probes.get(node).map(|it| it.sent));
         if now < self.excused_until || state.map.groups.is_empty() {
             record.forget();
         }
@@ -426,6 +443,7 @@ impl Health {
         let peers = || peers.iter();
         self.norms =
             self.norms.next(elapsed, round_trip, peers().map(|(_, record)| &record.reflex));
+        self.purse.earn(&state.map, self.norms.load, elapsed);
         self.standard = Standard::of(peers().map(|(_, record)| &record.proof));
         let trials = peers().map(|(_, record)| &record.trials);
         self.limits = Limits::of(now, self.norms.past, trials.clone());

@@ -42,6 +42,8 @@ pub struct Probe {
     pub is_awaited: bool,
     /// When it had used up most of its time, so that the node's drop was prepared.
     pub warned: Option<Time>,
+    /// It has used up most of its time, whether or not the drop was prepared.
+    is_nearly_stuck: bool,
     repeated: Time,
 }
 
@@ -58,7 +60,7 @@ pub struct Control {
 
 impl Probe {
     pub fn needs_warning(&self) -> bool {
-        self.is_awaited && self.warned.is_none()
+        self.is_awaited && !self.is_nearly_stuck
     }
 
     fn add_control(&mut self, control: Control) {
@@ -117,10 +119,13 @@ impl Probes {
         self.pending.get_mut(&node).is_some_and(|probe| !replace(&mut probe.is_awaited, true))
     }
 
-    /// Says whether that is news.
-    pub fn warn(&mut self, now: Time, node: NodeId) -> bool {
-        let probe = self.pending.get_mut(&node).filter(|probe| probe.needs_warning());
-        probe.map(|probe| probe.warned = Some(now)).is_some()
+    /// Says whether the node's drop is to be prepared now: if that is news, and `is_worth_it`.
+    pub fn warn(&mut self, now: Time, node: NodeId, is_worth_it: impl FnOnce() -> bool) -> bool {
+        let Some(probe) = self.pending.get_mut(&node).filter(|it| it.needs_warning()) else {
+            return false;
+        };
+        (probe.is_nearly_stuck, probe.warned) = (true, is_worth_it().then_some(now));
+        probe.warned.is_some()
     }
 
     /// Takes the probe that an answer is for.
@@ -168,6 +173,7 @@ impl Probes {
                 controls: 0,
                 is_awaited: false,
                 warned: None,
+                is_nearly_stuck: false,
                 repeated: now,
             },
         );

@@ -62,7 +62,7 @@ pub struct Norms {
     pub ack: Duration,
     /// How long the network alone takes.
     round_trip: Duration,
-    load: u32,
+    pub load: u32,
     routine: Duration,
     /// What a probe takes that meets no queue.
     unloaded: Duration,

@@ -172,6 +172,7 @@ impl Cluster {
         let copy = |(to, place): (_, Range<usize>)| (to, sealed.bytes[place].to_vec());
         for (to, bytes) in sealed.datagrams.drain(..).map(copy).collect::<Vec<_>>() {
             let from = self.process(me).seat.address;
+            self.traffic.datagrams += 1;
             self.send_packet(Packet { from, to, bytes, is_returned: false });
         }
         linked.into_iter().for_each(|(to, message)| self.send(me, to, message));

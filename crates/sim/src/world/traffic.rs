@@ -19,6 +19,8 @@ pub struct Tally {
 pub struct Traffic {
     /// The kinds that are not counted.
     pub ignored: Vec<&'static str>,
+    /// How many packets carried them, or acknowledged them, if the real transport is used.
+    pub datagrams: u64,
     /// By kind of message.
     pub by_kind: FxHashMap<&'static str, Tally>,
     /// By sender.

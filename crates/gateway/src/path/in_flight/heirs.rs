@@ -12,6 +12,7 @@ use ballast_map::{COPIES, Epoch, GroupId, NodeId, Time};
 use ballast_wire::{MapMessage, Message, WATCH_FOR};
 
 use super::InFlight;
+use super::questions::{Question, Questions};
 use crate::lane::Lane;
 use crate::path::piece::{Alarm, Piece};
 
@@ -34,12 +35,21 @@ struct Watch {
 
 impl Heirs {
     /// Sees to it that somebody watches for the primary of `write`. Returns when to do so again.
-    pub fn watch(&mut self, lane: &mut Lane, now: Time, write: &Piece) -> Time {
+    pub fn watch(
+        &mut self,
+        lane: &mut Lane,
+        now: Time,
+        write: &Piece,
+        questions: &mut Questions,
+    ) -> Time {
         let (map, primary) = (lane.feed.map(), write.latest().0);
         let watch = self.by_primary.entry(primary).or_default();
         let stands = map.group(watch.group).is_some_and(|group| group.interval == watch.interval);
         if stands && now < watch.renew_at {
             return watch.renew_at;
+        }
+        if !questions.may_ask(now, Question::WhoLeads) {
+            return now + RENEW_AFTER;
         }
         let (group, layout) = (map.group_of(write.key), write.group(map));
         let is_renewal = stands && write.launched < watch.renew_at;
@@ -62,7 +72,7 @@ impl InFlight {
 
     pub(super) fn watch(&mut self, lane: &mut Lane, now: Time, number: u64) {
         let mut write = self.pieces.remove(&number).expect("the piece is in flight");
-        let due = self.heirs.watch(lane, now, &write);
+        let due = self.heirs.watch(lane, now, &write, &mut self.questions);
         self.plan_watch(due, number, &mut write);
         self.pieces.insert(number, write);
     }

@@ -12,6 +12,8 @@ use ballast_map::{Map, NodeId, Peer, Time};
 use ballast_wire::control::{Complaint, Trouble};
 use ballast_wire::{Allowance, Complaints, Message, Outbox};
 
+use super::questions::{Question, Questions};
+
 const PING_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
 /// A node that is heard from while it owes only old answers is left alone for up to this long.
@@ -43,6 +45,8 @@ struct Watch {
     is_disconnected: bool,
     /// Nothing has come from it since it was last asked something.
     is_awaited: bool,
+    /// Nor since it was last pinged. A live node may well say nothing about a write that it waits for.
+    is_pinged: bool,
     is_accused: bool,
 }
 
@@ -66,7 +70,7 @@ impl Liveness {
             }
             let since = now + ((now - watch.latest_debt) / 2).min(MAX_RESPITE);
             (watch.heard, watch.silent_since, watch.next_ping) = (now, since, since + PING_AFTER);
-            (watch.is_disconnected, watch.is_awaited) = (false, false);
+            (watch.is_disconnected, watch.is_awaited, watch.is_pinged) = (false, false, false);
         }
     }
 
@@ -95,20 +99,24 @@ impl Liveness {
     }
 
     /// Sends the pings that are due, and returns the complaints that the monitor may now be told.
-    pub fn advance(&mut self, now: Time, map: &Map, out: &mut Outbox) -> Vec<Complaint> {
+    pub fn advance(
+        &mut self,
+        now: Time,
+        map: &Map,
+        questions: &mut Questions,
+        out: &mut Outbox,
+    ) -> Vec<Complaint> {
         // The monitor takes a cut for healed when the complaints stop, so they outlast the debts.
         self.watched.retain(|node, watch| {
             now - watch.last_owed < WATCH_FOR || (watch.is_awaited && map.is_alive(*node))
         });
         let mut troubles: Vec<_> =
             self.retractions.drain(..).map(|(node, after)| (node, Trouble::Over(after))).collect();
+        // The longest overdue go first, so that a short budget passes no node over for ever.
+        let mut due = Vec::from_iter(self.watched.iter_mut().filter(|(_, it)| now >= it.next_ping));
+        due.sort_by_key(|(_, watch)| watch.next_ping);
+        due.into_iter().for_each(|(node, watch)| watch.ping(now, *node, questions, out));
         for (&node, watch) in &mut self.watched {
-            if now >= watch.next_ping {
-                // The longer the silence, the fewer pings queue up behind it.
-                watch.next_ping = now + PING_AFTER.max((now - watch.silent_since) / 2).min(SILENCE);
-                watch.is_awaited = true;
-                out.push_back((Peer::Node(node), Message::Ping { token: now.0 }));
-            }
             if let Some(trouble) = watch.trouble(now) {
                 watch.next_complaint = now + COMPLAIN_EVERY;
                 watch.is_accused |= trouble != Trouble::Disconnected;
@@ -137,12 +145,24 @@ impl Liveness {
             next_complaint: now,
             is_disconnected: false,
             is_awaited: true,
+            is_pinged: false,
             is_accused: false,
         })
     }
 }
 
 impl Watch {
+    fn ping(&mut self, now: Time, node: NodeId, questions: &mut Questions, out: &mut Outbox) {
+        if questions.may_ask(now, Question::IsItThere) {
+            // The longer the silence, the fewer pings queue up behind it.
+            self.next_ping = now + PING_AFTER.max((now - self.silent_since) / 2).min(SILENCE);
+            (self.is_awaited, self.is_pinged) = (true, true);
+            out.push_back((Peer::Node(node), Message::Ping { token: now.0 }));
+        } else if !self.is_pinged {
+            self.silent_since = self.silent_since.max(now - PING_AFTER);
+        }
+    }
+
     fn trouble(&self, now: Time) -> Option<Trouble> {
         let silence = now - self.silent_since;
         match self.is_disconnected {

@@ -13,6 +13,7 @@ mod hedge;
 mod heirs;
 mod liveness;
 mod overdue;
+mod questions;
 mod relays;
 mod reminders;
 mod retry;
@@ -36,6 +37,7 @@ use self::groups::Groups;
 use self::hedge::Hedging;
 use self::liveness::Liveness;
 use self::overdue::Overdue;
+use self::questions::Questions;
 use self::reminders::Reminders;
 use self::steer::Steering;
 pub use self::steer::usual_member;
@@ -64,6 +66,7 @@ pub struct InFlight {
     transits: Transits,
     liveness: Liveness,
     overdue: Overdue,
+    questions: Questions,
     slowest_write: retry::Slowest,
     retry_budget: retry::Budget,
     /// When to look at the piece with each number.
@@ -117,6 +120,7 @@ impl InFlight {
             piece.note(lane, Fate::Sent(Earlier { incarnation, number }));
         }
         self.retry_budget.earn();
+        self.questions.earn();
         self.send_try(lane, now, number, &mut piece);
         (piece.launched, piece.first_epoch) = (now, piece.latest_epoch);
         piece.first_asked = piece.latest().0;
@@ -393,6 +397,7 @@ impl InFlight {
         self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
         self.groups.follow_given_up(map, news);
         self.reminders.handle_map(map, news);
+        self.questions.handle_map(map);
         self.has_new_map = true;
     }
 
@@ -455,7 +460,10 @@ impl InFlight {
     ) -> Vec<Piece> {
         let mut abandoned = Vec::new();
         let writes = self.pieces.values().filter(|piece| !piece.is_read()).map(Piece::latest);
-        if let Some(delays) = self.overdue.advance(now, lane.feed.map(), writes, &mut lane.out) {
+        self.overdue.ping(now, writes, &mut self.questions, &mut lane.out);
+        if let Some(delays) =
+            self.overdue.advance(now, lane.feed.map(), &mut self.questions, &mut lane.out)
+        {
             lane.tell_monitor(FromGateway::Delays(delays));
             lane.feed.check_leader(now, &mut lane.out);
         }
@@ -474,7 +482,8 @@ impl InFlight {
     }
 
     fn complain(&mut self, lane: &mut Lane, now: Time) {
-        let complaints = self.liveness.advance(now, lane.feed.map(), &mut lane.out);
+        let complaints =
+            self.liveness.advance(now, lane.feed.map(), &mut self.questions, &mut lane.out);
         if !complaints.is_empty() {
             lane.tell_monitor(FromGateway::Complaints(complaints));
         }

@@ -10,6 +10,8 @@ use std::time::Duration;
 use ballast_map::{Map, NodeId, Peer, Time};
 use ballast_wire::{Debt, Delay, Message, Outbox, Stake, Waits};
 
+use super::questions::{Question, Questions};
+
 /// A ping may have been lost.
 const PING_AGAIN: Duration = Duration::from_millis(100);
 
@@ -34,11 +36,20 @@ impl Ping {
         Debt { node, since: self.owed_since, stake: Stake::Tenant }
     }
 
-    fn send_if_due(&mut self, now: Time, node: NodeId, out: &mut Outbox) {
-        if now >= self.due {
+    /// Says whether it was sent.
+    fn send_if_due(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        questions: &mut Questions,
+        out: &mut Outbox,
+    ) -> bool {
+        let is_sent = now >= self.due && questions.may_ask(now, Question::IsItSlow);
+        if is_sent {
             self.due = now + PING_AGAIN;
             out.push_back((Peer::Node(node), Message::Ping { token: now.0 }));
         }
+        is_sent
     }
 }
 
@@ -69,35 +80,48 @@ impl Overdue {
         self.review_due.unwrap_or(Time::NEVER).min(self.waits.poll_timeout())
     }
 
-    /// Takes the node that each write in flight was last sent to, and when. Returns what the
-    /// monitor is to be told.
+    /// Takes the node that each write in flight was last sent to, and when.
+    pub fn ping(
+        &mut self,
+        now: Time,
+        writes: impl Iterator<Item = (NodeId, Time)>,
+        questions: &mut Questions,
+        out: &mut Outbox,
+    ) {
+        if self.review_due.is_none_or(|due| now < due) {
+            return;
+        }
+        let (patience, mut due) = (self.waits.patience(), Time::NEVER);
+        for (node, sent) in writes {
+            if now < sent + patience {
+                due = due.min(sent + patience);
+                continue;
+            }
+            due = due.min(now + (now - sent).min(PING_AGAIN));
+            let owed_since = now - self.waits.usual();
+            let mut ping = Ping { first_sent: now, owed_since, due: now };
+            if self.pings.contains_key(&node) || ping.send_if_due(now, node, questions, out) {
+                self.pings.entry(node).or_insert(ping).send_if_due(now, node, questions, out);
+                self.waits.begin(owed_since);
+            }
+        }
+        // Under load some write is always about to be overdue.
+        self.review_due = Some(due.max(now + patience / 4));
+    }
+
+    /// Repeats the pings that may have been lost. Returns what the monitor is to be told.
     pub fn advance(
         &mut self,
         now: Time,
         map: &Map,
-        writes: impl Iterator<Item = (NodeId, Time)>,
+        questions: &mut Questions,
         out: &mut Outbox,
     ) -> Option<Vec<Delay>> {
-        let patience = self.waits.patience();
-        if self.review_due.is_some_and(|due| now >= due) {
-            let mut due = Time::NEVER;
-            for (node, sent) in writes {
-                if now < sent + patience {
-                    due = due.min(sent + patience);
-                } else {
-                    due = due.min(now + (now - sent).min(PING_AGAIN));
-                    let owed_since = now - self.waits.usual();
-                    let ping = Ping { first_sent: now, owed_since, due: now };
-                    self.pings.entry(node).or_insert(ping).send_if_due(now, node, out);
-                    self.waits.begin(owed_since);
-                }
-            }
-            // Under load some write is always about to be overdue.
-            self.review_due = Some(due.max(now + patience / 4));
-        }
         if self.waits.is_review_due(now) {
             self.pings.retain(|node, _| map.is_alive(*node));
-            self.pings.iter_mut().for_each(|(node, ping)| ping.send_if_due(now, *node, out));
+            for (node, ping) in &mut self.pings {
+                ping.send_if_due(now, *node, questions, out);
+            }
             self.waits.review(now, self.pings.iter().map(|(node, ping)| ping.debt(*node)));
         }
         self.waits.poll_report(now, map)

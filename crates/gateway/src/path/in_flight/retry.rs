@@ -102,7 +102,7 @@ impl InFlight {
         for number in self.pieces_where(|piece| piece.latest().0 == node) {
             self.retry_soon(lane, now, number, node);
             if !self.pieces[&number].is_read() {
-                self.heirs.watch(lane, now, &self.pieces[&number]);
+                self.heirs.watch(lane, now, &self.pieces[&number], &mut self.questions);
             }
         }
     }

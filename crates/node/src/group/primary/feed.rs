@@ -147,6 +147,11 @@ impl Feed {
         matches!(self.state, State::Ended { .. })
     }
 
+    /// Whether its node has yet to answer the offer, and has been sent no entry.
+    pub fn awaits_no_write(&self) -> bool {
+        self.state == State::Offered && self.stream.debt().is_none()
+    }
+
     /// Its node can follow it no further.
     pub fn quit(&mut self, now: Time) {
         if !self.has_ended() {

@@ -120,7 +120,10 @@ impl Learners {
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &Replica) -> bool {
         let awaited = self.awaited().map(|stream| stream.node);
-        for feed in &mut self.feeds {
+        // The member that is out will say when it keeps up. If it has missed no write, it is asked nothing until then.
+        let resting = cx.layout(replica.id).out().filter(|node| self.returning != Some(*node));
+        let is_left_alone = |feed: &Feed| resting == Some(feed.node()) && feed.awaits_no_write();
+        for feed in self.feeds.iter_mut().filter(|feed| !is_left_alone(feed)) {
             feed.tick(cx, replica, awaited == Some(feed.node()));
         }
         !self.feeds.is_empty()
