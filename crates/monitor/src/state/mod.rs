@@ -152,6 +152,8 @@ struct Step {
     lag_changed: BTreeSet<NodeId>,
     /// Those of them whose groups are to be plain no longer.
     long_lags: BTreeSet<NodeId>,
+    /// The nodes that it has found down.
+    fallen: BTreeSet<NodeId>,
     leaves: BTreeMap<NodeId, Leave>,
     backs: BTreeMap<NodeId, Back>,
     booted: BTreeMap<NodeId, Continuity>,

@@ -297,11 +297,12 @@ impl State {
             DiskAge::Blank => "with a blank disk",
         };
         let (address, state) = (boot.address, node.state());
+        let was_down = !self.map.is_alive(id);
         let before = self.map.nodes.get(&id).filter(|_| !is_resized);
         let shareable_segments = before.map_or(boot.capacity_segments, |it| it.shareable_segments);
         let info = NodeInfo { address, incarnation, state, shareable_segments };
         self.change(Change::Node(id, Some(info)));
-        self.cancel_leave(id);
+        self.review_leave_at_boot(id, continuity, was_down);
         let worst = self.step.booted.entry(id).or_insert(continuity);
         *worst = continuity.max(*worst);
         self.touch(id, EventKind::Booted, detail);
@@ -321,6 +322,7 @@ impl State {
             }
             NodeCommand::Down { reason } if is_alive => {
                 node.presence = Presence::Missing;
+                self.step.fallen.insert(id);
                 self.touch(id, EventKind::Down, reason);
             }
             NodeCommand::Up if !is_alive && !node.faulty => {

@@ -68,6 +68,10 @@ impl State {
         let mut fleet = self.take_fleet();
         for id in ids {
             let home = homes.map(|homes| homes[id.0 as usize].clone());
+            let stays = home.as_ref().is_none_or(|it| *it == self.map.groups[id.0 as usize].home);
+            if stays && !commands.contains_key(&id) && self.can_await_absentee(id, &fleet) {
+                continue;
+            }
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], 1);
             self.plan_group(id, home, commands.remove(&id).unwrap_or_default(), &fleet);
             fleet.credit_substitutes(&self.map.groups[id.0 as usize], -1);

@@ -20,13 +20,18 @@ impl State {
         backs.retain(|node, back| back.stands(&self.map, *node) && back.seen < self.step.epoch);
         // All are judged before any is closed, since to close one would end the others' intervals.
         for (&node, Back { seen, except, .. }) in &backs {
+            if !self.map.is_alive(node) {
+                self.pin_groups_without(node, |_, _| true);
+            }
             self.pin_groups_without(node, |id, group| {
                 group.interval > *seen || except.contains(&id)
             });
         }
         backs.into_keys().for_each(|node| self.close_leave(node));
         for (node, leave) in std::mem::take(&mut self.step.leaves) {
-            if leave.stands(&self.map, node) {
+            let is_moot =
+                self.keeps_absentees() && !self.map.is_alive(node) && !self.is_in_a_lineup(node);
+            if leave.stands(&self.map, node) && !is_moot {
                 self.open_leave(node);
             }
         }
@@ -70,7 +75,9 @@ impl State {
 
     fn open_leave(&mut self, id: NodeId) {
         let unix_ms = self.step.unix_ms;
-        let is_unsteady = self.has_lagged_lately(id, unix_ms);
+        // The leave that comes with a death is no second stall.
+        let is_absence = self.keeps_absentees() && !self.map.is_alive(id);
+        let is_unsteady = self.has_lagged_lately(id, unix_ms) && !is_absence;
         if !self.map.is_lagging(id) {
             let node = self.node_mut(id);
             node.times_lagging = node.times_lagging.saturating_add(1);

@@ -1,5 +1,6 @@
 //! Where each group lives, and which of its members act.
 
+mod absence;
 pub(super) mod deposits;
 pub(super) mod fleet;
 pub(super) mod groups;

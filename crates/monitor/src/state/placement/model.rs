@@ -4,13 +4,16 @@
 //! ones. A node is reduced to whether its disk has one write, which may be made at any moment. Any
 //! verdict may be wrong, and anything may happen between a roll call and its verdict. What is checked
 //! is that no primary settles on a log without the write, while a disk that took it has not gone back.
+//! With [`absences`], so are the flaws that would lead there, or leave the group waiting for ever.
 //!
 //! Left out: no message is late but a verdict or a return, the monitors forget nothing, and peering here does without the
 //! commit points and the gateways' positions, by which a real one convicts more disks.
 
+mod absences;
+
 use std::collections::VecDeque;
 
-use ballast_map::{Group, Lineage, Members, NodeState};
+use ballast_map::{Format, Group, Lineage, Members, NodeState};
 use ballast_wire::control::{DiskAge, Promotion};
 use ballast_wire::leave::{Back, Leave};
 use ballast_wire::old_disks::{self, Marker};
@@ -41,6 +44,16 @@ enum Without {
     ComparingIntervals,
     /// A primary that has consented goes on without the node.
     WaitingAfterConsent,
+    /// A boot on a disk that passes for current changes no group, if its node is on leave.
+    PlanningAtBoot,
+    /// A boot on a disk that is not proved keeps the leave too.
+    ProofAtBoot,
+    /// A boot that keeps the leave does not renew it.
+    VoidingConsents,
+    /// Both of the last two.
+    ProofOrVoiding,
+    /// A death is left unplanned whoever is out.
+    PlanningSecondTroubles,
 }
 
 /// How many faults and promotions may still come.
@@ -51,6 +64,8 @@ struct Faults {
     promotions: u8,
     /// Whether nodes may also stop before the write, and in good order. That multiplies the states.
     stop_at_any_time: bool,
+    /// Whether a death comes with a leave, and a boot may keep one.
+    has_absences: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +94,8 @@ struct Host {
 enum Verdict {
     Down,
     Lagging,
+    /// Both, in one entry.
+    Absent,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +117,10 @@ enum Step {
     PassVerdict,
     /// A node that was down is up, and one that is on leave asks to come back.
     LiftVerdict(NodeId),
+    /// One that is on leave asks to come back, though the monitors have it down.
+    AskWhileDown(NodeId),
+    /// One that is down has been out for so long that its group is planned.
+    Outstay(NodeId),
     /// The member that is out on leave is fed, and gets the primary's consent.
     Consent(NodeId),
     ComeBack,
@@ -124,6 +145,8 @@ struct World {
     settled_in: Epoch,
     active_in: Epoch,
     consented_in: Epoch,
+    /// The life of the node that got the consent.
+    consented_to: Incarnation,
     /// One that is on its way to the monitors.
     back: Option<(NodeId, Back)>,
     is_written: bool,
@@ -159,6 +182,9 @@ impl World {
     /// A new cluster, whose one group is active.
     fn new(left: Faults, without: Option<Without>) -> Self {
         let mut state = State::default();
+        if left.has_absences {
+            Arc::make_mut(&mut state.map).settings.format = Format::TEN;
+        }
         state.policy.max_copies_per_node = 1;
         state.policy.trust_disks = without == Some(Without::WaitingForEveryone);
         let boot = |node| Command::Boot(node, Box::new(boot_of(node, Mark::default(), 0)));
@@ -186,6 +212,7 @@ impl World {
             settled_in: interval,
             active_in: interval,
             consented_in: Epoch(0),
+            consented_to: Incarnation(0),
             back: None,
             is_written: false,
             has_lost_write: false,
@@ -246,8 +273,12 @@ impl World {
         };
         let fed = NODES.into_iter().filter(|node| is_fed(node) && self.host(*node).is_up);
         steps.extend(fed.filter(|_| self.left.promotions > 0).map(Step::Promote));
-        let may_consent =
-            |node: &NodeId| self.host(*node).is_up && self.consented_in != group.interval;
+        let may_consent = |node: &NodeId| {
+            // A primary feeds nobody that its map has down.
+            self.host(*node).is_up
+                && self.state.map.is_alive(*node)
+                && self.consented_in != group.interval
+        };
         steps.extend(group.out().filter(may_consent).map(Step::Consent));
         steps
     }
@@ -276,7 +307,12 @@ impl World {
         let has_passed =
             || absentees(&self.state, [node].into_iter(), |it| self.host(it).is_up).is_empty();
         if self.left.verdicts > 0 && self.verdict.is_none() && !is_down && has_passed() {
-            steps.extend([Verdict::Down, Verdict::Lagging].map(|it| Step::CallRoll(node, it)));
+            let death = if self.left.has_absences { Verdict::Absent } else { Verdict::Down };
+            steps.extend([death, Verdict::Lagging].map(|it| Step::CallRoll(node, it)));
+        }
+        if is_down && self.state.is_out_of_any(node) {
+            steps.push(Step::Outstay(node));
+            steps.extend((host.is_up && may_ask).then_some(Step::AskWhileDown(node)));
         }
         steps
     }
@@ -337,6 +373,7 @@ impl World {
                 (node, life, Verdict::Down) => {
                     self.apply(Command::Node(node, life, NodeCommand::Down { reason: "".into() }));
                 }
+                (node, life, Verdict::Absent) => self.find_absent(node, life),
                 (node, incarnation, Verdict::Lagging) => {
                     let seen = self.state.map.epoch;
                     self.apply(Command::Leave(node, Leave { incarnation, seen }));
@@ -345,7 +382,8 @@ impl World {
             Step::LiftVerdict(node) if self.state.map.state_of(node) == NodeState::Down => {
                 self.command(node, NodeCommand::Up);
             }
-            Step::LiftVerdict(node) => {
+            Step::Outstay(node) => self.apply(Command::LongLag(vec![node])),
+            Step::LiftVerdict(node) | Step::AskWhileDown(node) => {
                 let mut back = Back::without_consents(&self.state.map, node).unwrap();
                 let has_consent =
                     self.consented_in == interval || self.without == Some(Without::Consents);
@@ -354,7 +392,7 @@ impl World {
             }
             Step::Consent(node) => {
                 self.give_log(node, self.host(acting[0]).disk.interval, has_write);
-                self.consented_in = interval;
+                (self.consented_in, self.consented_to) = (interval, self.incarnation(node));
             }
             Step::ComeBack => {
                 let (node, mut back) = self.back.take().unwrap();
@@ -400,7 +438,7 @@ impl World {
         if without == Some(Without::Marks) {
             self.state.node_mut(node).progress.mark = Mark::default();
         }
-        self.apply(Command::Boot(node, Box::new(boot)));
+        self.apply_boot(node, boot);
 
         let (incarnation, record) = (self.incarnation(node), &self.state.nodes[&node]);
         let (age, unbroken_since) = (record.age, record.unbroken_since);
@@ -491,7 +529,8 @@ impl World {
             is_same_life
                 .then(|| (node, it.stands(map, *node), it.seen >= group.interval, &it.except))
         });
-        let leaves = (back, group.is_plain(), group.out(), map.leaves.unsteady());
+        let is_long = NODES.map(|node| self.state.nodes[&node].lagged_long);
+        let leaves = (back, group.is_plain(), group.out(), map.leaves.unsteady(), is_long);
         let mut key = postcard::to_stdvec(&(facts, layout, leaves)).unwrap();
         key.extend(ranks(&NODES.map(|node| map.leaves.left(node))));
         let mut epochs = vec![group.interval];
@@ -530,6 +569,14 @@ fn ranks<T: Ord>(values: &[T]) -> impl Iterator<Item = u8> {
 
 /// Returns how many states there are, or else the shortest way to lose the write.
 fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> {
+    search_for(faults, without, |world| world.has_lost_write)
+}
+
+fn search_for(
+    faults: Faults,
+    without: Option<Without>,
+    is_wrong: impl Fn(&World) -> bool,
+) -> Result<usize, Vec<Step>> {
     let start = World::new(faults, without);
     let mut seen = FxHashSet::from_iter([start.key()]);
     let mut queue = VecDeque::from([(start, Vec::new())]);
@@ -538,7 +585,7 @@ fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> 
             let mut next = world.clone();
             next.take(step);
             let path = || [&path[..], &[step]].concat();
-            if next.has_lost_write {
+            if is_wrong(&next) {
                 return Err(path());
             }
             let is_moot = next.is_written && !next.hosts.iter().any(|host| host.is_keeper);
@@ -553,21 +600,39 @@ fn search(faults: Faults, without: Option<Without>) -> Result<usize, Vec<Step>> 
 
 #[test]
 fn a_write_outlives_two_old_disks_and_a_wrong_verdict() {
-    let faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: true };
+    let faults = Faults {
+        crashes: 2,
+        verdicts: 1,
+        promotions: 1,
+        stop_at_any_time: true,
+        has_absences: false,
+    };
     let states = search(faults, None).unwrap();
     assert!(states > 100_000, "only {states} states were reached");
 }
 
 #[test]
 fn a_write_outlives_an_old_disk_and_leaves_that_overlap() {
-    let faults = Faults { crashes: 1, verdicts: 2, promotions: 1, stop_at_any_time: false };
+    let faults = Faults {
+        crashes: 1,
+        verdicts: 2,
+        promotions: 1,
+        stop_at_any_time: false,
+        has_absences: false,
+    };
     let states = search(faults, None).unwrap();
     assert!(states > 100_000, "only {states} states were reached");
 }
 
 #[test]
 fn each_rule_of_the_return_is_needed() {
-    let faults = Faults { crashes: 0, verdicts: 3, promotions: 0, stop_at_any_time: false };
+    let faults = Faults {
+        crashes: 0,
+        verdicts: 3,
+        promotions: 0,
+        stop_at_any_time: false,
+        has_absences: false,
+    };
     search(faults, None).unwrap();
     for rule in [Without::Consents, Without::ComparingIntervals, Without::WaitingAfterConsent] {
         let path = search(faults, Some(rule)).expect_err("the write is lost without it");
@@ -578,7 +643,13 @@ fn each_rule_of_the_return_is_needed() {
 #[test]
 fn each_rule_is_needed() {
     use Without::{CheckingMarkers, Marks, TheFormerMember, WaitingForEveryone};
-    let faults = Faults { crashes: 2, verdicts: 1, promotions: 1, stop_at_any_time: false };
+    let faults = Faults {
+        crashes: 2,
+        verdicts: 1,
+        promotions: 1,
+        stop_at_any_time: false,
+        has_absences: false,
+    };
     for rule in [CheckingMarkers, Marks, WaitingForEveryone, TheFormerMember] {
         let path = search(faults, Some(rule)).expect_err("the write is lost without it");
         println!("without {rule:?}: {path:?}");

@@ -10,8 +10,18 @@ use crate::state::Doubts;
 
 /// Whether `group`, which has just been planned or is plain already, may be plain.
 pub fn may_be_plain(group: &Group, doubts: &Doubts, fleet: &Fleet) -> bool {
+    may_be_plain_without(group, doubts, fleet, None)
+}
+
+/// The same, whatever the state of the [`absentee`](super::absence).
+pub fn may_be_plain_without(
+    group: &Group,
+    doubts: &Doubts,
+    fleet: &Fleet,
+    absentee: Option<NodeId>,
+) -> bool {
     let members = || group.acting.iter().copied().chain(group.out());
-    let is_well = |node| fleet.standing(node).fitness == Fitness::Good;
+    let is_well = |node| fleet.standing(node).fitness == Fitness::Good || Some(node) == absentee;
     let can_lead = |node: NodeId| {
         fleet.standing(node).shunned_by == 0
             && !fleet.standing(node).lagged_long

@@ -4,12 +4,12 @@ use super::*;
 
 impl Script {
     /// What `node` would send now, if every group had consented.
-    fn consented(&self, node: NodeId) -> Command {
+    pub(super) fn consented(&self, node: NodeId) -> Command {
         let back = Back::without_consents(&self.state.map, node).unwrap();
         Command::Back(node, Back { except: Vec::new(), ..back })
     }
 
-    fn leave_of(&self, node: NodeId) -> Command {
+    pub(super) fn leave_of(&self, node: NodeId) -> Command {
         Command::Leave(node, Leave::of(&self.state.map, node).unwrap())
     }
 
