@@ -7,7 +7,7 @@ In 4 s of one collapse, gateways sent 883,000 pings and watches for 40,000 reque
 
 ## Where nodes are busy, leaves already paid
 
-`bench/hiccups` runs 30 nodes on ten hosts with the target's load on each. Every disk, and then every host, stops for 10 to 100 ms once in 20 s. These are release 0.4 without LTO on 32 cores,
+[A script for 524804dc](patches/hiccups.patch) runs 30 nodes on ten hosts with the target's load on each. Every disk, and then every host, stops for 10 to 100 ms once in 20 s. These are release 0.4 without LTO on 32 cores,
 three runs each, alternately, in milliseconds. The host took processor time away in the early runs, which is why calm differs so much.
 
 | | isolation on: p99 | p99.9 | longest | isolation off: p99 | p99.9 | longest |
