@@ -49,7 +49,7 @@ sent 22% more datagrams for a restarted rack than planning did. Rule 8's excepti
 
 - `one_copy_groups_get_a_second_as_soon_as_if_there_were_no_other_repair` fails with it: 387 ms against 347, where a tenth more is allowed. The cause is not known.
 - Of seeds 0 to 599, 188 fails with it. A gateway that was cut off never sends four writes to a shared volume's bare name, and never heeds its next grant, while the group is whole and active.
-  That points to the doors and not to absences, and the seed passes when it is drawn without them. It has not been traced.
+  That points to the doors and not to absences, and the seed passes when it is drawn without them. See [doors-1](bugs/doors-1-a-gone-clients-write-holds-a-door-shut.md).
 - The other kinds of seed, the tests on real processes and `bench/shape rack` have not been run with it. It needs sabotage patches for rules 2, 4 and 8.
 
 ## What is left

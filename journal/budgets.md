@@ -47,7 +47,7 @@ They grow with the number of processes, and not with their product, so they were
 - **Asking a resting learner nothing at all** made its return wait for a catch-up that lost entries had called for. Only one that has been sent no entry is left alone.
 
 With all the budgets, `tests/troubles.rs` has 45 simulated nodes and 450 gateways at 2,000 requests a second for 5 s. Calm was 56,300 datagrams. Stalling disks made that 1.44 times as many with 12 leaves,
-a silent rack 1.07 times, a restarted one 1.17 times, and starvation **2.5 times** with 19 leaves. That run had [absences](absence.md) on. Release 0.4 was not run at this size.
+a silent rack 1.06 times, a restarted one 1.18 times, and starvation **2.5 times** with 19 leaves. Release 0.4 was not run at this size.
 
 **The whole shape has not been timed with these budgets.** `bench/shape --lanes 1 steady lags rack` would do that. The constants follow from the costs above, and were not tuned.
 
