@@ -61,3 +61,27 @@ The leader now clears ended holders away first. That led to a second find: a sna
 `object_store` brings `reqwest`, which turns on TLS 1.2 in `rustls` for the whole program. NBD's TLS and the join took the library's default versions, and would have begun to accept it, so both now name 1.3.
 `Cargo.lock` holds `idna_adapter` at 1.0.0, which leaves out about twenty crates of Unicode tables. An endpoint's name must therefore be ASCII.
 
+## Where the time goes
+
+`bench/backups PROGRAM 1` at 5e434ed8, three runs on 32 quiet cores: a release build without LTO, six nodes and the store in memory, and 1 GiB that does not compress.
+The limit is what fio gets through the same gateway, with as many bytes under way. That is the cluster's limit today, and not the hardware's.
+
+| | three runs | limit or target | cores busy |
+| --- | --- | --- | --- |
+| first backup to a directory, GiB/s | 0.87, 0.97, 1.00 | fio reads 1.28, 1.18, 1.35 | client 3.3 (6.7 in the first run), gateway 1.2, nodes 1.5 |
+| restore from it, GiB/s | 0.22, 0.58, 0.56 | fio writes 0.43, 0.55, 0.55 | client 1.2, gateway 0.6, nodes 3.7 |
+| a clone's first backup, which stores 0 bytes, GiB/s | 0.77, 0.72, 0.68 | as above | client 1.0, gateway 1.2, nodes 1.5 |
+| the client's peak memory, MiB | 117, 118, 119 | 512 | |
+| 4 KiB of a clone of 4 TiB, the slowest of five, ms | 98, 92, 103 | 2,000 | |
+| p99 of a tenant's writes on the same gateway, alone, ms | 1.5, 1.4, 1.5 | | |
+| beside a backup | 3.4, 3.8, 4.4 | 1.5 times: **missed** | |
+| beside one with `--bandwidth 200M` | 2.9, 2.8, 2.7 | **missed** | |
+
+A backup waits for the gateway, one of whose lanes serves the whole volume. A restore waits for the nodes, and so misses 1 GiB/s. The first run's restore was not traced.
+The least weight did not protect the tenant. The guess is that requests of 1 MiB stand before its own in the gateway's lane, since a limit on the rate hardly helped. Smaller requests, and fewer at once, are the next trial.
+
+No quiet figure for a bucket exists. Each run was ended after 40 s, during its first backup to SeaweedFS, and three earlier runs with 3 GiB were ended after 100 s with their output lost.
+A new server later proved to take 13.6 s over its first writes, so the script now leaves those out. On four cores of a crowded machine, a development build moved 0.08 GiB/s each way, and the server
+used three times the client's processors during the backup. There, 128 small jobs ran at 51 a second, and each took 26 ms of the monitors' processors. A night of 60,000 has not been run, and each changes the map.
+
+SeaweedFS keeps sockets in `/tmp` that are named by its ports, so two of them on one machine may clash even in separate networks.

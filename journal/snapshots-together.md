@@ -14,8 +14,8 @@ So a gateway must resume by itself. Then it may write the new layer while anothe
 
 | option | verdict |
 | --- | --- |
-| Raise all the layers in one entry, and do not pause. | Run, as `companions-pause.patch`. One seed gave three disks as of writes 9, 289 and 8. |
-| Pause, and publish once each holder has heeded. | Run, as `pause-is-confirmed.patch`. A holder heeds, resumes later, and its word is still counted: writes 6, 10 and 8. |
+| Raise all the layers in one entry, and do not pause. | Run on the draft, as `companions-pause.patch`. One seed gave three disks as of writes 9, 289 and 8. |
+| Pause, and publish once each holder has heeded. | Run on the draft, as `pause-is-confirmed.patch`. A holder heeds, resumes later, and its word is still counted: writes 6, 10 and 8. |
 | Treat the pause as a lease, which the leader counts from before it proposes. | Not built. It saves a round, but a monitor whose clock stands still would publish wrong snapshots. For the leases that we have, that is the safe direction. Every election would also fail the snapshots. |
 | Ask every holder a second time. One that has resumed does not answer. | Chosen. It needs no clock and no new message. |
 | Lift the pause with the second question. | Not built. It would shorten the pause by one entry in the monitors' log, and needs a third state in the view. It is the next step if their disks are slow. |
@@ -41,7 +41,10 @@ This is the slowest write of a guest that has one under way at a time, on two ga
 
 The real figures are of a development build, with the whole cluster on two cores of a machine whose load was over 100. Five of those 45 snapshots missed the target of 20 ms.
 A second run, later and with less else running, had medians of 5.9, 6.7 and 9.2 ms, against 3.3 ms with no snapshot. Its worst was 16.6 ms.
-A test at low priority on that machine saw one write of 259 ms, whose cause was not traced. The pause has yet to be timed on a quiet machine.
+A test at low priority on that machine saw one write of 259 ms, whose cause was not traced.
+
+On 32 quiet cores, `bench/backups` has each volume take 500 writes a second, on two gateways, during nine or ten snapshots. In three runs the slowest write took 5.9, 6.9 and 6.5 ms
+with 2 volumes, and 13.3, 14.7 and 11.2 ms with 64. With 64 and no snapshot it took 9.2, 6.8 and 10.0 ms.
 
 ## Beside release 0.4
 
