@@ -57,3 +57,11 @@ A diff from nothing now asks about a clone's ancestors too, and asks all again i
 with the clone's own layers, and the stream would silently lack the image.
 
 One thing became worse: a snapshot of a shared volume now fails if a holder restarts during its pause.
+
+## A wrong guess that lost a write
+
+At first every holder resumed by itself, a sharer too, and we counted that as a gain over 0.4. The argument above covers only the snapshot, which is never published. It forgot the volume.
+A sharer that has not heard of the snapshot still writes the old layer. Once another has resumed and written the same block in the new one, the later write is acknowledged and hidden.
+
+Seed 500000000149 showed it within an hour, on a build whose draws had moved. None of the stories had a shared volume. Now only a volume's sole writer resumes, and a shared one waits for the monitors, as in 0.4.
+`a_sharer_does_not_resume_above_one_that_has_not_heard_of_the_snapshot` reads the older write without that rule. No release had the fault.

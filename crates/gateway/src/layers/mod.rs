@@ -134,13 +134,14 @@ impl Layering {
         now: Time,
         mut piece: Piece,
     ) {
-        let layers = &mut lane.volumes[piece.volume].layers;
+        let volume = &mut lane.volumes[piece.volume];
+        let is_only_writer = volume.grant().is_some_and(|grant| grant.exclusive);
+        let layers = &mut volume.layers;
         if layers.holds(&piece) {
             layers.held.push(piece);
             // In an earlier format the monitors would not find out that it had resumed.
-            if lane.feed.map().has_format_10() {
-                layers.pause.handle_held_write(now, layers.view.as_deref());
-            }
+            let may_resume = is_only_writer && lane.feed.map().has_format_10();
+            layers.pause.handle_held_write(now, layers.view.as_deref(), may_resume);
             let deadline = layers.pause.deadline();
             lane.volumes.due = lane.volumes.due.min(deadline);
             return;

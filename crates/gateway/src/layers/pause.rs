@@ -3,6 +3,9 @@
 //! The monitors end a pause within milliseconds. If they cannot, the lane resumes by itself. It then
 //! neither heeds the volume's changes nor detaches it until that snapshot has been given up, so the
 //! snapshot is never published. The deadline bounds a delay, and no answer's truth depends on it.
+//!
+//! Only a volume's sole writer resumes. Another writer might not have heard of the new layer, and
+//! what it went on to write beneath that would be hidden.
 
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ const MAX_HOLD: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, Default)]
 pub enum Pause {
-    /// No write is waiting for a snapshot.
+    /// No write is waiting for a snapshot with a deadline.
     #[default]
     Unfelt,
     /// Writes wait until then at the latest.
@@ -37,9 +40,14 @@ impl Pause {
         if let Self::Until(deadline) = self { deadline } else { Time::NEVER }
     }
 
-    pub fn handle_held_write(&mut self, now: Time, view: Option<&View>) {
-        if matches!(self, Self::Unfelt) && paused_layer(view).is_some() {
-            *self = Self::Until(now + MAX_HOLD);
+    /// Each change of the view brings the held writes here again.
+    pub fn handle_held_write(&mut self, now: Time, view: Option<&View>, may_resume: bool) {
+        match self {
+            Self::Unfelt if may_resume && paused_layer(view).is_some() => {
+                *self = Self::Until(now + MAX_HOLD);
+            }
+            Self::Until(_) if !may_resume => *self = Self::Unfelt,
+            _ => {}
         }
     }
 

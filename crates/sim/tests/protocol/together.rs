@@ -354,3 +354,35 @@ fn snapshots_are_all_of_one_moment_or_all_missing_whatever_fails_meanwhile() {
     println!("failed and taken: {outcomes:?}");
     assert!(outcomes.iter().all(|count| *count >= 20), "{outcomes:?}");
 }
+
+/// A sharer that has not heard of a snapshot writes the old layer, which a write to the new one would hide.
+fn sharers_write_in_turn(meanwhile: impl FnOnce(&mut Guest)) {
+    let mut guest = Guest::new(0, 0);
+    guest.cluster.create_volume("shared", CHUNK_SIZE, true);
+    guest.disks = [0, 1].map(|at| guest.cluster.open(gateway(at), "shared")).into();
+    (0..2).for_each(|disk| guest.write(disk));
+    guest.cluster.cut(Route::towards(gateway(1)).only("Changed"), Cut::Drops);
+    let leader = guest.cluster.leader().unwrap();
+    guest.cluster.send_admin(leader, snapshots(&["shared@s"]));
+    guest.cluster.run_for(millis(50));
+    meanwhile(&mut guest);
+    for disk in guest.disks.clone() {
+        guest.cluster.submit(disk, Intent::Write, block(0, 0));
+        guest.cluster.run_for(seconds(3));
+    }
+    guest.all_monitors(Cluster::start);
+    guest.cluster.mend_all();
+    guest.cluster.run_for(seconds(10));
+    guest.cluster.perform(guest.disks[0], Intent::Read, block(0, 0));
+    guest.cluster.history.check();
+}
+
+#[test]
+fn a_sharer_does_not_resume_above_one_that_has_not_heard_of_the_snapshot() {
+    sharers_write_in_turn(|guest| guest.all_monitors(Cluster::kill));
+}
+
+#[test]
+fn nor_does_it_once_the_leader_has_given_the_snapshot_up() {
+    sharers_write_in_turn(|_| {});
+}
