@@ -44,3 +44,11 @@ The load is processor time. So a lane that is starved by its host does not count
 
 `BALLAST_RESTLESS_LANES` moves volumes ten times a second whatever the load. `guests/lanes.rs` uses it beneath NBD, NVMe and vhost guests, with snapshots and reloads.
 `sim/tests/protocol/lanes.rs` races moves with elections, lost answers and dying nodes. **The random seeds make no moves yet,** and nobody else has tried to break this.
+
+## Figures
+
+These two are single runs of a debug build, on four cores of a crowded machine.
+
+- Six volumes were flooded with small reads. The second lane began 1.5 s after the gateway, and three volumes moved, in 4.9, 5.5 and 6.0 ms each. Under heavier crowding the lane never got
+  three quarters of a core, and nothing moved.
+- In a cluster of release 0.4, a new gateway replaced a killed one of four lanes. It started four, ended three a minute after their last volume, and started them again for the next load. No answer was wrong.
