@@ -9,6 +9,7 @@ did not serve in 100 s, 2,634 links were closed, and 120 healthy nodes were down
 but that round has a connection of its own. Queues overflowed, a closed link was taken for a death, and each cure was sent 2,500 times over the same link.
 
 The simulator missed it because a port there was one queue, in which Raft did wait behind the maps. A port can now be fair, and `crates/sim/tests/starts.rs` starts a fleet over such ports.
+With only the fair port added, 524804dc fails it: its start takes 29 s, a link has a queue of 24 s, and 14 nodes are blamed. It now takes 2.7 s, with a queue of 0.7 s and none blamed.
 
 ## The runs
 
