@@ -8,12 +8,16 @@ The intercept over the slope is how many the disk serves side by side, and the j
 
 We did not take the mean latency over the unloaded one. A disk with many channels and uneven latency looks busy by that measure, and so does one that has just turned slow.
 
-These are healthy p99s of real processes in milliseconds, with four clusters at once on 32 cores. The host was noisy in the second and third runs. The older figures are from another day's runs of the same rig.
+These are healthy p99s of real processes in milliseconds, with four clusters at once on 32 quiet cores, and the two builds in turn.
 
-| disks and load | 524804dc | now, in three runs | target |
+| disks and load | 524804dc | now | target |
 | --- | --- | --- | --- |
-| flash at 84% of its peak | 21 to 24 | 5.6, 7.5, 7.5 | 7 |
-| weak disks at 70% | 35 to 53 | 12.5, 12.5, 11.8 | 25 |
+| flash at 84% of its peak | 23.7, 23.7, 22.3 | 5.0, 5.0, 4.7 | 7 |
+| weak disks at 70% | 35, 38, 38 | 11.2, 11.2, 11.2 | 25 |
+| flash at 48% | 4.7, 3.3, 3.3 | 2.4, 2.1, 2.1 | |
+| fast disks at the same rate | 3.1, 1.3, 1.2 | 1.6, 1.2, 1.3 | no worse |
+
+The host was noisy in the older build's first run. Trial builds gave up to 7.5 ms on flash at 84% while it was so.
 
 In traces the count was 1 or 2 on flash, mostly 1 on weak disks, and 8 or more on fast ones, whose true figures are 2.2, 1.5 and 6.
 

@@ -16,9 +16,28 @@ Gone are the yardstick and its tracking of the load, the stand-ins and their fou
 
 ## On real processes
 
-One big group was rebuilt on disks that the built-in injector limited, and watched for 12 s from its start. Four or five clusters ran at once on 32 cores, in release builds without LTO, and every answer was checked.
-The dead node's load was taken off, as in a large fleet. The incidents named `big-*` have the same disks and rates, but leave that load on.
-Each cell is MiB/s at the destination, and tenants' p99 against its baseline. **Each is one run, of a trial build,** and the older figures are from another day's runs of the same rig.
+One big group was rebuilt on disks that the built-in injector limited,. Four or five clusters ran at once on 32 cores, in release builds without LTO, and every answer was checked.
+The dead node's load was taken off, as in a large fleet. The incidents named `big-*` have the same disks and rates, but leave that load on. Only the two on weak disks have been played, on a crowded machine.
+Each figure is MiB/s at the destination, and then tenants' p99 against its baseline. Bold ones miss.
+
+**The finished brake,** with even checkpoints and paid merges and nothing else on 524804dc, ran in turn with that commit. Rebuilds were watched for 14 s, and the other rows for 10. Every run is given. The host was noisy in the older build's first.
+
+| | 524804dc | now | target | p99 then | p99 now |
+| --- | --- | --- | --- | --- | --- |
+| fast disks | 313, 148, 165 | **239, 167, 283** | 450 | 0.9, 1.3, 1.3 | 1.2, 1.5, 1.3 |
+| flash at 48% | 0.9, 2.7, 1.8 | **85, 83, 86** | 95 | 0.9, 1.1, 1.1 | 1.8, **2.1**, 2.0 |
+| flash at 84% | 2.6, 4.9, 14 | **33, 32, 35** | 37 | 1.1, 1.1, 1.3 | 1.5, 1.5, 1.7 |
+| weak disks at 70% | 1.5, 1.9, 2.0 | **11.0**, 13.5, **10.6** | 12 | 1.4, 1.3, 1.4 | 1.6, 1.7, 1.6 |
+| no tenants: flash | 174 | **284, 312, 312** | 320 | | |
+| weak disks | 40 | **71, 75, 72** | 80 | | |
+| a last copy: fast | 358 | **525, 476, 506** | 700 | 1.2 | 1.2, 2.0, 1.8 |
+| flash at 48% | 63 | **112, 129, 133** | 150 | 1.2 | 2.0, **2.1, 2.2** |
+| weak at 40% | 17 | **29, 29, 29** | 40 | 1.7 | **2.7, 2.2, 2.4** |
+
+**So promise 5 is missed** by a little on flash at 48%, and beside a last copy, where the older build kept it. Part of that is a lower baseline: on flash p99 goes from 2.1 to 4.4 ms, where it went from 3.3 to 3.7.
+The disk's limit is 1.85 times the usual p99, which leaves too little for a slice and the way to the backups. The next trial is to lower it, and the 1.5% that urgent repair is allowed, on these rows. Fast disks gained nothing.
+
+**Trial builds** ran once each, for 12 s. The older figures here are from another day's runs of the same rig.
 
 | | 524804dc | target | first trial | second, on a noisy host | that with looser limits and deeper queues |
 | --- | --- | --- | --- | --- | --- |
@@ -31,9 +50,9 @@ Each cell is MiB/s at the destination, and tenants' p99 against its baseline. **
 | flash at 48% | 61 to 68 | 150 | 129; **2.2** | 124; 1.4 | |
 | weak at 40% | 17 | 40 | 32; **3.2** | 31; **2.5** | |
 
-The first trial is the first row of each table below. The second has the chosen limits. After it came the rests of a last copy, which answer the bold ratios, and the last three mends under "Wrong guesses".
+The first trial is the first row of each table below. The second has the chosen limits. After it came the rests of a last copy, which were meant to answer the bold ratios, and the last three mends under "Wrong guesses".
 
-**What stands in the way.** On fast disks and on flash the brake was slack, at several times the pace in use. The device's window kept one or two slices at the disk, and each waited its turn behind tenants.
+**What stands in the way.** In the trials, on fast disks and on flash, the brake was mostly slack, at several times the pace in use. The device's window kept one or two slices at the disk, and each waited its turn behind tenants.
 On weak disks the brake itself is the bound: looser limits met the target, at 1.9 times the baseline, but break the promise in the simulator, where every disk repairs at once.
 
 ## What was tried
