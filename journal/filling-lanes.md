@@ -52,3 +52,18 @@ These two are single runs of a debug build, on four cores of a crowded machine.
 - Six volumes were flooded with small reads. The second lane began 1.5 s after the gateway, and three volumes moved, in 4.9, 5.5 and 6.0 ms each. Under heavier crowding the lane never got
   three quarters of a core, and nothing moved.
 - In a cluster of release 0.4, a new gateway replaced a killed one of four lanes. It started four, ended three a minute after their last volume, and started them again for the next load. No answer was wrong.
+
+In [a thirtieth of the fleet](crews.md#figures), one lane in place of four takes 0.73 of the gateways' time, and 0.93 of all. It brought p99 from 28 to 139 ms down to 5 to 12, with no other change.
+With default settings 9e875e96 costs what 524804dc does with `--lanes 1`. The cold start was not timed.
+
+These are from `bench/requests --up='--lanes 4' --seconds 2`, three runs each in turn on 32 quiet cores, without link-time optimisation. 9e875e96 also has the new cipher, and changes to checkpoints.
+
+| | 524804dc | 9e875e96 |
+| --- | --- | --- |
+| a write; a read, at depth 1, median µs | 338 to 367; 157 to 184 | 299 to 324; 143 to 175 |
+| reads a second at the peak, from 16 volumes that began on one lane | 360,000 to 387,000 | 353,000 to 447,000 |
+| writes of 1 MiB: a second; the gateway's µs | 1,088 to 1,258; 1,081 to 1,153 | 1,125 to 1,302; 914 to 956 |
+| reads of 1 MiB: a second; the gateway's µs | 3,060 to 3,266; 1,101 to 1,142 | 2,942 to 3,236; 1,106 to 1,174 |
+| their p99, ms | 40 to 44 | **60 to 70** |
+
+So moving volumes keeps the peak. **The tail of large reads is half as long again,** with a lower median. We suspect that their volumes end up unevenly dealt, and have not looked.
