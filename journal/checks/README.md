@@ -51,3 +51,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [core5](core5.md), with its [verdicts](core5-verdicts.md) | a record of requests, disputed blocks, last copies, P8, P95, P108 and N69, at d91fd54d |
 | [mends23](mends23.md) | the fixes of late departures, and of roles in revocations |
 | [mends24](mends24.md) | the fixes of ci-12, ci-13 and mends23-2 |
+| [redesigns-read-1](redesigns-read-1.md) | lanes, backups, joint snapshots, crews and the cold start, from 524804dc to dcb49e2c, by reading only |
