@@ -10,7 +10,7 @@ from rig import CONTROL, Cluster, sh, verdict
 
 cluster = Cluster(gateways=2)
 cluster.do("volume create vm --size 64M")
-export = cluster.do("volume attach vm --holder vm@first")
+export = cluster.get("volume attach vm --holder vm@first")["export"]
 handles, writes, drops = {}, [0, 0], [0, 0]
 
 

@@ -10,7 +10,7 @@ HOLDER, READER, NEXT = (f"nqn.2027-01.example:{it}" for it in ("holder", "reader
 cluster.do("volume create db --size 4M")
 for host in READER, NEXT:
     cluster.do(f"nvme allow db {host}")
-holder = NvmeHost(cluster, 0, HOLDER, prefix + cluster.do(f"volume attach db --holder {HOLDER}"))
+holder = NvmeHost(cluster, 0, HOLDER, prefix + cluster.get(f"volume attach db --holder {HOLDER}")["export"])
 holder.write("old")
 if not CONTROL:
     (reader := NvmeHost(cluster, 0, READER, prefix + "db")).read()
