@@ -183,11 +183,12 @@ impl Store {
     }
 
     /// Forgets the oldest backups of its name beyond `count`, and returns them. Whatever the clocks
-    /// have said, `latest` stays.
+    /// have said, `latest` stays. So do the newest `count`, or two runs could each forget the other's.
     pub fn keep(&self, latest: &BackupName, count: usize) -> Result<Vec<BackupName>> {
         let all = self.list(Some(&latest.name))?.backups.into_iter().map(|it| it.backup);
-        let mut old: Vec<_> = all.filter(|it| it != latest).collect();
-        old.truncate((old.len() + 1).saturating_sub(count));
+        let mut old = Vec::from_iter(all);
+        old.truncate(old.len().saturating_sub(count));
+        old.retain(|it| it != latest);
         self.objects.delete(old.iter().map(|it| self.label(it).path_in(BACKUPS)))?;
         Ok(old)
     }

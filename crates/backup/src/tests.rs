@@ -401,9 +401,13 @@ fn retention_keeps_the_newest_of_one_name() {
     let make = |name, unix_ms| store.back_up(name, |_| Ok((unix_ms, Vec::new()))).unwrap().backup;
     // The last is made while the clock is wrong.
     let all = [make("a", 2), make("b", 3), make("a", 4), make("a", 5), make("a", 1)];
-    assert_eq!(store.keep(&all[4], 2).unwrap(), [all[0].clone(), all[2].clone()]);
-    let left = store.list(None).unwrap().backups;
-    assert_eq!(Vec::from_iter(left.iter().map(|it| it.unix_ms)), [1, 3, 5]);
+    assert_eq!(store.keep(&all[4], 2).unwrap(), [all[0].clone()]);
+    let left = || Vec::from_iter(store.list(None).unwrap().backups.iter().map(|it| it.unix_ms));
+    assert_eq!(left(), [1, 3, 4, 5]);
+    // Of two runs that overlap, the one that began first may be the first to forget.
+    let overlapping = [make("b", 6), make("b", 7)];
+    overlapping.iter().for_each(|own| _ = store.keep(own, 1).unwrap());
+    assert_eq!(left(), [1, 4, 5, 7]);
 }
 
 /// Release 0.5.0 wrote this store. Never record it again: add another beside it for a new format.
