@@ -36,7 +36,11 @@ impl State {
         let holders = &mut self.volume_mut(id).holders;
         holders.remove(&from);
         // Until the lane accepts it, it is reminded of the grant, and so gives back one that it cannot use.
-        holders.insert(to, Holder { incarnation, token: landed, accepted: false, ..holder });
+        // Each lane counts its own tokens, so the old one's mark of desertion would mean nothing there.
+        holders.insert(
+            to,
+            Holder { incarnation, token: landed, accepted: false, deserted: 0, ..holder },
+        );
         self.bars.transfer(id, from, (to, landed));
         if let Some(written) = self.written_through(id) {
             self.note_given_back(from, written);
