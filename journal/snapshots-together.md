@@ -50,18 +50,17 @@ with 2 volumes, and 13.3, 14.7 and 11.2 ms with 64. With 64 and no snapshot it t
 
 The trials above were made on a draft, in format 8. The port keeps its rules, and leaves out its schedules and its snapshots' identities, which [backups](backups.md) do not need.
 
-A monitor of 0.4 counts a holder's first word, so a gateway resumes by itself only once its map has format 10. The monitors' rule goes by the format too, and not by when the snapshot began.
-So one that is pending at `upgrade finish` gets its second round. The draft failed a snapshot whenever a holder was fenced, and the port does so only for one that was still current.
+Snapshots of several volumes need format 10, and no others are resumed. The draft failed a snapshot whenever a holder was fenced, and the port does so only for one that was still current.
 
 A diff from nothing now asks about a clone's ancestors too, and asks all again if a flattening ends meanwhile. An export relies on that only in format 10: a leader of 0.4 would answer
 with the clone's own layers, and the stream would silently lack the image.
-
-One thing became worse: a snapshot of a shared volume now fails if a holder restarts during its pause.
 
 ## A wrong guess that lost a write
 
 At first every holder resumed by itself, a sharer too, and we counted that as a gain over 0.4. The argument above covers only the snapshot, which is never published. It forgot the volume.
 A sharer that has not heard of the snapshot still writes the old layer. Once another has resumed and written the same block in the new one, the later write is acknowledged and hidden.
 
-Seed 500000000149 showed it within an hour, on a build whose draws had moved. None of the stories had a shared volume. Now only a volume's sole writer resumes, and a shared one waits for the monitors, as in 0.4.
+Seed 500000000149 showed it within an hour, on a build whose draws had moved. None of the stories had a shared volume. The first mend let a lane resume only if its grant was exclusive.
+A reader found that too little: a migration's source has such a grant, and its target could then read beneath the resumed writes. The lane was guessing a fact that the leader knows.
+So the leader now tells a sole holder that it may resume, and only for snapshots of several volumes. A snapshot of one volume is again as in 0.4. That also mended `signal_storm`, in which a reload had failed a migrating volume's snapshot.
 `a_sharer_does_not_resume_above_one_that_has_not_heard_of_the_snapshot` reads the older write without that rule. No release had the fault.

@@ -398,6 +398,7 @@ impl Gateway {
             | ToGateway::Stepped { incarnation, .. }
             | ToGateway::AskDeserted { incarnation, .. }
             | ToGateway::Transferred { incarnation, .. }
+            | ToGateway::MayResume { incarnation, .. }
                 if !self.lane.session.is(incarnation) => {}
             ToGateway::Renewed { sent, lease, .. } => {
                 self.lane.session.handle_renewed(now, Time(sent), lease);
@@ -413,6 +414,9 @@ impl Gateway {
                 self.handle_heard(now, token, *grant, refused, &readers)
             }
             ToGateway::Changed { grant, .. } => self.handle_changed(now, grant),
+            ToGateway::MayResume { volume, revision, .. } => {
+                layers::allow_resuming(&mut self.lane, volume, revision)
+            }
             ToGateway::Arrived { volume, arrival, .. } => self.handle_arrived(volume, arrival),
             ToGateway::Transferred { token, held, .. } => self.transfers.handle_answer(token, held),
             ToGateway::HandOver(question) => self.handle_hand_over(question),

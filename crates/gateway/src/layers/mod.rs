@@ -18,7 +18,7 @@ mod ready;
 mod through;
 pub(super) mod view;
 
-use ballast_map::Time;
+use ballast_map::{Time, VolumeId};
 use ballast_wire::Blocks;
 use ballast_wire::client::Write;
 use ballast_wire::control::FromGateway;
@@ -135,12 +135,11 @@ impl Layering {
         mut piece: Piece,
     ) {
         let volume = &mut lane.volumes[piece.volume];
-        let is_only_writer = volume.grant().is_some_and(|grant| grant.exclusive);
+        let may_resume =
+            volume.grant().is_some_and(|it| Some(it.revision) <= volume.layers.alone_at);
         let layers = &mut volume.layers;
         if layers.holds(&piece) {
             layers.held.push(piece);
-            // In an earlier format the monitors would not find out that it had resumed.
-            let may_resume = is_only_writer && lane.feed.map().has_format_10();
             layers.pause.handle_held_write(now, layers.view.as_deref(), may_resume);
             let deadline = layers.pause.deadline();
             lane.volumes.due = lane.volumes.due.min(deadline);
@@ -220,6 +219,14 @@ impl Layering {
             self.read_from(lane, in_flight, now, piece, path);
         }
         self.ready.pop()
+    }
+}
+
+/// The leader has seen that the lane is the volume's sole holder at that revision.
+pub fn allow_resuming(lane: &mut Lane, id: VolumeId, revision: u64) {
+    let mut volumes = lane.volumes.all.iter_mut().map(|(_, it)| it);
+    if let Some(volume) = volumes.find(|it| it.grant().is_some_and(|grant| grant.volume == id)) {
+        volume.layers.alone_at = volume.layers.alone_at.max(Some(revision));
     }
 }
 

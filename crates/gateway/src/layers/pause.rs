@@ -4,8 +4,8 @@
 //! neither heeds the volume's changes nor detaches it until that snapshot has been given up, so the
 //! snapshot is never published. The deadline bounds a delay, and no answer's truth depends on it.
 //!
-//! Only a volume's sole writer resumes. Another writer might not have heard of the new layer, and
-//! what it went on to write beneath that would be hidden.
+//! A lane resumes only if the leader has told it that it is the sole holder. Another might not have
+//! heard of the new layer, and would then read old data, or write beneath it.
 
 use std::time::Duration;
 

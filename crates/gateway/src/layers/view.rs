@@ -20,6 +20,8 @@ pub struct Layers {
     /// Writes that wait for one of those, or for the end of a pause.
     pub held: Vec<Piece>,
     pub pause: Pause,
+    /// The lane may end the pause of any grant up to this revision.
+    pub alone_at: Option<u64>,
     /// Of a clone's own layers.
     pub absences: Absences,
 }

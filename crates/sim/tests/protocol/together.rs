@@ -359,11 +359,12 @@ fn snapshots_are_all_of_one_moment_or_all_missing_whatever_fails_meanwhile() {
 fn sharers_write_in_turn(meanwhile: impl FnOnce(&mut Guest)) {
     let mut guest = Guest::new(0, 0);
     guest.cluster.create_volume("shared", CHUNK_SIZE, true);
+    guest.cluster.create_volume("other", CHUNK_SIZE, false);
     guest.disks = [0, 1].map(|at| guest.cluster.open(gateway(at), "shared")).into();
     (0..2).for_each(|disk| guest.write(disk));
     guest.cluster.cut(Route::towards(gateway(1)).only("Changed"), Cut::Drops);
     let leader = guest.cluster.leader().unwrap();
-    guest.cluster.send_admin(leader, snapshots(&["shared@s"]));
+    guest.cluster.send_admin(leader, snapshots(&["shared@s", "other@s"]));
     guest.cluster.run_for(millis(50));
     meanwhile(&mut guest);
     for disk in guest.disks.clone() {

@@ -179,6 +179,15 @@ pub enum ToGateway {
         /// Which of the two lives holds the volume from now on, if either does, and its grant.
         held: Option<(Incarnation, Box<Grant>)>,
     },
+    /// Goes ahead of a grant that pauses writes, if the lane may end that pause by itself.
+    MayResume {
+        /// The life that has it attached.
+        incarnation: Incarnation,
+        /// No other lane holds this volume.
+        volume: VolumeId,
+        /// The last grant for which that is known.
+        revision: u64,
+    },
 }
 
 /// What the monitors know of a lane's earlier lives, as it boots.

@@ -631,6 +631,10 @@ fn remind_holders(world: &mut World, id: VolumeId) -> bool {
     let behind = holders.filter(|(_, holder)| !holder.accepted || holder.heeded < volume.revision);
     let remind = |(gateway, Holder { incarnation, .. })| {
         let grant = state.grant(gateway, incarnation, id, volume);
+        if state.has_timed_pause(id) && volume.holders.len() == 1 {
+            let leave = ToGateway::MayResume { incarnation, volume: id, revision: grant.revision };
+            world.tell_gateway(gateway, leave);
+        }
         world.tell_gateway(gateway, ToGateway::Changed { incarnation, grant });
     };
     behind.map(remind).count() > 0

@@ -1,6 +1,6 @@
-//! Snapshots that must be of one moment for several writers: those of several volumes, or of a shared one.
+//! Snapshots of several volumes, which must be of one moment.
 //!
-//! Every holder pauses its writes and heeds that. But from format 10 on a gateway ends a long pause by
+//! Every holder pauses its writes and heeds that. But a volume's sole holder ends a long pause by
 //! itself, so one might write again before the last has paused. They are therefore all asked a second
 //! time, and one that has resumed does not heed. So all were paused, with nothing under way, when the
 //! second round began, and that is the snapshots' moment. No clock has a part in this.
@@ -64,12 +64,13 @@ impl State {
         all
     }
 
-    /// Whether the volume's holders are to pause, and may resume by themselves.
+    /// Whether the volume pauses for companions, so that a sole holder may resume by itself.
     pub(crate) fn has_timed_pause(&self, volume: VolumeId) -> bool {
-        self.has_format_10() && self.pending_of(volume).is_some_and(|pending| pending.is_paused)
+        self.pending_of(volume)
+            .is_some_and(|pending| self.ten.pauses.sets.contains_key(&pending.key))
     }
 
-    /// The holders whose end would fail `order`. There are none if it would be refused.
+    /// The holders that `order` would pause. There are none if it would be refused.
     pub fn holders_to_pause(&self, order: &Order) -> Vec<(GatewayId, Incarnation)> {
         let ids = match order {
             Order::Snapshot { volume, name, order: SnapshotOrder::Create }
