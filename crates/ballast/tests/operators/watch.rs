@@ -26,6 +26,9 @@ fn the_alert_rules_pass_their_tests() {
 fn prometheus_scrapes_every_daemon_and_finds_all_that_alerts_and_panels_ask_for() {
     let cluster = start();
     let _load = load(&cluster);
+    cluster.create_volume("saved", 1 << 20).unwrap();
+    let store = cluster.scratch("store");
+    cluster.run(&format!("backup create vm saved --no-key --to {}", store.display())).unwrap();
     let urls: Vec<_> =
         cluster.everyone().iter().map(|name| path_of(&cluster, name, "metrics")).collect();
     for url in &urls {
