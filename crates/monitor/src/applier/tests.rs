@@ -78,6 +78,21 @@ fn a_log_converts_to_one_state_wherever_it_was_folded() {
 }
 
 #[test]
+fn a_log_of_format_7_folds_to_the_frozen_state_after_every_entry() {
+    for (snapshot, entries) in logs_of_format_7() {
+        let mut old: format7::State = crate::durable::decode_any(&snapshot).unwrap();
+        let (mut applier, mut view) = (Applier::default(), State::default());
+        applier.load(&mut view, &snapshot);
+        for entry in &entries {
+            old.apply(crate::durable::decode_any(entry).unwrap());
+            applier.apply(&mut view, entry);
+            applier.update_view(&mut view);
+            assert!(applier.encode(&view) == encode_as(Format::FROZEN, &old));
+        }
+    }
+}
+
+#[test]
 fn an_order_that_format_7_took_is_known_again_when_it_is_retried() {
     let mut retried = 0;
     for (snapshot, entries) in logs_of_format_7() {

@@ -250,13 +250,13 @@ mod tests {
     #[test]
     fn work_that_stalls_the_disk_does_so_for_a_small_share_of_the_time() {
         let (_, late) = run(500, u32::MAX);
-        assert!((0.5 * LATE_SHARE..1.2 * LATE_SHARE).contains(&late), "{late}");
+        assert!((0.0015..0.0036).contains(&late), "{late}");
     }
 
     #[test]
     fn it_has_its_least_share_whatever_harm_it_does() {
         let share = PIECE.as_secs_f64() * f64::from(run(1, u32::MAX).0) / 60.0;
-        assert!((0.9 * LEAST_SHARE..1.1 * LEAST_SHARE).contains(&share), "{share}");
+        assert!((0.9 / 32.0..1.1 / 32.0).contains(&share), "{share}");
     }
 
     #[test]

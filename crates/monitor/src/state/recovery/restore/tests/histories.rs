@@ -222,9 +222,11 @@ fn search(seeds: u64, format: Format, after_step: fn(&mut State)) -> (Vec<u64>, 
 
 #[test]
 fn volumes_keep_their_bytes_and_their_writers_through_restores_and_salvages() {
-    let (failed, restores) = search(500, Format::NINE, |_| {});
-    assert_eq!(failed, [0; 0]);
-    assert!(restores > 1000, "only {restores} restores were not refused");
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let (failed, restores) = search(500, format, |_| {});
+        assert_eq!(failed, [0; 0]);
+        assert!(restores > 1000, "only {restores} restores were not refused");
+    }
 }
 
 #[test]
