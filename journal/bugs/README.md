@@ -35,7 +35,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends18-1](mends18-1-a-held-sharers-image-was-restored.md) | a held sharer's image was restored | **partly** | `leads/a-held-sharers-image-is-restored.py` | mends18-1b is left, and nothing was tried for it. |
 | [mends20-1, mends20-2](mends20-1-a-sharers-target-waited-for-ever.md) | a sharer's target waited for ever under Cinder | **partly** | `field/a-leftover-record-stalls-a-sharers-next-move.py` | A live move is refused with its cause. Nothing was tried for a cold one. |
 | [attach-10](attach-10-after-a-takeover-an-open-volume-needs.md) | after a takeover, an open volume needs the monitors for its first write | **partly** | `attach/an-open-volume-needs-the-monitors-for-its-first-write.py` | A restored domain's case is mended. We saw no safe fix for a takeover. |
-| [mons-4](mons-4-two-confirmed-orders-undo-each-other.md) | two confirmed orders undo each other | fixed | `leads/racing-orders-of-0.3-undo-each-other-before-finish.py` | It is mended in format 9, and no cluster serves in format 8 any more. |
+| [mons-4](mons-4-two-confirmed-orders-undo-each-other.md) | two confirmed orders undo each other | mended | `leads/racing-orders-of-0.3-undo-each-other-before-finish.py` | It is mended in format 9, and no cluster serves in format 8 any more. |
 | [leads-22](leads-22-programs-on-an-nvme-host-get-sigpipe.md) | Programs on an NVMe host get SIGPIPE or EIO if the gateway and its holder are killed together | **open** | `leads/an-nvme-host-gets-errors-when-its-gateways-container-ends.py` | Only a holder outside the gateway's container could help, and that was not built. |
 | [ci-10b](ci-10b-linux-crashed-as-it-reconnected.md) | Linux 6.1's NVMe host crashed as it reconnected | **open** | none, since it takes hours to show | It is a fault of Linux. Nothing has been tried. |
 | [k-66](k-66-a-node-can-make-passes.md) | a node can make any gateway's passes | **partly** | `a_node_cannot_make_a_gateways_pass` | Nodes now run as a user of their own. Fixes for the shared key were weighed, and none was built. |

@@ -5,6 +5,8 @@ A model that wrote none of it read the changes from 524804dc to dcb49e2c for los
 
 ## Leads, the worst first
 
+The first three have since been mended. The second has a test, and the first and third have none of their own. The rest are open.
+
 ### 1. A writer that ends a pause by itself hides its writes from a holder beside it
 
 1d4a067a lets a lane resume only if its grant is `exclusive` (`gateway/src/layers/mod.rs:138`). But a private volume's writer is exclusive while a migration's target
