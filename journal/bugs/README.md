@@ -6,7 +6,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 
 | bug | what | state | test | if it is open, what was tried |
 | --- | --- | --- | --- | --- |
-| [doors-1](doors-1-a-gone-clients-write-holds-a-door-shut.md) | a write of a client that has gone keeps a sharer waiting for ever | **open** | none yet | It is traced, and its page has a fix to try. |
+| [doors-1](doors-1-a-gone-clients-write-holds-a-door-shut.md) | a write of a client that has gone keeps a sharer waiting for ever | mended | seed 7018613, while the draws stay | A write that has failed and sent nothing is not waited for. |
 | [k-77, k-78](k-77-a-gateway-far-behind-needs-a-monitor.md) | two waits that are the price of a guard | **open** | `a_gateway_that_reaches_no_monitor_gets_the_map_from_a_node_however_far_behind_it_is` | A signed tree over the map was rejected for its cost. k-78 is the price of the guard against old disks, but for one case that was not tried. |
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |

@@ -195,7 +195,9 @@ impl Gateway {
         }
         self.note_readers(slot);
         if old.iter().any(|door| self.lane.volumes[slot].door(door.id).is_none()) {
-            let writes = self.commands.writes_of(slot);
+            // One that has failed with nothing under way cannot land, and may be held behind a parked one.
+            let writes =
+                self.commands.writes_of(slot).filter(|it| it.pieces > 0 || it.error.is_none());
             let orphans = writes.filter(|job| !self.lane.volumes.clients.contains_key(&job.client));
             let orphans = Vec::from_iter(orphans.map(|job| job.serial));
             self.lane.volumes[slot].doors.draining.extend(orphans);
