@@ -36,6 +36,8 @@ fn every_operation() -> Vec<(String, String)> {
             "create_volumes" => r#"[{"name": "new", "size": 4096, "shared": false}]"#,
             "change_volume" | "change_snapshot" => r#""delete""#,
             "change_node" | "change_hosts" => r#""drain""#,
+            "create_snapshots" => r#"[{"volume": "0", "name": "new"}]"#,
+            "order_backup" => r#"{"begin": [{"volume": "0", "name": "new"}]}"#,
             "import" => r#""undo""#,
             "raise_format" => r#"{"format": 9}"#,
             "renew" => r#"{"public_key": ""}"#,
@@ -66,7 +68,9 @@ fn only_an_admin_changes_anything_and_only_people_read() {
     let dashboard = path_of(&cluster, "monitor-0", "dashboard");
     for (arguments, path) in every_operation() {
         let is_allowed = |code: u32| ![401, 403].contains(&code);
-        let reads = arguments.contains("GET") && !path.starts_with("/v1/backup");
+        // The monitors' own backup holds secrets. The list of a volume's backups holds none.
+        let is_secret = path.starts_with("/v1/backup") && !path.starts_with("/v1/backups/");
+        let reads = arguments.contains("GET") && !is_secret;
         let code = curl(&cluster, Some("reader"), &arguments, &path).0;
         assert_eq!(is_allowed(code), reads, "{arguments} {path}: {code}");
         let plain = format!(
