@@ -94,3 +94,85 @@ A small fleet errs the other way. On six quiet machines with 36 nodes there were
 | waited for the leader's link, in the start | Send the map only as fast as the link takes it, make it smaller, and blame nobody who waits for it. |
 | had a long tail from a few starved hosts | Make a node's absence one cheap fact, and judge lateness where it is felt. |
 | were busy with waking threads | Run several disks on one thread, and fill one lane before the next. |
+
+## After the redesigns (1d4a067a), beside release 0.4, on 32 quiet cores
+
+**With default settings the whole shape now starts, in 23 to 29 s. But neither of its two restarts ended, and the loss of a rack still stalls requests for seconds.** No run that finished had a wrong answer.
+
+Both were release builds without LTO or a profile, run in turn by the same `bench/shape`, with sparse disks of 32 GiB in memory. Commas part the runs, in their order.
+The host was noisiest at first: the cores waited for it for 18, 12 and 2 s in 0.4's turns, and for 11, 3 and 2 s in the others. Latencies are the median generator's.
+
+### The whole shape
+
+This is `steady lags rack --seconds 6`, at 10,000 requests a second. 1d4a067a had its defaults, and **0.4 had `--lanes 1`.** 0.4's first run was stopped after 160 s, before its load had reported.
+With its own default, 0.4 was tried once and did not serve: after 68 s the script failed with `EAGAIN`, while 51 GiB were free. A limit on threads is our guess.
+
+| | 0.4, one lane | 1d4a067a | target | the limit |
+| --- | --- | --- | --- | --- |
+| the fleet serves, s | 76, 40, 41 | 25.8, 26.4, 24.9; later 28.7, 22.9 | 20 | 3.5 to launch. The work now done would fill 32 cores for 20 to 22 |
+| gateways have read a block, s, in the worst of the three | 50.4 / 51.0 / 51.5 | 26.3 / 26.4 / 26.4 | | |
+| the start's processor seconds: nodes; gateways | 1,021, 708, 827; 219, 119, 147 | 386, 397, 359; **258, 268, 249** | | |
+| 60,000 volumes are open, s | 57, 34, 39 | 13.8, 15.8, 13.6 | 6 | not counted |
+| p99 of the first 3 s | -, 2.7, 3.0 | 2.7, 2.5, 2.4 | 2.5 | not measured |
+| steady: p50 | -, 1.2, 1.1 | 1.2, 1.1, 1.2 | | |
+| steady: p99 | -, 2.3, 2.1 | 2.9, 2.3, **8.1** | 2.5 | not measured |
+| steady: the ordering thread, in cores | -, 0.65, 0.63 | 0.71, 0.66, 0.75 | 0.15 | |
+| steady: a monitor's busiest other thread | -, 0.15, 0.15 | 0.16, 0.20, 0.14 | 0.5 | |
+| 25 disks stall each second: p99 | -, 31, 31 | 3.0, 2.4, **25** | | as steady |
+| the same: lags; nodes sidelined | -, 40, 54; -, 8, 8 | 2, 3, 11; none | | |
+| a rack is killed: p50 | -, 218, 209 | 113, 16, 78 | | as steady |
+| the same: p99 | -, 5,371, 4,084 | 2,949, 2,150, 2,763 | | |
+| the same: the longest | -, 9,328, 6,454 | 4,908, 3,298, **10,126** | | |
+| it comes back: p99 | -, 2,641, 1,351 | 1,199, 73, 542 | | |
+| groups unclean 5 s later | -, 11,749, 11,775 | 10,347, 7,857, 9,507 | | |
+
+These are of 1d4a067a alone, and **each is one run.**
+
+| | result | target |
+| --- | --- | --- |
+| `cold`: all volumes are opened at once | 11.3 / 13.3 / 14.2 s, and none refused | 6 s |
+| `cold`: a power cut, with every guest waiting | **Stopped after about 120 s,** before `ballast up` had announced the fleet. How many guests were served is not known, since the script prints that afterwards | 60 s |
+| `start --monitor-mbit 300` | 27.6 s, with one leader, and none closed or down | 25 s; the limit is about 11 |
+| `again`, on those links | **Stopped after about 80 s, not serving** | 35 s |
+| `steady leader`: steady | p99 2.1 | 2.5 |
+| the leader is killed | p99 23, and 69 at the longest. Nobody was down or sidelined | not felt |
+| it comes back | p99 2.3. 131 groups were unclean at the end, which was not traced | |
+
+### A thirtieth of the fleet at its full load
+
+This is `steady --share 0.032 --rate 64000 --size 8M --disk-size 32G`, with each release's default lanes.
+
+| | 0.4 | 1d4a067a | with `--crew 4` | target |
+| --- | --- | --- | --- | --- |
+| p50 | 5.3, 1.9, 1.5 | 1.5, 1.3, 1.3 | 1.5, 1.3, 1.3 | 0.5 |
+| p99 | 65, 22, 6.7 | 14, 4.9, 4.3 | 9.1, 4.2, 3.5 | 2 |
+| p99 of the first 3 s | 113, 54, 25 | 29, 3.7, 4.1 | 15, 6.0, 8.2 | |
+| the longest after those | 304, 148, 47 | 94, 38, 33 | 70, 17, 22 | |
+| processor µs for a request | 425, 380, 382 | 350, 357, 362 | 287, 294, 295 | 160, or 0.6 of 0.4's |
+
+The limit for a request is 59 to 102 µs, from earlier work. By the medians a request costs 0.93 of 0.4's, and 0.77 with crews, which is still three to five times the limit.
+The tail fell from run to run with the host's noise, so the ranges of p99 overlap. The costs do not.
+
+### Computing and waiting
+
+These are cores, of 32, in the third run. Sending is on loopback, and is counted with whoever sends. No phase waited 0.3 cores for disks.
+
+| | idle | nodes | gateways | the load | threads waiting for a core | the ordering thread | datagrams for a request |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the thirtieth, 0.4 | 3.4 | 15.1 | 9.3 | 3.4 | 40 | 0.16 | 4.8 |
+| the thirtieth, 1d4a067a | 4.5 | 15.9 | 7.2 | 3.6 | 27 | 0.14 | 4.8 |
+| the same with crews | 7.3 | 11.1 | 7.7 | 4.7 | 6 | 0.08 | 4.7 |
+| the whole of 1d4a067a, with no load | 28.1 | 1.7 | 0.9 | 0 | 1 | 0.50 | |
+| steady | 11.1 | 13.0 | 5.2 | 1.2 | 39 | 0.75 | 6.9 |
+| a rack is killed | 1.0 | 17.8 | 10.2 | 0.8 | 1,510 | 0.96 | 15.7 |
+| the same in 0.4 | 0.3 | 18.0 | 11.0 | 0.7 | 2,138 | 0.93 | 25.5 |
+
+### Why the last were last
+
+- **The first start is bound by the processors.** It shows no tail, but gateways are read only once `ballast up` has announced, which hides one. Gateways take about twice the time of 0.4's with one lane,
+  and 3.5 times the 72 s of [narrow-link](narrow-link.md), where `--lanes 1` started in 15 s.
+- **The restarts were not traced, and come first.** With `--lanes 1`, and before it was merged with the other redesigns, `again` took 23 to 26 s. So suspect the default lanes or that merge.
+  The machine was busy, and not waiting: the turn that held both restarts used 26 cores on average. The next trial is `start again` with and without `--lanes 1`, keeping `--logs`.
+- **A rack's loss fills the machine and the leader's thread at once.** Datagrams more than double, and over a thousand threads wait. One machine cannot say which of the two a real fleet would meet.
+- **In the thirtieth, threads wait while cores are idle.** Crews cut that queue to about a quarter, and the nodes' time by 30%. Filling one lane first is the likely cause of the quarter that gateways saved.
+- The third run's p99 of 8.1 ms, and its 25 among stalls, came with two to three times as many waiting threads as the others had. The host was quiet then, and the cause is not known.
