@@ -3,7 +3,7 @@
 CI took 52 to 61 minutes on 32 cores, where it had once taken 20. The aim was 20 again, with no test dropped, shortened or loosened.
 `scripts/test-all` is the schedule, and `.config/test-costs.tsv` has each test's cost, as `scripts/test-costs` measured it.
 
-**The new schedule had not been timed on a quiet machine when this was written.** Every figure here is from 32 cores that other builds and tests kept
+**Its one clean run took 21.5 minutes, without the build,** which takes 3.3 more ([below](#two-whole-runs)). Every other figure here is from 32 cores that other builds and tests kept
 full, and are from 524804dc or b8d62b4a. Times on the clock are too long, and processor times somewhat so.
 
 ## What the tests cost
@@ -55,6 +55,23 @@ not finished. The short tests ran apart from it, with the same reservations. One
 Two of the simulator's tests failed, which no schedule can cause: `a_scrub_takes_little_longer_among_stalls` took 62 s against 38, and in
 `a_volume_that_asks_for_less_than_its_share_does_not_wait_for_the_backlog` seed 229 waited 230 ms. Neither was bisected.
 
+## Two whole runs
+
+| | 1d4a067a | 1525296d |
+| --- | --- | --- |
+| the machine | its host took 15 to 26% at most looks, and the simulator's tests ran beside it by hand | the record of promises ran beside it for ten minutes |
+| the build | 3:17 | done beforehand, as were the lints and the simulator's |
+| the stand-in is built at | 24:41 | 7:46 |
+| the tests on real clusters end at | 28:30 | 17:51 |
+| the end | 30:26, without the simulator's part | 21:28 |
+| tests | six failed, all from real faults of the tests, the code or a link | all 2,669 passed |
+
+So a fresh checkout should take 25 minutes or somewhat more, and the aim of 20 is missed. No test failed from crowding in either run.
+
+- **The scenarios of faults are the longest stretch.** They took about 12 minutes in the first run, eight at a time, while several mostly waited. Recording their costs on a quiet machine comes first.
+- **Idle builds starve.** The simulator's had not ended after 12 minutes in the first run, and its tests also wait for the stand-in. The dev profile ran them all in 13 minutes on about twelve cores, with no build of their own.
+- **The busy scripts' eight cores** go only to idle work once those have ended.
+
 ## Wrong guesses, and what failed
 
 - **"Tests on real clusters mostly wait."** Scripts do, at 0.3 cores. A scenario of faults sends 4,200 requests a second whatever happens, and takes 2.1 cores.
@@ -79,5 +96,5 @@ Waits now poll every 50 ms unless a script says otherwise, and a command's limit
 
 ## `scripts/start`
 
-It built four programs with fat LTO in one code unit, for about nine minutes. It now builds only `ballast`, without LTO, in 16 units. That was not timed.
+It built four programs with fat LTO in one code unit, for about nine minutes. It now builds only `ballast`, without LTO, in 16 units. From a fresh checkout it had a cluster serving in 125 s, on 32 quiet cores with the libraries already downloaded, in one run.
 It sets this in the environment, and has no profile of its own, so that the program stays at `target/release/ballast`, and a plain `cargo build --release` is still the fastest program.

@@ -97,7 +97,7 @@ A small fleet errs the other way. On six quiet machines with 36 nodes there were
 
 ## After the redesigns (1d4a067a), beside release 0.4, on 32 quiet cores
 
-**With default settings the whole shape now starts, in 23 to 29 s. But neither of its two restarts ended, and the loss of a rack still stalls requests for seconds.** No run that finished had a wrong answer.
+**With default settings the whole shape now starts, in 23 to 29 s. But its first two restarts did not end, though later ones did, and the loss of a rack still stalls requests for seconds.** No run that finished had a wrong answer.
 
 Both were release builds without LTO or a profile, run in turn by the same `bench/shape`, with sparse disks of 32 GiB in memory. Commas part the runs, in their order.
 The host was noisiest at first: the cores waited for it for 18, 12 and 2 s in 0.4's turns, and for 11, 3 and 2 s in the others. Latencies are the median generator's.
@@ -176,3 +176,16 @@ These are cores, of 32, in the third run. Sending is on loopback, and is counted
 - **A rack's loss fills the machine and the leader's thread at once.** Datagrams more than double, and over a thousand threads wait. One machine cannot say which of the two a real fleet would meet.
 - **In the thirtieth, threads wait while cores are idle.** Crews cut that queue to about a quarter, and the nodes' time by 30%. Filling one lane first is the likely cause of the quarter that gateways saved.
 - The third run's p99 of 8.1 ms, and its 25 among stalls, came with two to three times as many waiting threads as the others had. The host was quiet then, and the cause is not known.
+
+### The restart again (1525296d)
+
+This is `again --monitor-mbit 300`, once in each setting, and in this order. That commit differs from 1d4a067a only in small mends. Every start had one leader, and no link closed or node down.
+
+| setting | the start, s | the restart, s | gateways' processor seconds in the start | cores' wait for the host, s |
+| --- | --- | --- | --- | --- |
+| the defaults | 45.0 | 37.4 | 460 | 132 |
+| `--lanes 1` | 33.1 | 35.0 | 341 | 78 |
+| `--lanes 1 --disk-size 2G` | 19.8 | 24.1 | 181 | 29 |
+
+So the restart does end with the defaults, and the run that did not is still unexplained. The host was noisy and grew calmer from row to row, so these rows cannot be ranked.
+Even with one lane gateways took 181 s or more, against 72 before the merge, so the default lanes are not the whole cause.

@@ -53,3 +53,4 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [mends24](mends24.md) | the fixes of ci-12, ci-13 and mends23-2 |
 | [redesigns-read-1](redesigns-read-1.md) | lanes, backups, joint snapshots, crews and the cold start, from 524804dc to dcb49e2c, by reading only |
 | [changed-tests-6](changed-tests-6.md) | the tests, the rigs and the schedule that changed from 524804dc to 228f561d, by reading only |
+| [record-after-format-10](record-after-format-10.md) | the record of promises, and new seeds, on 1525296d |
