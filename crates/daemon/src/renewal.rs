@@ -135,7 +135,7 @@ impl Care {
         // A daemon gets only a few certificates in a day, and only one as it moves to a new signing key.
         let key_path = renewed.with_added_extension("next-key");
         let credential = self.apply(orders, next_key(&key_path)?).inspect_err(|error| {
-            if let Some(ClientError::Refused(_)) = error.downcast_ref() {
+            if let Some(ClientError::Refused(..)) = error.downcast_ref() {
                 // The certificate for this key may have been revoked.
                 _ = fs::remove_file(&key_path);
             }
@@ -177,7 +177,7 @@ impl Care {
             let report = CredentialInUse { authorities: authorities_digest(&credential) };
             match self.client(orders)?.send(Method::PUT, &["renewal"], serde_json::to_vec(&report)?)
             {
-                Ok(_) | Err(ClientError::Conflict(_)) => self.reported = serial,
+                Ok(_) | Err(ClientError::Conflict(..)) => self.reported = serial,
                 Err(error) => return Err(error.into()),
             }
         }

@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ballast_daemon::api::ClientError;
+use ballast_daemon::api::{ClientError, Code};
 use ballast_monitor::admin::{
     Error, ImportStep, SnapshotOrder, SnapshotSummary, VolumeDetail, check_name,
 };
@@ -144,7 +144,7 @@ impl Import<'_> {
         let held = format!("{} is open on ", self.volume);
         loop {
             match self.order(step) {
-                Err(ClientError::Conflict(why))
+                Err(ClientError::Conflict(_, why))
                     if why.starts_with(&held) && Instant::now() < deadline =>
                 {
                     thread::sleep(POLL)
@@ -208,10 +208,14 @@ impl Import<'_> {
             let detail: VolumeDetail = self.route.client.get(&["volumes", self.volume])?;
             if let Some(remedy) = &detail.import_remedy {
                 let error = Error::unfinished_import(self.volume, remedy);
-                return Err(ClientError::Refused(error.to_string()));
+                return Err(ClientError::Refused(Code::Refused, error.to_string()));
             }
             let open = format!("{} is open on {}", self.volume, detail.open_on.join(" and "));
-            if detail.open_on.is_empty() { Ok(detail) } else { Err(ClientError::Conflict(open)) }
+            if detail.open_on.is_empty() {
+                Ok(detail)
+            } else {
+                Err(ClientError::Conflict(Code::Open, open))
+            }
         })?)
     }
 

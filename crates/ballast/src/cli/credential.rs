@@ -28,9 +28,9 @@ pub enum Credential {
     /// List the cluster's credentials
     #[command(visible_alias = "ls")]
     List,
-    /// Make a credential for a person or a backup job, or a new one for a member
+    /// Make a credential for a person, a backup job or a driver, or a new one for a member
     ///
-    /// A backup job's is only for the volumes whose names begin with NAME.
+    /// A backup job's or a driver's is only for the volumes whose names begin with NAME.
     Issue {
         #[arg(value_parser = any_role())]
         role: Role,

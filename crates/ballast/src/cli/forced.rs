@@ -6,7 +6,7 @@
 use ballast_monitor::admin::{SnapshotSummary, VolumeDetail, VolumeOrder, split_number};
 
 use super::volume::patiently;
-use ballast_daemon::api::{Client, ClientError};
+use ballast_daemon::api::{Client, ClientError, Code};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum NeedsClosed {
@@ -28,9 +28,12 @@ pub fn detach_and(
     };
     patiently(|| client.order(&["volumes", volume], &detach))?;
     patiently(order).map_err(|error| match error {
-        ClientError::Conflict(why) if !detail.attachments.is_empty() => ClientError::Conflict(
-            format!("the attachments of {} have been ended, but {why}", detail.name),
-        ),
+        ClientError::Conflict(code, why) if !detail.attachments.is_empty() => {
+            ClientError::Conflict(
+                code,
+                format!("the attachments of {} have been ended, but {why}", detail.name),
+            )
+        }
         other => other,
     })
 }
@@ -53,9 +56,12 @@ fn check_other_clients(
             .map(|it| format!("{name}@{} is open", it.name)));
     }
     match why.filter(|_| !attachments.is_empty()) {
-        Some(why) => Err(ClientError::Conflict(format!(
-            "{why}, so nothing has been changed. If that client's gateway is dead, detach {name} first"
-        ))),
+        Some(why) => Err(ClientError::Conflict(
+            Code::Open,
+            format!(
+                "{why}, so nothing has been changed. If that client's gateway is dead, detach {name} first"
+            ),
+        )),
         None => Ok(detail),
     }
 }

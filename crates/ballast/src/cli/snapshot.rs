@@ -11,7 +11,7 @@ use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use ballast_daemon::api::{Client, ClientError};
+use ballast_daemon::api::{Client, ClientError, Code};
 use ballast_daemon::units::{parse_size, show_size};
 use ballast_monitor::admin::{
     Diff, Extent, NO_SNAPSHOT, NewSnapshot, SnapshotOrder, SnapshotSummary, with_number,
@@ -154,7 +154,7 @@ impl SnapshotName {
     fn numbered(&self, client: &Client) -> Result<String, ClientError> {
         let all: Vec<SnapshotSummary> = client.get(&["snapshots", &self.volume])?;
         let found = all.iter().find(|it| it.name == self.name);
-        let missing = || ClientError::Refused(format!("no such snapshot: {self}"));
+        let missing = || ClientError::Refused(Code::NotFound, format!("no such snapshot: {self}"));
         Ok(with_number(&self.name, found.ok_or_else(missing)?.id))
     }
 

@@ -10,8 +10,8 @@ use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
 use ballast_monitor::admin::{
-    Error, Location, NewVolume, SnapshotOrder, SomeLimits, Usage, VolumeDetail, VolumeOrder,
-    VolumeSummary, VolumeUsage, check_name, with_number,
+    Error, FoundSnapshot, Location, NewVolume, SnapshotFilter, SnapshotOrder, SomeLimits, Usage,
+    VolumeDetail, VolumeFilter, VolumeOrder, VolumeSummary, VolumeUsage, check_name, with_number,
 };
 use ballast_wire::control::Limits;
 use ballast_wire::share::MAX_WEIGHT;
@@ -62,9 +62,25 @@ pub enum Volume {
     /// Show the space that a volume and each of its snapshots take
     #[command(visible_alias = "du")]
     Usage { name: String },
-    /// List every volume
+    /// List volumes, in name order
     #[command(visible_alias = "ls")]
-    List,
+    List {
+        /// Only those whose names begin so
+        #[arg(long, value_name = "TEXT")]
+        prefix: Option<String>,
+        /// Only those that are attached to this holder
+        #[arg(long, value_name = "TEXT")]
+        holder: Option<String>,
+        /// Only the clones of this snapshot, or of any of this volume's
+        #[arg(long, value_name = "VOLUME[@NAME]")]
+        parent: Option<String>,
+        /// Only those whose names come after this one
+        #[arg(long, value_name = "NAME")]
+        after: Option<String>,
+        /// No more than so many
+        #[arg(long, value_name = "COUNT")]
+        limit: Option<u32>,
+    },
     /// Show one volume, and where it is open
     #[command(visible_alias = "show")]
     Info { name: String },
@@ -239,7 +255,19 @@ impl Volume {
             }
             Self::AcceptOld(accept) => accept.run(options, &client),
             Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
-            Self::List => options.show::<Vec<_>>(&client.get(&["volumes"])?, |all| list(all)),
+            Self::List { prefix, holder, parent, after, limit } => {
+                let filter = VolumeFilter { prefix, holder, parent, after, limit };
+                if filter != VolumeFilter::default() {
+                    // A monitor of release 0.4 would ignore the filter, but it refuses this.
+                    let none = SnapshotFilter {
+                        prefix: filter.prefix.clone(),
+                        limit: Some(0),
+                        ..Default::default()
+                    };
+                    client.find::<FoundSnapshot>("snapshots", &none)?;
+                }
+                options.show(&client.find("volumes", &filter)?, |all| list(all))
+            }
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Attach(attach) => attach.run(options, &client),
             Self::Detach { name, holder } => detach(options, &client, &name, &holder),
@@ -364,7 +392,7 @@ pub fn patiently<T>(order: impl Fn() -> Result<T, ClientError>) -> Result<T, Cli
     let deadline = Instant::now() + Duration::from_secs(2);
     loop {
         match order() {
-            Err(ClientError::Conflict(_)) if Instant::now() < deadline => {
+            Err(ClientError::Conflict(..)) if Instant::now() < deadline => {
                 thread::sleep(Duration::from_millis(200));
             }
             outcome => return outcome,

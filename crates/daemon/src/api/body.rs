@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin::abridge;
 use serde::de::DeserializeOwned;
 
+use super::Code;
 use super::error::{MAX_PROBLEM, Problem};
 
 /// As [`axum::Json`], but it refuses a field that it does not know, since its sender may rely on that.
@@ -43,5 +44,6 @@ pub async fn explain_in_json(response: Response) -> Response {
     let error = if text.is_empty() { head.status.to_string() } else { abridge(&text, MAX_PROBLEM) };
     head.headers.remove(CONTENT_TYPE);
     head.headers.remove(CONTENT_LENGTH);
-    (head, axum::Json(Problem { error })).into_response()
+    let code = Code::of_status(head.status);
+    (head, axum::Json(Problem { code, error })).into_response()
 }

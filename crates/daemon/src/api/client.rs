@@ -27,7 +27,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, ClientConfig};
 
 use super::error::Problem;
-use super::{ASK_ANOTHER_HEADER, FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
+use super::{ASK_ANOTHER_HEADER, Code, FORMAT_HEADER, KEY_HEADER, RESTORE_HEADER};
 use crate::config::{Monitors, Ports};
 
 const STAGGER: Duration = Duration::from_millis(200);
@@ -58,16 +58,28 @@ pub enum ClientError {
     )]
     Distrusted(String),
     /// The monitor refused it, for this reason.
-    #[error("{0}")]
-    Refused(String),
+    #[error("{1}")]
+    Refused(Code, String),
     /// The request makes sense, but not as the cluster stands.
-    #[error("{0}")]
-    Conflict(String),
+    #[error("{1}")]
+    Conflict(Code, String),
     /// The answer was not the JSON that was expected.
     #[error(
         "the monitor's answer makes no sense. If it runs an earlier release, use its own `ballast`"
     )]
     Malformed(#[from] serde_json::Error),
+}
+
+impl ClientError {
+    /// What kind of failure it is.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::NoQuorum(_) => Code::NoQuorum,
+            Self::Distrusted(_) => Code::Unauthenticated,
+            Self::Refused(code, _) | Self::Conflict(code, _) => *code,
+            Self::Malformed(_) => Code::Refused,
+        }
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -146,8 +158,17 @@ impl Client {
 
     /// Reads the events that pass `filter`.
     pub fn events(&self, filter: &EventFilter) -> Result<Vec<Event>, ClientError> {
+        self.find("events", filter)
+    }
+
+    /// Reads what passes `filter` in one of the API's lists.
+    pub fn find<T: DeserializeOwned>(
+        &self,
+        list: &str,
+        filter: &impl Serialize,
+    ) -> Result<Vec<T>, ClientError> {
         self.found()?;
-        let request = with_parameters(request_for(Method::GET, &["events"], Vec::new())?, filter)?;
+        let request = with_parameters(request_for(Method::GET, &[list], Vec::new())?, filter)?;
         let answer = self.ask(&request)?;
         Ok(serde_json::from_slice(&outcome_of(answer)?)?)
     }
@@ -343,7 +364,7 @@ fn request_for(
         .header(KEY_HEADER, format!("{}@{}", rand::random::<u64>(), super::unix_ms()))
         .header(RESTORE_HEADER, "?")
         .body(Full::from(body))
-        .map_err(|error| ClientError::Refused(error.to_string()))
+        .map_err(|error| ClientError::Refused(Code::Invalid, error.to_string()))
 }
 
 fn with_parameters(
@@ -353,7 +374,7 @@ fn with_parameters(
     let query = serde_urlencoded::to_string(parameters).expect("parameters have only plain fields");
     *request.uri_mut() = format!("{}?{query}", request.uri())
         .parse()
-        .map_err(|error| ClientError::Refused(format!("{error}")))?;
+        .map_err(|error| ClientError::Refused(Code::Invalid, format!("{error}")))?;
     Ok(request)
 }
 
@@ -414,21 +435,31 @@ fn outcome_of(answer: Response<Bytes>) -> Result<Bytes, ClientError> {
     if format.map(Format) >= Some(Format::OLDEST) {
         return Err(refusal);
     }
-    Err(ClientError::Refused(format!(
-        "the monitors run a version that is too old for this program, so use their own `ballast`. \
+    Err(ClientError::Refused(
+        Code::Refused,
+        format!(
+            "the monitors run a version that is too old for this program, so use their own `ballast`. \
          They answered: {refusal}"
-    )))
+        ),
+    ))
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> ClientError {
+    let unknown = || {
+        let why = "the monitor does not know this request. If it runs an earlier release, first complete the upgrade";
+        ClientError::Refused(Code::UnknownRequest, why.into())
+    };
     match serde_json::from_slice::<Problem>(body) {
-        Ok(problem) if status == StatusCode::CONFLICT => ClientError::Conflict(problem.error),
-        Ok(problem) => ClientError::Refused(problem.error),
-        Err(_) if status == StatusCode::NOT_FOUND => ClientError::Refused(
-            "the monitor does not know this request. If it runs an earlier release, first complete the upgrade"
-                .into(),
+        Ok(Problem { code: Code::UnknownRequest, .. }) => unknown(),
+        Ok(problem) if status == StatusCode::CONFLICT => {
+            ClientError::Conflict(problem.code, problem.error)
+        }
+        Ok(problem) => ClientError::Refused(problem.code, problem.error),
+        Err(_) if status == StatusCode::NOT_FOUND => unknown(),
+        Err(_) => ClientError::Refused(
+            Code::of_status(status),
+            format!("{status} {}", String::from_utf8_lossy(body)),
         ),
-        Err(_) => ClientError::Refused(format!("{status} {}", String::from_utf8_lossy(body))),
     }
 }
 

@@ -1,14 +1,13 @@
 //! How the API says no.
 
 use axum::Json;
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use ballast_monitor::admin;
 use ballast_runtime::trust::TrustError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ASK_ANOTHER_HEADER, RESTORE_HEADER};
+use super::{ASK_ANOTHER_HEADER, Code, RESTORE_HEADER};
 
 /// In bytes. An error may quote a request of any length.
 pub const MAX_PROBLEM: usize = 1000;
@@ -22,6 +21,12 @@ pub enum ApiError {
     #[error("a {0} credential may not do this")]
     Forbidden(&'static str),
     #[error(
+        "this credential is only for volumes whose names begin with {prefix:?}, and {name:?} is not one"
+    )]
+    Outside { prefix: String, name: String },
+    #[error("this is new in release 0.5, so first run `ballast upgrade finish`")]
+    UpgradeUnfinished,
+    #[error(
         "this order does not name the monitors' last restore. If it has been sent before, they cannot \
          tell whether they have carried it out. If it is new, send it with `{RESTORE_HEADER}: {0}`"
     )]
@@ -32,27 +37,30 @@ pub enum ApiError {
     Trust(#[from] TrustError),
 }
 
-/// The body of every answer that is not a success. Only after 503 is it worth trying again.
+/// The body of every answer that is not a success.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Problem {
+    /// For programs.
+    #[serde(default)]
+    #[schema(required)]
+    pub code: Code,
+    /// For people. Its words may change.
     pub error: String,
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        use admin::Error::*;
-        let status = match &self {
-            Self::Monitor(NoQuorum) => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Monitor(NotFound(_)) => StatusCode::NOT_FOUND,
-            Self::Monitor(Exists(_) | Refused(_)) | Self::NoAuthority(_) => StatusCode::CONFLICT,
-            Self::Monitor(Invalid(_)) | Self::OtherRestore(_) | Self::Trust(_) => {
-                StatusCode::BAD_REQUEST
-            }
-            Self::Monitor(BadToken) | Self::Unidentified(_) => StatusCode::UNAUTHORIZED,
-            Self::Forbidden(_) => StatusCode::FORBIDDEN,
+        let code = match &self {
+            Self::Monitor(error) => Code::of(error),
+            Self::Unidentified(_) => Code::Unauthenticated,
+            Self::Forbidden(_) | Self::Outside { .. } => Code::Forbidden,
+            Self::UpgradeUnfinished => Code::UpgradeUnfinished,
+            Self::OtherRestore(_) => Code::OtherRestore,
+            Self::NoAuthority(_) => Code::Refused,
+            Self::Trust(_) => Code::Invalid,
         };
-        let problem = Problem { error: admin::abridge(&self.to_string(), MAX_PROBLEM) };
-        let mut response = (status, Json(problem)).into_response();
+        let problem = Problem { code, error: admin::abridge(&self.to_string(), MAX_PROBLEM) };
+        let mut response = (code.status(), Json(problem)).into_response();
         match self {
             Self::OtherRestore(last) => response.headers_mut().insert(RESTORE_HEADER, last.into()),
             Self::NoAuthority(_) => response.headers_mut().insert(ASK_ANOTHER_HEADER, 1.into()),

@@ -208,12 +208,18 @@ async fn is_shut_out(
 /// Sign a key. A member that is known by this name keeps its number, so this also renews
 #[utoipa::path(post, path = "/v1/credentials", responses((status = OK, body = Certified)))]
 async fn issue(session: Session, Json(application): Json<Application>) -> Answer {
-    if application.role == Role::Backup.as_str() {
-        session.check_format_10().await?;
-    }
+    check_role(&session, &application.role).await?;
     let (authority, (api, caller)) = (session.signer().await?, session.holder()?);
     let serial = serial_for(&authority, &(caller.serial, session.key, &application));
     certify(api, &authority, Sponsor::Admin(caller), application, serial).await
+}
+
+/// A monitor of release 0.4 knows neither of these, and could make something else of an order about one.
+async fn check_role(session: &Session, role: &str) -> Result<(), ApiError> {
+    match Role::parse(role) {
+        Some(Role::Backup | Role::Driver) => session.check_format_10().await,
+        _ => Ok(()),
+    }
 }
 
 /// On whose word a key is signed.
@@ -403,7 +409,7 @@ fn member_role(role: Role) -> Option<admin::Role> {
         Role::Monitor => Some(admin::Role::Monitor),
         Role::Node => Some(admin::Role::Node),
         Role::Gateway => Some(admin::Role::Gateway),
-        Role::Admin | Role::ReadOnly | Role::Backup => None,
+        Role::Admin | Role::ReadOnly | Role::Backup | Role::Driver => None,
     }
 }
 
@@ -445,6 +451,7 @@ async fn revoke_holder(session: Session, Path(name): Path<String>) -> Answer {
 /// Revoke a holder whose name is also used in another role
 #[utoipa::path(delete, path = "/v1/roles/{role}/holders/{name}", responses((status = OK)))]
 async fn revoke_in_role(session: Session, Path((role, name)): Path<(String, String)>) -> Answer {
+    check_role(&session, &role).await?;
     let (_, caller) = session.holder()?;
     session.order(Order::RevokeAs { name, role: Some(role), kept: caller.serial }).await
 }

@@ -3,8 +3,9 @@
 
 mod body;
 mod client;
+mod code;
+mod confined;
 mod error;
-mod jobs;
 mod line;
 mod members;
 mod routes;
@@ -15,6 +16,7 @@ mod signer;
 pub use crate::diagnosis::Health;
 pub use axum::http::Method;
 pub use client::{Client, ClientError};
+pub use code::Code;
 pub use line::Line;
 pub use members::{Application, Certified, CredentialInUse, NewMonitor, NewToken, RenewalRequest};
 pub use routes::{NewFormat, Report, ScrubRound, openapi};

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Path, Query as Parameters};
-use axum::middleware::map_response;
 use axum::response::IntoResponse;
 use ballast_monitor::admin::*;
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::body::{Json, explain_in_json};
+use super::body::Json;
 use super::error::Problem;
 use super::members;
 use super::server::Api;
@@ -45,7 +44,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(list_volumes, create_volumes))
         .routes(routes!(volume, change_volume))
         .routes(routes!(locate))
-        .routes(routes!(create_snapshots))
+        .routes(routes!(find_snapshots, create_snapshots))
         .routes(routes!(list_snapshots))
         .routes(routes!(change_snapshot))
         .routes(routes!(order_backup))
@@ -69,7 +68,7 @@ fn all() -> OpenApiRouter<Arc<Api>> {
 }
 
 pub fn router() -> Router<Arc<Api>> {
-    Router::from(all()).layer(map_response(explain_in_json))
+    all().into()
 }
 
 /// Describes the API, as `docs/reference/openapi.json` does.
@@ -147,10 +146,14 @@ async fn metrics_targets(session: Session) -> Answer {
     Ok(axum::Json([MetricsTargets { targets }]).into_response())
 }
 
-/// Every volume, in name order
-#[utoipa::path(get, path = "/v1/volumes", responses((status = OK, body = Vec<VolumeSummary>)))]
-async fn list_volumes(session: Session) -> Answer {
-    session.query(Query::Volumes).await
+/// Volumes, in name order
+#[utoipa::path(get, path = "/v1/volumes", params(VolumeFilter), responses((status = OK, body = Vec<VolumeSummary>)))]
+async fn list_volumes(session: Session, Parameters(filter): Parameters<VolumeFilter>) -> Answer {
+    if filter == VolumeFilter::default() {
+        return session.query(Query::Volumes).await;
+    }
+    session.check_format_10().await?;
+    session.query(Query::FindVolumes(filter)).await
 }
 
 /// Create thin volumes: all of them, or none
@@ -185,6 +188,16 @@ async fn locate(session: Session, Path((name, offset)): Path<(String, u64)>) -> 
 #[utoipa::path(get, path = "/v1/snapshots/{volume}", responses((status = OK, body = Vec<SnapshotSummary>)))]
 async fn list_snapshots(session: Session, Path(volume): Path<String>) -> Answer {
     session.query(Query::Snapshots { volume }).await
+}
+
+/// Snapshots of any volumes, in the order of `VOLUME@NAME`
+#[utoipa::path(get, path = "/v1/snapshots", params(SnapshotFilter), responses((status = OK, body = Vec<FoundSnapshot>)))]
+async fn find_snapshots(
+    session: Session,
+    Parameters(filter): Parameters<SnapshotFilter>,
+) -> Answer {
+    session.check_format_10().await?;
+    session.query(Query::FindSnapshots(filter)).await
 }
 
 /// Take snapshots of up to 64 volumes at one moment: all of them, or none

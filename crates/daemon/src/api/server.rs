@@ -14,6 +14,7 @@ use ballast_runtime::Keyring;
 use ballast_runtime::trust::Authority;
 use tokio::sync::Semaphore;
 
+use super::body::explain_in_json;
 use super::{FORMAT_HEADER, Line, routes};
 use crate::config::{MonitorConfig, Ports};
 use crate::http::Server;
@@ -76,6 +77,7 @@ pub fn serve(config: &MonitorConfig, keyring: Keyring, ask: Ask) -> anyhow::Resu
     }
     let router =
         routes::router().merge(dashboard::router()).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
+    let router = router.layer(map_response(explain_in_json));
     let router = router.layer(map_response(name_format)).with_state(api.clone());
 
     server.serve_tls(Ports(config.listen).admin(), router.clone())?;

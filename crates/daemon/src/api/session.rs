@@ -157,8 +157,12 @@ impl Session {
     }
 
     async fn pass_on(&self, query: Query) -> admin::Answer {
+        let is_list = matches!(query, Query::FindVolumes(_) | Query::FindSnapshots(_));
         match self.role {
-            Role::Admin => (self.api.ask)(super::new_key(), Request::Query(query)).await,
+            Role::Driver if is_list => self.api.jobs.ask(&self.api.ask, query).await,
+            Role::Admin | Role::Driver => {
+                (self.api.ask)(super::new_key(), Request::Query(query)).await
+            }
             // A night's jobs must not keep people waiting.
             Role::Backup => self.api.jobs.ask(&self.api.ask, query).await,
             _ => self.api.readers.ask(&self.api.ask, query).await,
@@ -222,8 +226,8 @@ impl Session {
                 self.check_standing().await?;
                 return Ok(self.pass_on(query.clone()).await?);
             }
-            (Role::Backup, request) => {
-                super::jobs::check(&self.holder()?.1.name, request)?;
+            (Role::Backup | Role::Driver, request) => {
+                super::confined::check(self.holder()?.1, request)?;
                 self.check_standing().await?;
                 if let Request::Query(query) = request {
                     return Ok(self.pass_on(query.clone()).await?);
@@ -276,8 +280,7 @@ impl Session {
     /// A leader of release 0.4 could not read what is new.
     pub(super) async fn check_format_10(&self) -> Result<(), ApiError> {
         if !self.api.has_format_10() && self.status().await?.format < ballast_map::Format::TEN.0 {
-            let why = "this is new in release 0.5, so first run `ballast upgrade finish`";
-            return Err(admin::Error::Refused(why.into()).into());
+            return Err(ApiError::UpgradeUnfinished);
         }
         Ok(())
     }
@@ -313,6 +316,7 @@ pub(super) fn respond(reply: Reply) -> Response {
         Reply::Volumes(volumes) => Json(volumes).into_response(),
         Reply::Volume(volume) => Json(volume).into_response(),
         Reply::Snapshots(snapshots) => Json(snapshots).into_response(),
+        Reply::FindSnapshots(snapshots) => Json(snapshots).into_response(),
         Reply::Backups(sources) => Json(sources).into_response(),
         Reply::BackupAges(ages) => Json(ages).into_response(),
         Reply::Diff(diff) => Json(diff).into_response(),

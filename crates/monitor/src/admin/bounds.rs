@@ -4,8 +4,8 @@
 //! before it leaves the monitor that took it, and an error that quotes its input is cut short.
 
 use super::{
-    BackupOrder, Error, ImportStep, NewSnapshot, Order, Query, Request, SnapshotOrder, VolumeOrder,
-    split_number,
+    BackupOrder, Error, ImportStep, NewSnapshot, Order, Query, Request, SnapshotFilter,
+    SnapshotOrder, VolumeOrder, split_number,
 };
 
 /// In bytes, for a volume, a member or a person.
@@ -93,6 +93,15 @@ fn check_together(all: &[NewSnapshot]) -> Result<(), Error> {
     all.iter().try_for_each(|new| check_length(&new.volume).and(check_length(&new.name)))
 }
 
+fn check_filter<const N: usize>(conditions: [&Option<String>; N]) -> Result<(), Error> {
+    // A snapshot's name has two parts.
+    const MAX: usize = 2 * MAX_NAME + 1;
+    if conditions.into_iter().flatten().any(|text| text.len() > MAX) {
+        return Err(Error::Invalid(format!("a filter's text can have at most {MAX} bytes")));
+    }
+    Ok(())
+}
+
 fn check_places(names: &[String]) -> Result<(), Error> {
     // There is room for `host=` before the longest name.
     if names.len() <= MAX_MEMBERS && names.iter().all(|name| name.len() <= MAX_LOCATION + 5) {
@@ -128,6 +137,14 @@ impl Query {
             Self::OkToStop { nodes } => check_places(nodes),
             Self::IsEitherRevoked(_) | Self::BackupAges => Ok(()),
             Self::Backups { volumes } => check_list(volumes.iter(), MAX_TOGETHER),
+            Self::FindVolumes(it) => check_filter([&it.prefix, &it.holder, &it.parent, &it.after]),
+            Self::FindSnapshots(it) if it.limit > Some(SnapshotFilter::MAX_PAGE) => {
+                Err(Error::Invalid(format!(
+                    "a page has at most {} snapshots",
+                    SnapshotFilter::MAX_PAGE
+                )))
+            }
+            Self::FindSnapshots(it) => check_filter([&it.prefix, &it.name, &it.after]),
             Self::IsShutOut { name, .. } => check_length(name),
             Self::WouldJoin { enrolment, .. } => check_length(&enrolment.name),
             Self::FindEvents(filter) => {

@@ -8,6 +8,7 @@ mod backups;
 mod bounds;
 mod events;
 mod latency;
+mod lists;
 mod relative;
 pub mod schema;
 mod space;
@@ -27,6 +28,7 @@ pub use backups::{BackupAges, BackupOrder, BackupSnapshot, BackupSource};
 pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
 pub use latency::{Cause, LatencyHistory, LatencySample};
+pub use lists::{FoundSnapshot, SnapshotFilter, VolumeFilter};
 pub use relative::SomeLimits;
 pub(crate) use space::tenants_limit;
 pub use space::{Loss, LossOutcome, Space};
@@ -190,6 +192,10 @@ pub enum Query {
     },
     /// How recent the volumes' backups are. Only from format 10 on.
     BackupAges,
+    /// A page of volumes, in name order. Answered by [`Reply::Volumes`]. Only from format 10 on.
+    FindVolumes(VolumeFilter),
+    /// A page of snapshots, in the order of `VOLUME@NAME`. Only from format 10 on.
+    FindSnapshots(SnapshotFilter),
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.
@@ -793,6 +799,8 @@ pub enum Reply {
     Backups(Vec<BackupSource>),
     /// Answers [`Query::BackupAges`].
     BackupAges(BackupAges),
+    /// Answers [`Query::FindSnapshots`].
+    FindSnapshots(Vec<FoundSnapshot>),
 }
 
 /// Why a request failed.

@@ -7,6 +7,7 @@
 mod activity;
 mod groups;
 mod growth;
+mod lists;
 mod lost;
 mod originals;
 mod progress;
@@ -96,7 +97,15 @@ pub struct Findings {
 
 /// Whether the answer takes a look at every group or volume.
 pub fn is_survey(query: &Query) -> bool {
-    matches!(query, Query::Status | Query::Volumes | Query::Activity | Query::Explain { .. })
+    matches!(
+        query,
+        Query::FindVolumes(_)
+            | Query::FindSnapshots(_)
+            | Query::Status
+            | Query::Volumes
+            | Query::Activity
+            | Query::Explain { .. }
+    )
 }
 
 #[derive(Default)]

@@ -3,12 +3,12 @@
 use ballast_map::{ChunkKey, NodeId, Peer, VolumeId};
 use ballast_wire::control::FlattenObstacle;
 
-use super::{Planner, World};
+use super::{Planner, World, lists};
 use crate::admin::{
     Answer, Error, Flattening, Location, Query, Reply, Settings, SnapshotSummary, VolumeDetail,
     VolumeSummary,
 };
-use crate::state::{State, Volume};
+use crate::state::{Snapshot, State, Volume};
 
 impl Planner {
     pub(super) fn answer(&self, world: &World, query: &Query) -> Answer {
@@ -18,6 +18,8 @@ impl Planner {
             Query::Volumes => {
                 Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect())
             }
+            Query::FindVolumes(filter) => Reply::Volumes(lists::volumes(state, filter)),
+            Query::FindSnapshots(filter) => Reply::FindSnapshots(lists::snapshots(state, filter)),
             Query::Volume { name } => {
                 let (id, _) = state.catalogue.find(name)?;
                 let (activity, flattening) =
@@ -65,7 +67,7 @@ impl Planner {
     }
 }
 
-fn summary(state: &State, volume: &Volume) -> VolumeSummary {
+pub(super) fn summary(state: &State, volume: &Volume) -> VolumeSummary {
     let open = state.users_of(volume).next().is_some();
     VolumeSummary {
         name: volume.name.clone(),
@@ -110,15 +112,23 @@ fn detail(state: &State, name: &str) -> Result<VolumeDetail, Error> {
 
 fn snapshots(state: &State, volume: &str) -> Result<Vec<SnapshotSummary>, Error> {
     let all = state.snapshots_of(state.catalogue.find(volume)?.0);
-    let summaries = all.map(|(id, name, snapshot)| SnapshotSummary {
+    Ok(all.map(|(id, name, snapshot)| snapshot_summary(state, id, name, snapshot)).collect())
+}
+
+pub(super) fn snapshot_summary(
+    state: &State,
+    id: VolumeId,
+    name: &str,
+    snapshot: &Snapshot,
+) -> SnapshotSummary {
+    SnapshotSummary {
         name: name.to_owned(),
         size: snapshot.size,
         id: id.0,
         unix_ms: snapshot.unix_ms,
         clones: snapshot.clones.len().try_into().unwrap_or(u32::MAX),
         open: state.catalogue.get(id).is_some_and(|it| state.users_of(it).next().is_some()),
-    });
-    Ok(summaries.collect())
+    }
 }
 
 fn locate(state: &State, name: &str, offset: u64) -> Result<Location, Error> {

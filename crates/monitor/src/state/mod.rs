@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::volumes::tree::Snapshot;
 use ballast_map::{
     Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
     Peer, Settings,

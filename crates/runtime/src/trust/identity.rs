@@ -32,12 +32,21 @@ pub enum Role {
     ReadOnly,
     /// A job that may back up the volumes whose names begin with its own, and do nothing else.
     Backup,
+    /// A program that may make, attach and delete the volumes whose names begin with its own.
+    Driver,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 6] =
-        [Self::Monitor, Self::Node, Self::Gateway, Self::Admin, Self::ReadOnly, Self::Backup];
+    pub const ALL: [Self; 7] = [
+        Self::Monitor,
+        Self::Node,
+        Self::Gateway,
+        Self::Admin,
+        Self::ReadOnly,
+        Self::Backup,
+        Self::Driver,
+    ];
 
     /// The word that certificates and the command line use for it.
     pub fn as_str(self) -> &'static str {
@@ -48,6 +57,7 @@ impl Role {
             Self::Admin => "admin",
             Self::ReadOnly => "read-only",
             Self::Backup => "backup",
+            Self::Driver => "driver",
         }
     }
 
@@ -91,7 +101,7 @@ impl Identity {
             Role::Monitor => Some(Peer::Monitor(MonitorId(self.number))),
             Role::Node => Some(Peer::Node(NodeId(number?))),
             Role::Gateway => Some(Peer::Gateway(GatewayId { number: number?, lane })),
-            Role::Admin | Role::ReadOnly | Role::Backup => None,
+            Role::Admin | Role::ReadOnly | Role::Backup | Role::Driver => None,
         }
     }
 

@@ -104,7 +104,7 @@ impl Restore {
                     bail!("the volume {name} already exists. Restore beside it with --prefix")
                 }
                 // If that does not mean that the name is free, making the volume will say so.
-                Err(ClientError::Refused(_)) => {
+                Err(ClientError::Refused(..)) => {
                     Ok(Target { client, saved, name, token: rand::random() })
                 }
                 Err(error) => Err(error.into()),

@@ -245,6 +245,8 @@ fn concerns_volumes(request: &Request) -> bool {
         request,
         Request::Query(
             Query::Volumes
+                | Query::FindVolumes(_)
+                | Query::FindSnapshots(_)
                 | Query::Volume { .. }
                 | Query::Snapshots { .. }
                 | Query::Backups { .. }

@@ -9,7 +9,7 @@ use crate::admin::{
 };
 use crate::state::State;
 
-const PEOPLES_ROLES: [&str; 3] = ["admin", "read-only", "backup"];
+const PEOPLES_ROLES: [&str; 4] = ["admin", "read-only", "backup", "driver"];
 
 /// What format 9 knows of certificates, by their serial numbers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -170,6 +170,37 @@ impl Catalogue {
         all.map(|(_, id)| &self.volumes[id])
     }
 
+    /// The volumes whose names begin with `prefix` and come `after` that one, in order of name.
+    pub(crate) fn volumes_from<'a>(
+        &'a self,
+        prefix: &'a str,
+        after: Option<&str>,
+    ) -> impl Iterator<Item = (VolumeId, &'a Volume)> {
+        self.stretch(&self.ids, prefix, after)
+    }
+
+    /// The same, of snapshots and flattenings.
+    pub(crate) fn exports_from<'a>(
+        &'a self,
+        prefix: &'a str,
+        after: Option<&str>,
+    ) -> impl Iterator<Item = (VolumeId, &'a Volume)> {
+        self.stretch(&self.export_ids, prefix, after)
+    }
+
+    fn stretch<'a>(
+        &'a self,
+        ids: &'a BTreeMap<String, VolumeId>,
+        prefix: &'a str,
+        after: Option<&str>,
+    ) -> impl Iterator<Item = (VolumeId, &'a Volume)> {
+        let start =
+            after.filter(|it| *it >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        let all = ids.range::<str, _>((start, Bound::Unbounded));
+        all.take_while(move |(name, _)| name.starts_with(prefix))
+            .map(|(_, id)| (*id, &self.volumes[id]))
+    }
+
     pub(crate) fn create(&mut self, volumes: Vec<NewVolume>) -> Result<(), Error> {
         let mut names = BTreeSet::new();
         for NewVolume { name, size, .. } in &volumes {
