@@ -148,6 +148,39 @@ pub struct NodeConfig {
     pub log: LogConfig,
 }
 
+/// A crew's file, which lies beside those of its nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CrewConfig {
+    /// The nodes that run on its thread, by their files' names without `.toml`. Each looks as it starts.
+    pub crew: Vec<String>,
+    /// Where the log goes, for what concerns none of its nodes.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+impl CrewConfig {
+    /// How the name of such a file begins.
+    pub const PREFIX: &str = "crew-";
+
+    /// Whether the file at `path` is meant as a crew's, and not as a node's.
+    pub fn is_at(path: &Path) -> bool {
+        load::<toml::Table>(path).is_ok_and(|table| table.contains_key("crew"))
+    }
+
+    /// The file of the crew that lists the node whose own file is at `node`.
+    pub fn listing(node: &Path) -> Option<PathBuf> {
+        let name = node.file_stem()?.to_str()?;
+        let lists_it = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it == "toml")
+                && load::<Self>(path).is_ok_and(|it| it.crew.iter().any(|it| it == name))
+        };
+        let entries = fs::read_dir(std::path::absolute(node).ok()?.parent()?).ok()?.flatten();
+        let crews = entries.filter(|it| it.file_name().to_string_lossy().starts_with(Self::PREFIX));
+        crews.map(|it| it.path()).filter(lists_it).min()
+    }
+}
+
 /// A monitor's configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]

@@ -6,8 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
-use std::{future, thread};
 
 use anyhow::Context;
 use axum::{Extension, Router};
@@ -23,6 +23,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+use crate::farewell::Farewell;
 
 const MAX_CONNECTIONS: usize = 256;
 /// How many of those one address is sure to keep, apart from admins' connections.
@@ -61,12 +63,23 @@ impl Server {
         credential: &Path,
         authority: Option<PathBuf>,
     ) -> anyhow::Result<Self> {
+        Self::start_until(Farewell::default(), keyring, credential, authority)
+    }
+
+    /// One that ends, and frees its ports, at the `farewell`.
+    pub(crate) fn start_until(
+        farewell: Farewell,
+        keyring: &Keyring,
+        credential: &Path,
+        authority: Option<PathBuf>,
+    ) -> anyhow::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (own_keyring, credential) = (keyring.clone(), credential.to_owned());
-        let renew = move || crate::renewal::look_after(own_keyring, credential, authority);
+        let until = farewell.clone();
+        let renew = move || crate::renewal::look_after(own_keyring, credential, authority, &until);
         thread::Builder::new().name("renewal".into()).spawn(renew)?;
         let server = Self { runtime: runtime.handle().clone(), keyring: keyring.clone() };
-        let run = move || runtime.block_on(future::pending::<()>());
+        let run = move || runtime.block_on(farewell.wait());
         thread::Builder::new().name("http".into()).spawn(run)?;
         Ok(server)
     }

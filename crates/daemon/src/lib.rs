@@ -9,6 +9,7 @@ pub mod config;
 mod dashboard;
 mod diagnosis;
 pub mod drive;
+mod farewell;
 pub mod files;
 pub mod gateway;
 pub mod http;
@@ -31,7 +32,7 @@ use ballast_runtime::trust::Role;
 use ballast_runtime::{Keyring, raise_descriptor_limit};
 use serde::de::DeserializeOwned;
 
-use crate::config::{LogConfig, MonitorConfig};
+use crate::config::{CrewConfig, LogConfig, MonitorConfig};
 pub use monitor::restore;
 pub use node::{
     MayFormat, check_middle, check_size, claim, erase, give_disk, inventory, open_vetted, owner,
@@ -48,11 +49,26 @@ pub fn run_monitor(path: &Path) -> anyhow::Result<()> {
 }
 
 /// Runs the nodes that these files configure, on one thread. With `force`, each formats a disk that holds
-/// foreign data, or another cluster's.
+/// foreign data, or another cluster's. A single file may also be a crew's, or that of a node which a crew lists.
 pub fn run_nodes(paths: &[PathBuf], force: bool) -> anyhow::Result<()> {
     raise_descriptor_limit();
+    if let [path] = paths
+        && CrewConfig::is_at(path)
+    {
+        let path = path::absolute(path)?;
+        return logged(&load::<CrewConfig>(&path)?.log, || node::run_lodge(&path));
+    }
     let recruits = node::recruit(paths)?;
-    logged(&recruits[0].config.log.clone(), || node::run(recruits, force))
+    let stand_in = match &recruits[..] {
+        [recruit] => node::StandIn::of(recruit, force)?,
+        _ => None,
+    };
+    let log = recruits[0].config.log.clone();
+    let run = || node::run(recruits, force);
+    logged(&log, || match stand_in {
+        Some(stand_in) => stand_in.run(run),
+        None => run(),
+    })
 }
 
 /// Runs the gateway that the file at `path` configures, until it is told to stop.

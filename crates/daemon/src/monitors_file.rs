@@ -9,6 +9,7 @@ use std::{io, thread};
 use serde::Deserialize;
 
 use crate::config::{self, Monitors};
+use crate::farewell::Farewell;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -20,11 +21,21 @@ struct Table {
 /// Calls `changed` with the table whenever it differs from the last that was `known`.
 pub fn follow(
     path: PathBuf,
+    known: Monitors,
+    changed: impl Fn(Monitors) + Send + 'static,
+) -> io::Result<()> {
+    follow_until(Farewell::default(), path, known, changed)
+}
+
+/// The same, until the `farewell`.
+pub fn follow_until(
+    farewell: Farewell,
+    path: PathBuf,
     mut known: Monitors,
     changed: impl Fn(Monitors) + Send + 'static,
 ) -> io::Result<()> {
     let follow = move || {
-        loop {
+        while !farewell.is_said() {
             thread::sleep(INTERVAL);
             // A file that is being edited may not parse. The next start reports a lasting mistake.
             let Ok(Table { monitors }) = config::load(&path) else { continue };

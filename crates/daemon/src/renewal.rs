@@ -6,7 +6,9 @@
 //! Its key is on the disk before it asks, so the monitors know a retry for the same request.
 //! Last it tells the monitors which one it uses, since a certificate that is signed may never be.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{env, fs, thread};
 
@@ -18,6 +20,7 @@ use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, KeyRequest, Orders, TrustError};
 
 use crate::api::{Certified, Client, ClientError, CredentialInUse, RenewalRequest};
+use crate::farewell::Farewell;
 use crate::{SwitchSecret, files};
 
 /// How soon a daemon notices that its credential's file has been replaced, or is due for renewal.
@@ -27,6 +30,13 @@ const MAX_RETRY: Duration = Duration::from_secs(3600);
 
 pub(crate) const RENEWED: &str = "BALLAST_RENEWED_CREDENTIAL";
 
+/// In a crew each node's own process names the place, in place of this one's environment.
+static PLACES: Mutex<BTreeMap<PathBuf, PathBuf>> = Mutex::new(BTreeMap::new());
+
+pub(crate) fn keep_renewed_at(given: &Path, renewed: PathBuf) {
+    PLACES.lock().expect("nothing panics while it is locked").insert(given.to_owned(), renewed);
+}
+
 /// Where renewed credentials go. The package's units name a file, since `/etc` is read-only to them.
 pub(crate) fn renewed_path(given: &Path) -> PathBuf {
     // Unset by default, though the package's units set it. Gain: a daemon can renew a credential
@@ -34,7 +44,8 @@ pub(crate) fn renewed_path(given: &Path) -> PathBuf {
     // replaced, and no second path is needed. Set it wherever that file is read-only. No journal
     // entry covers the default; journal/bugs/operator2-1-a-new-zeroed-device.md says which file is
     // used.
-    env::var_os(RENEWED).map_or(given.to_owned(), PathBuf::from)
+    let named = PLACES.lock().expect("nothing panics while it is locked").get(given).cloned();
+    named.or(env::var_os(RENEWED).map(PathBuf::from)).unwrap_or(given.to_owned())
 }
 
 /// The credential in `given`, unless the same holder has renewed it since.
@@ -71,8 +82,13 @@ pub fn authorities_digest(credential: &Credential) -> u64 {
     hash.as_ref()[..6].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-/// Never returns. It needs a thread of its own from the start, since none may be had later.
-pub(crate) fn look_after(keyring: Keyring, path: PathBuf, authority: Option<PathBuf>) {
+/// Returns only after the `farewell`. It needs a thread of its own from the start, since none may be had later.
+pub(crate) fn look_after(
+    keyring: Keyring,
+    path: PathBuf,
+    authority: Option<PathBuf>,
+    farewell: &Farewell,
+) {
     // The one that it starts with may have been put there while it was down. A founder's first is on no record.
     let Identity { name, serial, .. } = keyring.identity();
     let reported = (serial == first_serial(&name)).then_some(serial);
@@ -81,6 +97,9 @@ pub(crate) fn look_after(keyring: Keyring, path: PathBuf, authority: Option<Path
     let (mut secret_modified, mut last_order) = (None, 0);
     loop {
         thread::sleep(RENEWAL_POLL);
+        if farewell.is_said() {
+            return;
+        }
         if has_changed(&SwitchSecret::path_beside(&care.path), &mut secret_modified) {
             retry_at = Instant::now();
         }

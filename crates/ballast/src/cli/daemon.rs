@@ -8,7 +8,8 @@ pub enum Daemon {
     Monitor { config: PathBuf },
     /// Store data on one disk
     ///
-    /// With several files it runs a crew: those nodes of one host share a thread.
+    /// With several files, those nodes of one host share a thread. With a crew's file, it runs the nodes
+    /// that are listed there, each for as long as that node's own process lives.
     Node {
         #[arg(required = true)]
         config: Vec<PathBuf>,
@@ -53,6 +54,7 @@ impl Daemon {
                     config.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
                 paths
                     .iter()
+                    .filter(|it| !ballast_daemon::config::CrewConfig::is_at(it))
                     .try_for_each(|it| ballast_daemon::give_disk(&ballast_daemon::load(it)?, &user))
             }
             Self::Node { config, force, give_disk_to: None } => {

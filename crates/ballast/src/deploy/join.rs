@@ -21,7 +21,7 @@ use ballast_monitor::admin;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
-use super::{Token, application, certify, open_if_removed, read_through};
+use super::{Token, application, certify, crews, open_if_removed, read_through};
 use crate::output::note;
 
 const NBD_SOCKET: &str = "nbd.sock";
@@ -63,6 +63,11 @@ pub struct JoinArgs {
     // saves was not measured. See `NodeConfig::sparse`, and journal/relay.md.
     #[arg(long, requires = "node")]
     sparse: bool,
+    /// Run up to this many of the new nodes on one thread [default: 4 for drives under systemd, and otherwise 1]
+    // Off for files, since a file system can block the thread. Crews of four take 0.71 of the nodes'
+    // processor time. Turn it on for files in memory. See journal/crews.md.
+    #[arg(long, value_name = "NODES", requires = "node", value_parser = clap::value_parser!(u8).range(1..=64))]
+    crew: Option<u8>,
     /// A node's host [default: this machine's name]
     #[arg(long, requires = "node")]
     host: Option<String>,
@@ -211,6 +216,12 @@ impl JoinArgs {
         ballast_daemon::claim(&mut disk, self.token.cluster, node, &sizes, &format)?;
         self.link(name, path)?;
         let config = self.node_config(name, path, ports)?;
+        let is_usual = self.is_for_systemd() && !path.is_file();
+        let size =
+            self.crew.map(usize::from).unwrap_or(if is_usual { crews::USUAL_SIZE } else { 1 });
+        if size > 1 && crews::crew_of(&self.file(name, "toml")).is_none() {
+            crews::enlist(&self.config_dir, name, &config.host, size)?;
+        }
         files::replace(&self.file(name, "toml"), toml::to_string(&config)?)
     }
 
@@ -443,12 +454,23 @@ impl JoinArgs {
     }
 
     fn start(&self, role: Role, name: &str, config: &Path) -> anyhow::Result<String> {
+        let crew = crews::crew_of(config);
         if !self.is_for_systemd() {
-            return Ok(format!("Start it with: ballast daemon {role} {}", config.display()));
+            let crew = crew.map(|crew| self.file(&crew, "toml"));
+            let first =
+                crew.map(|it| format!("Its crew must run: ballast daemon node {}\n", it.display()));
+            let first = first.unwrap_or_default();
+            return Ok(format!("{first}Start it with: ballast daemon {role} {}", config.display()));
         }
-        let unit = format!("ballast-{role}@{name}");
-        let status = Command::new("systemctl").args(["enable", "--now", &unit]).status()?;
-        ensure!(status.success(), "{name} has joined, but `systemctl enable --now {unit}` failed");
-        Ok(format!("It runs as {unit}."))
+        let unit = |name: &str| format!("ballast-{role}@{name}");
+        for unit in crew.as_deref().into_iter().chain([name]).map(unit) {
+            let status = Command::new("systemctl").args(["enable", "--now", &unit]).status()?;
+            ensure!(
+                status.success(),
+                "{name} has joined, but `systemctl enable --now {unit}` failed"
+            );
+        }
+        let crew = crew.map(|crew| format!(", in the crew {}", unit(&crew))).unwrap_or_default();
+        Ok(format!("It runs as {}{crew}.", unit(name)))
     }
 }

@@ -1,6 +1,7 @@
 //! A cluster on machines of its own: making one, joining it, and changing its monitors or authority.
 
 mod authority;
+mod crews;
 mod daemons;
 mod join;
 mod monitors;

@@ -5,7 +5,7 @@
 //! on its own is a crew of one.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{mem, thread};
 
@@ -15,8 +15,9 @@ use ballast_runtime::{Crew, Mailbox, Sender, StopSignal, now};
 use ballast_wire::Tempo;
 
 use super::apart::Apart;
+use super::lodge::{self, Lodger};
 use super::voice::Voice;
-use super::{NodeDaemon, Opened};
+use super::{NodeDaemon, Opened, Opening};
 use crate::config::NodeConfig;
 
 /// How often each node is told how much processor time it has used.
@@ -35,6 +36,8 @@ pub struct Recruit {
 struct Hand {
     daemon: NodeDaemon,
     voice: Voice,
+    lodger: Option<Lodger>,
+    journal_bytes: usize,
     /// When its next turn is due.
     due: Time,
     tempo: Tempo,
@@ -44,16 +47,20 @@ struct Hand {
     worked: Duration,
 }
 
-enum News {
+pub enum News {
     /// There is nothing to run if the node has been removed.
     Opened(Voice, anyhow::Result<Option<Box<Opened>>>),
     /// The process of the node with this number has ended.
     ApartEnded(usize),
+    /// A node that has a stand-in is ready to run.
+    Lodger(Voice, Box<Opened>, Lodger),
+    /// Some lodger is to stop.
+    Farewell,
 }
 
 struct Foreman {
     crew: Crew,
-    /// By their places. That of one which has ended stays empty.
+    /// By their places. A call that was meant for one which has ended does its successor no harm.
     hands: Vec<Option<Hand>>,
     opening: usize,
     apart: BTreeMap<usize, Apart>,
@@ -61,7 +68,8 @@ struct Foreman {
     /// Until a node serves, it has nothing to hand over, and the signal may end the process.
     stop: Option<StopSignal>,
     is_stopping: bool,
-    journal_bytes: usize,
+    /// It waits for lodgers, even while it has none.
+    is_lodge: bool,
     /// When the thread's processor time is next read, and what it was last.
     reading: (Time, Duration),
     failure: Option<anyhow::Error>,
@@ -77,22 +85,29 @@ pub fn run(mut recruits: Vec<Recruit>, force: bool) -> anyhow::Result<()> {
     let mut foreman = Foreman::new()?;
     if let [Recruit { config, path, voice }] = &mut recruits[..] {
         // With nobody to keep waiting, it is opened here, where its memory will be used again.
-        let Some(opened) = super::open(config, mem::take(path), force)? else { return Ok(()) };
+        let opening = Opening::new(config, mem::take(path), force);
+        let Some(opened) = super::open(config, opening)? else { return Ok(()) };
         foreman.seat(voice.clone(), opened)?;
     } else {
         Voice::blame_crashes();
         recruits.into_iter().try_for_each(|it| foreman.enlist(it, force))?;
     }
-    while foreman.is_needed() {
-        foreman.work()?;
-    }
-    foreman.failure.map_or(Ok(()), Err)
+    foreman.run()
+}
+
+/// Runs the crew that has the file at `path`, until it is told to stop.
+pub fn run_lodge(path: &Path) -> anyhow::Result<()> {
+    let mut foreman = Foreman { is_lodge: true, ..Foreman::new()? };
+    Voice::blame_crashes();
+    let stop = foreman.catch_stop()?;
+    lodge::open(path, foreman.news.0.clone(), stop)?;
+    foreman.run()
 }
 
 impl Foreman {
     fn new() -> anyhow::Result<Self> {
         let crew = Crew::new()?;
-        let (hands, opening, apart, stop, is_stopping, journal_bytes, reading, failure) =
+        let (hands, opening, apart, stop, is_stopping, is_lodge, reading, failure) =
             Default::default();
         let news = crew.mailbox();
         Ok(Self {
@@ -103,10 +118,17 @@ impl Foreman {
             news,
             stop,
             is_stopping,
-            journal_bytes,
+            is_lodge,
             reading,
             failure,
         })
+    }
+
+    fn run(mut self) -> anyhow::Result<()> {
+        while self.is_needed() {
+            self.work()?;
+        }
+        self.failure.map_or(Ok(()), Err)
     }
 
     fn enlist(&mut self, recruit: Recruit, force: bool) -> anyhow::Result<()> {
@@ -121,37 +143,37 @@ impl Foreman {
         }
         self.opening += 1;
         thread::Builder::new().name("opening".into()).spawn(move || {
-            let opened = voice.speak(|| super::open(&config, path, force));
+            let opened = voice.speak(|| super::open(&config, Opening::new(&config, path, force)));
             _ = news.send(News::Opened(voice, opened.map(|it| it.map(Box::new))));
         })?;
         Ok(())
     }
 
-    fn catch_stop(&mut self) -> anyhow::Result<()> {
-        if self.stop.is_none() {
-            self.stop = Some(StopSignal::install(self.crew.waker())?);
-        }
-        Ok(())
+    fn catch_stop(&mut self) -> anyhow::Result<StopSignal> {
+        let stop = self.stop.take().map_or_else(|| StopSignal::install(self.crew.waker()), Ok)?;
+        Ok(self.stop.insert(stop).clone())
     }
 
-    fn seat(&mut self, voice: Voice, mut opened: Opened) -> anyhow::Result<()> {
+    fn seat(&mut self, voice: Voice, mut opened: Opened) -> anyhow::Result<&mut Hand> {
         if self.hands.is_empty() {
             ballast_runtime::tune_heap()?;
         }
         // Nearly all the blocks that a node holds are in its journal too.
-        self.journal_bytes += usize::try_from(opened.sizes.journal_bytes)?;
-        ballast_wire::buffer::set_pool_limit(self.journal_bytes);
-        let place = self.hands.len();
-        self.hands.push(None);
+        let journal_bytes = usize::try_from(opened.sizes.journal_bytes)?;
+        let others: usize = self.hands.iter().flatten().map(|it| it.journal_bytes).sum();
+        ballast_wire::buffer::set_pool_limit(others + journal_bytes);
+        let place = self.hands.iter().position(Option::is_none).unwrap_or(self.hands.len());
+        self.hands.resize_with(self.hands.len().max(place + 1), || None);
         opened.reactor.join(&self.crew, place)?;
         let daemon = voice.speak(|| NodeDaemon::new(opened))?;
-        let (due, turns, worked) = Default::default();
-        self.hands[place] = Some(Hand { daemon, voice, due, tempo: Tempo::Prompt, turns, worked });
-        self.catch_stop()
+        self.catch_stop()?;
+        let ((lodger, due, turns, worked), tempo) = (Default::default(), Tempo::Prompt);
+        let hand = Hand { daemon, voice, lodger, journal_bytes, due, tempo, turns, worked };
+        Ok(self.hands[place].insert(hand))
     }
 
     fn is_needed(&self) -> bool {
-        let is_awaiting = self.opening > 0 && !self.is_stopping;
+        let is_awaiting = (self.opening > 0 || self.is_lodge) && !self.is_stopping;
         is_awaiting || !self.apart.is_empty() || self.hands.iter().any(Option::is_some)
     }
 
@@ -187,12 +209,19 @@ impl Foreman {
         if !self.is_stopping && self.stop.as_ref().is_some_and(StopSignal::is_raised) {
             self.is_stopping = true;
             self.apart.values().for_each(Apart::stop);
-            for hand in self.hands.iter_mut().flatten() {
+            self.hand_over();
+        }
+        Ok(())
+    }
+
+    /// Has each node that is to stop begin to.
+    fn hand_over(&mut self) {
+        for hand in self.hands.iter_mut().flatten() {
+            if self.is_stopping || hand.lodger.as_ref().is_some_and(|it| it.farewell.is_said()) {
                 hand.voice.speak(|| hand.daemon.hand_over(now()));
                 hand.due = Time(0);
             }
         }
-        Ok(())
     }
 
     fn wait(&mut self, deadline: Time, tempo: Tempo) -> std::io::Result<Time> {
@@ -222,7 +251,9 @@ impl Foreman {
             News::Opened(voice, opened) => {
                 self.opening -= 1;
                 let outcome = match opened {
-                    Ok(Some(opened)) if !self.is_stopping => self.seat(voice.clone(), *opened),
+                    Ok(Some(opened)) if !self.is_stopping => {
+                        self.seat(voice.clone(), *opened).map(drop)
+                    }
                     other => other.map(drop),
                 };
                 self.note_outcome(&voice, outcome);
@@ -231,11 +262,30 @@ impl Foreman {
                 let (voice, outcome) = self.apart.remove(&number).expect("it ends once").collect();
                 self.note_outcome(&voice, outcome);
             }
+            // Even one that is no longer wanted, since only that puts its marker back.
+            News::Lodger(voice, opened, lodger) => {
+                match self.seat(voice, *opened) {
+                    Ok(hand) => hand.lodger = Some(lodger),
+                    Err(error) => _ = lodger.back.send((None, Err(error))),
+                }
+                self.hand_over();
+            }
+            News::Farewell => self.hand_over(),
         }
     }
 
     fn dismiss(&mut self, place: usize, outcome: anyhow::Result<()>) {
-        let Hand { daemon, voice, .. } = self.hands[place].take().expect("it has just had a turn");
+        let Hand { daemon, voice, lodger, .. } =
+            self.hands[place].take().expect("it has just had a turn");
+        if let Some(lodger) = lodger {
+            if !self.is_stopping || lodger.farewell.is_said() {
+                _ = lodger.back.send((Some(daemon), outcome));
+            } else {
+                // To close a disk may block, and the process is about to end.
+                mem::forget(daemon);
+            }
+            return;
+        }
         self.note_outcome(&voice, outcome);
         if self.is_needed() {
             // To close a disk may block.

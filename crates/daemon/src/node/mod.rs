@@ -4,10 +4,12 @@ mod apart;
 mod claim;
 mod crew;
 mod inventory;
+mod lodge;
 mod permission;
 mod removal;
 mod revival;
 mod signature;
+mod stand_in;
 mod voice;
 
 use std::io;
@@ -35,14 +37,16 @@ use tokio::sync::oneshot;
 use self::claim::Claim;
 pub use self::claim::{MayFormat, check_middle, check_size, claim, erase, open_vetted, owner};
 use self::crew::Recruit;
-pub use self::crew::run;
+pub use self::crew::{run, run_lodge};
 pub use self::inventory::inventory;
 use self::permission::Answer;
 use self::removal::Removal;
 use self::revival::{LACKS_RECORDS, Revival};
+pub use self::stand_in::StandIn;
 use self::voice::Voice;
 use super::load_keyring;
 use crate::config::{Monitors, NodeConfig};
+use crate::farewell::Farewell;
 use crate::http::Server;
 use crate::metrics::{self, Page, node::Snapshot};
 
@@ -74,7 +78,7 @@ pub fn recruit(paths: &[PathBuf]) -> anyhow::Result<Vec<Recruit>> {
 }
 
 /// A node that has its store, and has yet to be given to its crew's thread.
-struct Opened {
+pub struct Opened {
     config: NodeConfig,
     node_config: ballast_node::Config,
     reactor: Reactor,
@@ -88,9 +92,26 @@ struct Opened {
     configurations: Mailbox<Monitors>,
 }
 
-/// Blocks for as long as the disk and the monitors take. Nothing if the node has been removed.
-/// `path` is the file that `config` was read from.
-fn open(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<Option<Opened>> {
+/// How a node is to be opened.
+struct Opening {
+    /// The file that its configuration was read from.
+    path: PathBuf,
+    /// A name for its disk by which this process may write to it.
+    disk: PathBuf,
+    force: bool,
+    farewell: Farewell,
+}
+
+impl Opening {
+    /// For a node that was named on the command line.
+    fn new(config: &NodeConfig, path: PathBuf, force: bool) -> Self {
+        Self { path, disk: config.disk.clone(), force, farewell: Farewell::default() }
+    }
+}
+
+/// Blocks for as long as the disk and the monitors take. Nothing if the node has been removed, or is no longer wanted.
+fn open(config: &NodeConfig, opening: Opening) -> anyhow::Result<Option<Opened>> {
+    let Opening { path, disk, force, farewell } = opening;
     ensure!(
         !config.listen.ip().is_unspecified(),
         "the map sends others to `listen`, so they must be able to dial it: {} will not do",
@@ -104,19 +125,20 @@ fn open(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<Optio
         removal.record();
         return Ok(None);
     }
-    let mut disk = Disk::open(&config.disk, config.sparse)?;
+    let mut disk = Disk::open(&disk, config.sparse)?;
     let format = if force { MayFormat::Foreign } else { may_format(config, &mut disk) };
     let mut reactor = listen(config, &keyring)?;
-    let scrapes = serve_metrics(config, &keyring, &reactor)?;
+    let scrapes = serve_metrics(config, &keyring, &reactor, &farewell)?;
     let (reloaded, configurations) = reactor.mailbox();
     let mut monitors = config.monitors.clone();
-    crate::monitors_file::follow(path, monitors.clone(), move |it| _ = reloaded.send(it))?;
+    let reload = move |it| _ = reloaded.send(it);
+    crate::monitors_file::follow_until(farewell.clone(), path, monitors.clone(), reload)?;
     let mut sizes = ballast_store::Config::for_disk(disk.size());
     sizes.checksum_cache_bytes = config.checksum_cache_bytes.unwrap_or(sizes.checksum_cache_bytes);
     let marker_file = MarkerFile::open(&identity, &config.disk);
     let reach_file = marker_file.open_reaches();
     let address = reactor.address().unwrap_or(config.listen);
-    let opened = revival::persist(|| {
+    let opened = revival::persist(&farewell, || {
         loop {
             let disk = &mut disk.try_clone()?;
             let claim = Claim::examine(disk, identity.cluster, id, &sizes, &format)?;
@@ -128,10 +150,11 @@ fn open(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<Optio
                 permission::Asker { seen, address, lineage, lacks_records: claim.lacks_records() },
                 &mut monitors,
                 &configurations,
-                &scrapes,
+                (&scrapes, &farewell),
             )? {
                 Answer::NotYet => tracing::error!("{LACKS_RECORDS}"),
-                Answer::Rejected(reason) => return Ok(Err(reason)),
+                Answer::Cancelled => return Ok(Err(None)),
+                Answer::Rejected(reason) => return Ok(Err(Some(reason))),
                 Answer::MayOpen { deleted, founding } => {
                     let own = claim.found.as_ref().and_then(Recovered::founding);
                     if own.is_some() && own != founding {
@@ -148,11 +171,12 @@ fn open(config: &NodeConfig, path: PathBuf, force: bool) -> anyhow::Result<Optio
         opened.with_context(|| format!("cannot use the disk {}", config.disk.display()))?;
     let (store, marker) = match opened {
         Ok(opened) => opened,
-        Err(Rejection::Removed) => {
+        Err(None) => return Ok(None),
+        Err(Some(Rejection::Removed)) => {
             removal.record();
             return Ok(None);
         }
-        Err(reason) => bail!("the monitors will not have this node: {reason}"),
+        Err(Some(reason)) => bail!("the monitors will not have this node: {reason}"),
     };
     let max_retained_bytes = ballast_node::retained_bytes_for(disk.size());
     let date = UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -260,10 +284,11 @@ fn serve_metrics(
     config: &NodeConfig,
     keyring: &Keyring,
     reactor: &Reactor,
+    farewell: &Farewell,
 ) -> anyhow::Result<Scrapes> {
     let (ask, scrapes) = reactor.mailbox();
     metrics::serve(
-        &Server::start(keyring, &config.credential, None)?,
+        &Server::start_until(farewell.clone(), keyring, &config.credential, None)?,
         config.metrics,
         move || {
             let (reply, snapshot) = oneshot::channel();
@@ -274,7 +299,7 @@ fn serve_metrics(
     Ok(scrapes)
 }
 
-struct NodeDaemon {
+pub struct NodeDaemon {
     node: Node,
     node_config: ballast_node::Config,
     reactor: Reactor,
@@ -395,6 +420,7 @@ impl NodeDaemon {
 
     /// The node has been told to stop.
     fn hand_over(&mut self, now: Time) {
+        let Stage::Serving = self.stage else { return };
         tracing::info!("handing over");
         self.node.leave(now);
         self.stage = Stage::HandingOver { until: now + HAND_OVER_LIMIT };

@@ -16,6 +16,7 @@ use ballast_wire::{Checksum, Machine, MapMessage, Message, Outbox};
 
 use super::Scrapes;
 use crate::config::Monitors;
+use crate::farewell::Farewell;
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -29,6 +30,8 @@ pub enum Answer {
     Rejected(Rejection),
     /// Nothing yet, of a store that lacks records. It is time to try to read them again.
     NotYet,
+    /// Nothing, and the node is no longer wanted.
+    Cancelled,
 }
 
 /// What a node says of itself as it asks. See [`FromNode::AskToOpen`].
@@ -48,7 +51,7 @@ pub fn ask(
     asker: Asker,
     monitors: &mut Monitors,
     configurations: &Mailbox<Monitors>,
-    scrapes: &Scrapes,
+    (scrapes, farewell): (&Scrapes, &Farewell),
 ) -> io::Result<Answer> {
     let mut question = Question::new(asker, monitors.clone());
     let mut next_complaint = now() + COMPLAIN_EVERY;
@@ -56,6 +59,9 @@ pub fn ask(
         question.advance(now());
         reactor.transmit(&mut question);
         let now = reactor.wait(&mut question, Time::NEVER)?;
+        if farewell.is_said() {
+            return Ok(Answer::Cancelled);
+        }
         let dismissal = keyring.is_dismissed().then_some(Answer::Rejected(Rejection::Removed));
         if let Some(answer) = dismissal.or(question.answer.take()) {
             return Ok(answer);

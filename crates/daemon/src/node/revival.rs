@@ -18,6 +18,7 @@ use ballast_store::device::Io;
 use ballast_store::{Config, Label, OpenError, Store};
 
 use super::claim::{Claim, MayFormat, OutOfSpace};
+use crate::farewell::Farewell;
 
 pub const LACKS_RECORDS: &str = "some of the store's records cannot be read. The disk is left as it is, \
     and read again, until other nodes are known to have good copies or this one is declared lost";
@@ -49,13 +50,19 @@ impl Backoff {
 }
 
 /// For a disk that fails before there is a node to say so: waits for as long as the disk is at fault.
-pub fn persist<T>(mut claim: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+pub fn persist<T>(
+    farewell: &Farewell,
+    mut claim: impl FnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let (mut outcome, mut backoff) = (claim(), Backoff::default());
     while let Some(error) = outcome.as_ref().err().filter(|error| may_pass(error)) {
         if error.is::<OutOfSpace>() {
             backoff = Backoff::default();
         }
-        thread::sleep(backoff.after(&format!("cannot open the store: {error:#}")));
+        farewell.sleep(backoff.after(&format!("cannot open the store: {error:#}")));
+        if farewell.is_said() {
+            break;
+        }
         outcome = claim();
     }
     outcome
