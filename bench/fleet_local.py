@@ -18,7 +18,7 @@ LEAD_SECONDS = 10
 
 def connect(index: int) -> str:
     """Makes a machine's network, and returns its address."""
-    name, address = f"m{index}", f"10.77.0.{index + 1}"
+    name, address = f"m{index}", f"10.9.0.{index + 1}"
     commands = [
         f"netns add {name}",
         f"link add {name} mtu 9000 up master switch type veth peer name eth0 mtu 9000 netns {name}",

@@ -9,7 +9,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Lineage, Peer, Time, VolumeSet};
+use ballast_map::{Epoch, Lineage, MonitorId, Peer, Time, VolumeSet};
 use ballast_runtime::{Keyring, Mailbox, Reactor, now};
 use ballast_wire::control::{FromNode, Rejection, ToNode};
 use ballast_wire::{Checksum, Machine, MapMessage, Message, Outbox};
@@ -18,7 +18,10 @@ use super::Scrapes;
 use crate::config::Monitors;
 use crate::farewell::Farewell;
 
-const ASK_AGAIN: Duration = Duration::from_millis(250);
+/// The question is repeated after a quarter of the time that it has gone unanswered, within these bounds.
+/// A fleet that starts before its monitors would otherwise keep them too busy to elect a leader. A monitor
+/// forgets a node that has not asked for two seconds.
+const ASK_AGAIN: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// What the leading monitor has said.
@@ -87,6 +90,8 @@ struct Question {
     nonce: u64,
     asker: Asker,
     monitors: Monitors,
+    began: Time,
+    leader: Option<MonitorId>,
     next_try: Time,
     out: Outbox,
     answer: Option<Answer>,
@@ -98,6 +103,8 @@ impl Question {
             nonce: rand::random(),
             asker,
             monitors,
+            began: now(),
+            leader: None,
             next_try: Time(0),
             out: Outbox::new(),
             answer: None,
@@ -106,7 +113,7 @@ impl Question {
 }
 
 impl Machine for Question {
-    fn handle_message(&mut self, _now: Time, from: Peer, message: Message) {
+    fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         let Peer::Monitor(_) = from else { return };
         match message {
             Message::ToNode(ToNode::MayOpen { nonce, deleted, founding })
@@ -119,6 +126,9 @@ impl Machine for Question {
             }
             Message::Map(MapMessage::Redirect { leader: Some((leader, address)) }) => {
                 self.monitors.insert(leader, address);
+                if self.leader.replace(leader) != Some(leader) {
+                    self.next_try = self.next_try.min(now + ASK_AGAIN.0);
+                }
             }
             _ => {}
         }
@@ -128,7 +138,7 @@ impl Machine for Question {
 
     fn advance(&mut self, now: Time) {
         if now >= self.next_try {
-            self.next_try = now + ASK_AGAIN;
+            self.next_try = now + ((now - self.began) / 4).clamp(ASK_AGAIN.0, ASK_AGAIN.1);
             let (nonce, Asker { seen, address, lineage, lacks_records }) = (self.nonce, self.asker);
             let question = || {
                 Message::FromNode(if lacks_records {

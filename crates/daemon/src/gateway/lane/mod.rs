@@ -36,6 +36,8 @@ use writer::{Writer, Written};
 
 /// Work that another thread wants done on the lane.
 pub type Order = Box<dyn FnOnce(&mut Lane, Time) + Send>;
+/// Something that another thread waits for. It is asked in each turn, until it says that the wait is over.
+pub type Vigil = Box<dyn FnMut(&mut Gateway, Time) -> bool + Send>;
 pub type Reply<T> = oneshot::Sender<Result<T, AttachError>>;
 
 /// A volume that is open for a guest who is still in the lobby, or for an NVMe controller.
@@ -76,6 +78,7 @@ pub struct Lane {
     /// With the way by which it answers this lane.
     pub historian: Option<(super::latencies::Historian, ballast_runtime::Sender<Order>)>,
     pub register: Register,
+    pub vigils: Vec<Vigil>,
     writer: Writer,
     reservations: FxHashMap<ClientId, Reservation>,
     seats: FxHashMap<ClientId, Seat>,
@@ -138,6 +141,7 @@ impl Lane {
             witnesses: None,
             historian: None,
             register: Register::default(),
+            vigils: Vec::new(),
             writer,
             reservations: FxHashMap::default(),
             seats: FxHashMap::default(),
@@ -204,6 +208,7 @@ impl Lane {
             let now = ballast_runtime::now();
             self.gateway.advance(now);
             self.stirred = false;
+            self.vigils.retain_mut(|is_over| !is_over(&mut self.gateway, now));
             if let Some(file) = &mut proof_file {
                 self.gateway.take_new_proofs(|proof| file.add(proof));
                 file.flush(|| self.gateway.kept_proofs());

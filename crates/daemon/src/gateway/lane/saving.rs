@@ -62,7 +62,7 @@ impl Lane {
             // Handed over, as far as it concerns guests.
             seats: _, newcomers, gateway: _, stage,
             // The lobby's. It saves NVMe controllers itself, and has waited for its handshakes.
-            reservations: _, lists: _, descriptions: _, diffs: _, last_arrivals: _, reports: _,
+            reservations: _, lists: _, descriptions: _, diffs: _, last_arrivals: _, reports: _, vigils: _,
             // Only guests that cannot be saved have any.
             heralds: _, withholding: _, doubted: _, next_probe: _,
             // A reload waits for it. If that has taken too long, the volume's guests reconnect.

@@ -43,7 +43,6 @@ use crate::metrics::gateway::LaneSnapshot;
 
 const BOOT_LIMIT: Duration = Duration::from_secs(8);
 const BOOT_LIMITS_WHILE_LED: u32 = 7;
-const BOOT_POLL: Duration = Duration::from_millis(5);
 const CLOSE_POLL: Duration = Duration::from_millis(50);
 /// How long a stop waits for writes that a stalled group holds up.
 const STOP_LIMIT: Duration = Duration::from_secs(3);
@@ -439,9 +438,7 @@ impl Lanes {
 
     /// After a restart a volume may still be attached to the previous incarnation of any lane.
     pub async fn booted(&self) {
-        while !self.are_ready().await {
-            sleep(BOOT_POLL).await;
-        }
+        self.roster.booted().await;
     }
 
     /// The lane that holds the volume or its limits, or else the first with room for guests. Where volumes

@@ -26,7 +26,6 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_
 /// After a failure they are served for so many times as long.
 const REST: u32 = 50;
 const BOOT_LIMIT: Duration = Duration::from_secs(1);
-const POLL: Duration = Duration::from_millis(1);
 
 /// If this is set, volumes change lanes ten times a second, whatever the load. It is off by default, as it
 /// gains nothing and pauses guests. Set it to test moves. See journal/filling-lanes.md.
@@ -90,8 +89,8 @@ impl Mover {
         if to == roster.all().len()
             && let Some(new) = roster.grow().await
         {
-            let has_booted = || new.ask(|lane, now| lane.gateway.is_in_touch(now));
-            _ = timeout(BOOT_LIMIT, poll(has_booted)).await;
+            let has_booted = new.until(|gateway, now| gateway.is_in_touch(now).then_some(()));
+            _ = timeout(BOOT_LIMIT, has_booted).await;
         }
         let all = roster.all();
         let (Some(source), Some(target)) = (all.get(from), all.get(to)) else { return };
@@ -132,11 +131,8 @@ impl Mover {
         let has_moved = sent.as_ref().is_some_and(|(_, destination)| has_moved(destination));
         let (holder, other) = if has_moved { (target, source) } else { (source, target) };
         if let Some((luggage, destination)) = sent {
-            let is_ready = || {
-                let destination = destination.clone();
-                holder.ask(move |lane, now| lane.gateway.is_ready_for(now, &destination))
-            };
-            poll(is_ready).await;
+            let awaited = destination.clone();
+            _ = holder.until(move |it, now| it.is_ready_for(now, &awaited).then_some(())).await;
             holder.tell(move |lane, now| lane.receive(now, luggage, &destination));
         }
         other.tell(move |lane, _| lane.gateway.end_transfer(id));
@@ -144,12 +140,5 @@ impl Mover {
         let _choosing = self.lanes.ways.lock().await;
         way.release(holder.clone());
         has_moved.then_some(())
-    }
-}
-
-/// Returns once the answer is yes, or the lane has ended.
-async fn poll(ask: impl Fn() -> tokio::sync::oneshot::Receiver<bool>) {
-    while ask().await == Ok(false) {
-        sleep(POLL).await;
     }
 }

@@ -105,19 +105,26 @@ impl Roster {
         all
     }
 
-    /// Whether the lanes of any earlier process have been ended, so that its volumes can be had at once.
-    pub async fn has_booted(&self) -> bool {
+    /// Returns once the lanes of any earlier process have been ended, so that its volumes can be had at once.
+    pub async fn booted(&self) {
         if self.successors.load(Ordering::Relaxed) == 0 {
-            let on_record = self.first.ask(|lane, now| lane.gateway.lanes_on_record(now)).await;
-            let Ok(Some(count)) = on_record else { return false };
+            let Ok(count) = self.first.until(Gateway::lanes_on_record).await else { return };
             let count = count.min(self.kit.most.into());
             // If one cannot be started, its predecessor's lease is waited out.
             while self.all().len() < count && self.grow_to(count).await.is_some() {}
             self.successors.store(count, Ordering::Relaxed);
         }
+        for lane in self.all().iter().take(self.successors.load(Ordering::Relaxed)) {
+            _ = lane.until(|gateway, _| gateway.is_ready().then_some(())).await;
+        }
+    }
+
+    /// Whether that has happened. The mover waits for it from the start.
+    pub async fn has_booted(&self) -> bool {
         let mut lanes = self.all();
         lanes.truncate(self.successors.load(Ordering::Relaxed));
-        !ask_each(&lanes, |lane, _| lane.gateway.is_ready()).await.contains(&false)
+        !lanes.is_empty()
+            && !ask_each(&lanes, |lane, _| lane.gateway.is_ready()).await.contains(&false)
     }
 
     /// Starts the next lane, if there may be one. It has yet to boot.
@@ -227,6 +234,24 @@ pub trait Recipient {
     ) -> oneshot::Receiver<T> {
         let (reply, answer) = oneshot::channel();
         self.tell(move |lane, now| _ = reply.send(question(lane, now)));
+        answer
+    }
+
+    /// Asks in each of the lane's turns until there is an answer. Waiting so wakes no thread, which matters
+    /// when a thousand gateways each have sixty guests waiting for a start.
+    fn until<T: Send + 'static>(
+        &self,
+        mut question: impl FnMut(&mut Gateway, Time) -> Option<T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (reply, answer) = oneshot::channel();
+        let mut reply = Some(reply);
+        let is_over = move |gateway: &mut Gateway, now| {
+            if let Some(found) = question(gateway, now) {
+                reply.take().map(|it| it.send(found));
+            }
+            reply.as_ref().is_none_or(oneshot::Sender::is_closed)
+        };
+        self.tell(move |lane, _| lane.vigils.push(Box::new(is_over)));
         answer
     }
 }
