@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkKey, Epoch, GatewayId, GroupId, Map, Members, NodeId, NodeState, VolumeId, VolumeSet,
+    ChunkKey, Epoch, GatewayId, GroupId, Map, Members, NodeId, NodeState, PoolId, VolumeId,
+    VolumeSet,
 };
 
 /// The part of the map that format 9 has added.
@@ -86,9 +87,9 @@ impl Cautions {
         }
     }
 
-    /// Each of so many groups becomes two.
-    pub(crate) fn split(&mut self, groups: u32) {
-        let twins = self.groups.clone().into_iter();
+    /// Each of the pool's groups, which are so many, becomes two.
+    pub(crate) fn split(&mut self, pool: PoolId, groups: u32) {
+        let twins = self.groups.clone().into_iter().filter(|(id, _)| id.pool() == pool);
         self.groups.extend(twins.map(|(id, caution)| (GroupId(id.0 + groups), caution)));
     }
 }

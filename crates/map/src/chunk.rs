@@ -67,9 +67,9 @@ impl ChunkKey {
         mix(self.volume.0.rotate_left(32) ^ u64::from(self.index))
     }
 
-    /// The chunk's group among `1 << group_bits`.
+    /// The chunk's group, where its pool has `1 << group_bits`.
     pub fn group(self, group_bits: u8) -> GroupId {
-        GroupId((self.hash() & ((1 << group_bits) - 1)).exact::<u32>())
+        self.volume.pool().group((self.hash() & ((1 << group_bits) - 1)).exact::<u32>())
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CautionChange, Epoch, GatewayId, Group, GroupId, Incarnation, Map, MonitorId, NodeId, NodeInfo,
-    Reclaim, Rewrite, Settings, VolumeId, VolumeSet,
+    PoolChange, PoolId, Reclaim, Rewrite, Settings, VolumeId, VolumeSet,
 };
 
 /// Groups stop splitting here: a million would serve 24,000 nodes.
@@ -31,11 +31,11 @@ pub enum Change {
     Node(NodeId, Option<NodeInfo>),
     /// A gateway's lane has this incarnation, or has ended.
     Gateway(GatewayId, Option<Incarnation>),
-    /// The first groups of a new cluster.
+    /// The first groups of the default pool.
     Found(Vec<Group>),
     /// A group has a new entry.
     Group(GroupId, Group),
-    /// Every group becomes two with the same members, and both begin an interval.
+    /// Each of its groups becomes two with the same members, and both begin an interval.
     Split,
     /// The volume is deleted, and its chunks may be freed.
     DeleteVolume(VolumeId),
@@ -60,6 +60,8 @@ pub enum Change {
     Rewrite(Epoch, Rewrite),
     /// What nodes must refuse has changed.
     Caution(CautionChange),
+    /// About any pool but the default. Only from format 10 on.
+    Pool(PoolId, PoolChange),
 }
 
 impl Delta {
@@ -94,14 +96,15 @@ impl Map {
 
     /// Moves on by one epoch for each delta. On an error the map is unchanged.
     pub fn apply_all(&mut self, deltas: &[Delta]) -> Result<(), DeltaError> {
-        let (mut epoch, mut groups) = (self.epoch, self.groups.len());
+        let (mut epoch, mut counts) = (self.epoch, Counts::default());
+        self.groups.pools().for_each(|(pool, all)| counts[usize::from(pool.0)] = all.len());
         for delta in deltas {
             if delta.epoch != epoch.next() {
                 return Err(DeltaError::OutOfOrder { from: epoch, to: delta.epoch });
             }
             epoch = delta.epoch;
-            let after = delta.changes.iter().try_fold(groups, groups_after);
-            groups = after.ok_or(DeltaError::Malformed(epoch))?;
+            let counted = delta.changes.iter().try_for_each(|change| count(&mut counts, change));
+            counted.ok_or(DeltaError::Malformed(epoch))?;
         }
         for delta in deltas {
             self.epoch = delta.epoch;
@@ -119,6 +122,7 @@ impl Map {
             Change::Node(id, None) => {
                 self.nodes.remove(id);
                 self.leaves.forget(*id);
+                self.ten.pools.forget(*id);
             }
             Change::Leave(id) => self.open_leave(*id),
             Change::Back(id) => self.close_leave(*id),
@@ -130,20 +134,15 @@ impl Map {
             Change::Bearers(volume, gateways) => {
                 drop(self.bearers.insert(*volume, gateways.clone()))
             }
-            Change::Found(groups) => {
-                self.groups.clone_from(groups);
-                self.derive_all();
-            }
+            Change::Found(groups) => self.found(PoolId::DEFAULT, groups),
             Change::Group(id, new) => {
                 let group = &mut self.groups[id.0 as usize];
                 self.index.replace(*id, group, new);
                 group.clone_from(new);
                 group.derive(&self.leaves);
             }
-            Change::Split => {
-                self.cautions.split(1 << self.group_bits());
-                self.split();
-            }
+            Change::Split => self.split(PoolId::DEFAULT),
+            Change::Pool(pool, change) => self.change_pool(*pool, change),
             Change::Caution(change) => self.cautions.change(self.epoch, change.clone()),
             Change::DeleteVolume(volume) => {
                 self.deleted.insert(*volume);
@@ -160,23 +159,47 @@ impl Map {
 
     /// Whether a map that came from outside can be used without further checks.
     pub fn is_well_formed(&self) -> bool {
-        self.groups.is_empty() || is_table(&self.groups)
+        self.groups.named.keys().all(is_named) && self.groups.pools().all(|(_, it)| is_table(it))
     }
 }
 
-/// How many groups there are after `change`, or nothing if it is impossible.
+/// How many groups each pool has.
+type Counts = [usize; PoolId::COUNT as usize];
+
+/// Follows `change`, unless it is impossible.
+fn count(counts: &mut Counts, change: &Change) -> Option<()> {
+    let pool = match change {
+        Change::Group(id, _) | Change::Caution(CautionChange::Group(id, _)) => id.pool(),
+        Change::Pool(pool, _) => Some(*pool).filter(is_named)?,
+        _ => PoolId::DEFAULT,
+    };
+    let groups = counts.get_mut(usize::from(pool.0))?;
+    *groups = groups_after(*groups, change)?;
+    Some(())
+}
+
+/// How many groups its pool has after `change`, or nothing if it is impossible.
 fn groups_after(groups: usize, change: &Change) -> Option<usize> {
     match change {
-        Change::Found(table) => (groups == 0 && is_table(table)).then_some(table.len()),
+        Change::Found(table) | Change::Pool(_, PoolChange::Found(table)) => {
+            (groups == 0 && is_table(table)).then_some(table.len())
+        }
         Change::Group(id, group) => {
-            ((id.0 as usize) < groups && has_copies(group)).then_some(groups)
+            ((id.number() as usize) < groups && has_copies(group)).then_some(groups)
         }
         Change::Caution(CautionChange::Group(id, _)) => {
-            ((id.0 as usize) < groups).then_some(groups)
+            ((id.number() as usize) < groups).then_some(groups)
         }
-        Change::Split => (groups < MAX_GROUPS).then_some(groups * 2),
+        Change::Pool(_, PoolChange::Split) if groups == 0 => None,
+        Change::Split | Change::Pool(_, PoolChange::Split) => {
+            (groups < MAX_GROUPS).then_some(groups * 2)
+        }
         _ => Some(groups),
     }
+}
+
+fn is_named(pool: &PoolId) -> bool {
+    (1..PoolId::COUNT).contains(&pool.0)
 }
 
 fn is_table(groups: &[Group]) -> bool {

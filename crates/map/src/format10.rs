@@ -6,7 +6,9 @@ use crate::{Format, Map};
 
 /// One named part for each subject. It keeps its default in format 9, which has no place for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MapTen {}
+pub struct MapTen {
+    pub(crate) pools: crate::Pools,
+}
 
 impl Map {
     /// Whether `upgrade finish` has put format 10 in use, so that no daemon of release 0.4 is left.

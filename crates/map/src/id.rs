@@ -36,17 +36,21 @@ id! {
     MonitorId(u64)
 }
 id! {
-    /// A volume's number. Never reused, so a deleted volume's chunks can be freed at leisure.
+    /// A volume's [pool](VolumeId::pool) and number. Never reused, so a deleted volume's chunks can be freed at leisure.
     VolumeId(u64)
 }
 
 impl VolumeId {
-    /// The last that is given out. It fits an NVMe namespace's UUID, and is exact in JavaScript.
+    /// The last number that is given out. It fits an NVMe namespace's UUID, and is exact in JavaScript.
     pub const LAST: Self = Self((1 << 48) - 1);
 }
 
 id! {
-    /// The low bits of the hashes of a group's chunks.
+    /// A pool's number.
+    PoolId(u8)
+}
+id! {
+    /// A group's [pool](GroupId::pool), and its [number](GroupId::number) there.
     GroupId(u32)
 }
 id! {

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::FxHashMap;
 
-use crate::{Change, Group, GroupId, Map, NodeId};
+use crate::{ByGroup, Change, Group, GroupId, Map, NodeId};
 
 /// About the most groups that a node has.
 const USUAL: usize = 180;
@@ -30,11 +30,11 @@ impl std::fmt::Debug for Index {
 }
 
 impl Index {
-    pub(crate) fn of(&self, groups: &[Group], node: NodeId) -> &[GroupId] {
+    pub(crate) fn of(&self, groups: &ByGroup<Group>, node: NodeId) -> &[GroupId] {
         self.0.get_or_init(|| build(groups)).get(&node).map_or(&[], Vec::as_slice)
     }
 
-    pub(crate) fn rebuild(&mut self, groups: &[Group]) {
+    pub(crate) fn rebuild(&mut self, groups: &ByGroup<Group>) {
         self.0 = build(groups).into();
     }
 
@@ -52,9 +52,9 @@ impl Index {
     }
 }
 
-fn build(groups: &[Group]) -> Arc<GroupsByNode> {
+fn build(groups: &ByGroup<Group>) -> Arc<GroupsByNode> {
     let mut index = GroupsByNode::default();
-    for (id, group) in (0..).map(GroupId).zip(groups) {
+    for (id, group) in groups.with_ids() {
         let mut add = |node| {
             let ids =
                 index.entry(node).or_insert_with(|| Vec::with_capacity(USUAL.min(groups.len())));

@@ -17,7 +17,7 @@ use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{COPIES, Epoch, Group, Learner, Map, Members, NodeId};
+use crate::{COPIES, Epoch, Group, Learner, Map, Members, NodeId, PoolId};
 
 /// Which nodes are on leave, and when each node last went or came back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,15 +175,21 @@ impl Map {
         self.index.rebuild(&self.groups);
     }
 
-    /// Every group becomes two with the same lineup, and both begin an interval.
-    pub(crate) fn split(&mut self) {
-        for group in &mut self.groups {
+    pub(crate) fn found(&mut self, pool: PoolId, groups: &[Group]) {
+        *self.groups.of_mut(pool) = groups.to_vec();
+        self.derive_all();
+    }
+
+    /// Each of the pool's groups becomes two with the same lineup, and both begin an interval.
+    pub(crate) fn split(&mut self, pool: PoolId) {
+        self.cautions.split(pool, 1 << self.group_bits(pool));
+        for group in self.groups.of_mut(pool) {
             group.interval = self.epoch;
             if group.is_plain() {
                 group.lineup.interval = self.epoch;
             }
         }
-        self.groups.extend_from_within(..);
+        self.groups.of_mut(pool).extend_from_within(..);
         self.index.rebuild(&self.groups);
     }
 }

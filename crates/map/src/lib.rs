@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod by_group;
 mod cautions;
 mod chunk;
 mod delta;
@@ -12,6 +13,7 @@ mod layers;
 mod leaves;
 mod map;
 pub mod placement;
+mod pools;
 mod rewrites;
 mod table;
 mod tally;
@@ -19,6 +21,7 @@ mod time;
 mod version;
 mod volume_set;
 
+pub use by_group::ByGroup;
 pub use cautions::{Caution, CautionChange, Cautions};
 pub use chunk::{
     BLOCK_SIZE, CHUNK_BLOCKS, CHUNK_SEGMENTS, CHUNK_SIZE, ChunkKey, SEGMENT_BLOCKS, SEGMENT_SIZE,
@@ -28,17 +31,18 @@ pub use delta::{Change, Delta, DeltaError};
 pub use format10::MapTen;
 pub use id::{
     ClusterId, DiskId, Epoch, GatewayId, GroupId, Incarnation, Lineage, MonitorId, NodeId, Peer,
-    VolumeId,
+    PoolId, VolumeId,
 };
 pub use index::Index;
 pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use leaves::{Leaves, Lineup};
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Settings};
 pub use placement::FailureDomain;
+pub use pools::{GroupBits, PoolChange, Pools};
 pub use rewrites::{
     Hold, ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing,
 };
-pub use table::Table;
+pub use table::Tables;
 pub use tally::{LEAP, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};

@@ -8,8 +8,8 @@ use ballast_cast::Cast;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Cautions, ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, Index, Leaves, Lineup,
-    MonitorId, NodeId, Reclaim, Rewrites, VolumeId, VolumeSet,
+    ByGroup, Cautions, ChunkKey, Epoch, Format, GatewayId, GroupId, Incarnation, Index, Leaves,
+    Lineup, MonitorId, NodeId, PoolId, Reclaim, Rewrites, VolumeId, VolumeSet,
 };
 
 /// How many copies of each group the cluster keeps.
@@ -39,8 +39,8 @@ pub struct Map {
     /// For each volume or snapshot of which some pass has been withdrawn, the numbers of the gateways
     /// whose passes are good.
     pub bearers: BTreeMap<VolumeId, BTreeSet<u32>>,
-    /// Indexed by [`GroupId`]. Empty until enough nodes have joined; after that a power of two.
-    pub groups: Vec<Group>,
+    /// A pool has none until enough nodes have joined it, and after that a power of two.
+    pub groups: ByGroup<Group>,
     /// For each volume that has had a snapshot, the highest layer of its latest. A pass that is for
     /// no higher layer was given out before that snapshot was taken, and writes no more.
     pub frozen: BTreeMap<VolumeId, u32>,
@@ -190,7 +190,7 @@ pub struct Learner {
 pub struct Settings {
     /// Whether slow nodes are sidelined and reads steered round them. Off only to show the difference.
     pub isolation: bool,
-    /// How much of each disk is kept from tenants for second copies, if that is more than it always holds back.
+    /// How much of each disk of the default pool is kept from tenants for second copies, if that is more than it always holds back.
     pub reserve_percent: u8,
     /// Raised to ask for every copy to be verified now.
     pub scrub_round: u64,
@@ -223,24 +223,24 @@ impl Default for Settings {
 }
 
 impl Map {
-    /// How many low bits of a chunk's hash name its group.
-    pub fn group_bits(&self) -> u8 {
-        self.groups.len().max(1).ilog2().exact::<u8>()
+    /// How many low bits of a chunk's hash name its group in the pool.
+    pub fn group_bits(&self, pool: PoolId) -> u8 {
+        self.groups.of(pool).len().max(1).ilog2().exact::<u8>()
     }
 
     /// The group that holds a chunk.
     pub fn group_of(&self, key: ChunkKey) -> GroupId {
-        key.group(self.group_bits())
+        key.group(self.group_bits(key.volume.pool()))
     }
 
     /// One group's entry, if there is such a group.
     pub fn group(&self, id: GroupId) -> Option<&Group> {
-        self.groups.get(id.0 as usize)
+        self.groups.get(id)
     }
 
     /// Every group, with its number.
     pub fn all_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
-        (0..).map(GroupId).zip(&self.groups)
+        self.groups.with_ids()
     }
 
     /// A node that has been removed counts as lost.

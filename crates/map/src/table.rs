@@ -3,6 +3,7 @@
 //! Nearly every group is three nodes in some order, and two epochs that many others share. So each
 //! of those is a column, which lists its few values once and then gives their places in as few bits as will do.
 
+use std::collections::BTreeMap;
 use std::hash::Hash;
 
 use arrayvec::ArrayVec;
@@ -11,11 +12,15 @@ use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{COPIES, Epoch, Group, GroupId, Map, NodeId};
+use crate::{ByGroup, COPIES, Epoch, Group, GroupId, Map, NodeId, PoolId};
 
 /// Every group of a map.
 #[derive(Serialize, Deserialize)]
-pub struct Table {
+pub struct Tables(BTreeMap<PoolId, Table>);
+
+/// Every group of a pool, each by its number there.
+#[derive(Serialize, Deserialize)]
+struct Table {
     /// Those that the columns cannot describe, in order. The columns have all the others.
     irregular: Vec<(GroupId, Group)>,
     /// Three for each group.
@@ -133,13 +138,16 @@ impl Table {
 
 impl Map {
     /// The map without its groups, and those.
-    pub fn parted(&self) -> (Self, Table) {
-        (Self { groups: Vec::new(), ..self.clone() }, Table::of(&self.groups))
+    pub fn parted(&self) -> (Self, Tables) {
+        let tables = self.groups.pools().map(|(pool, groups)| (pool, Table::of(groups)));
+        (Self { groups: ByGroup::default(), ..self.clone() }, Tables(tables.collect()))
     }
 
-    /// Undoes [`Map::parted`], unless the table is malformed.
-    pub fn joined(mut self, table: Table) -> Option<Self> {
-        self.groups = table.into_groups()?;
+    /// Undoes [`Map::parted`], unless a table is malformed.
+    pub fn joined(mut self, Tables(tables): Tables) -> Option<Self> {
+        for (pool, table) in tables {
+            *self.groups.of_mut(pool) = table.into_groups()?;
+        }
         self.derive_all();
         Some(self)
     }

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::VolumeId;
 
-/// Runs of ids, first to last. The set of deleted volumes has at most one run for each live one.
+/// Runs of [numbers](VolumeId::number), first to last. The set of deleted volumes has at most one run for each live one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSet(BTreeMap<u64, u64>);
 
-/// Consecutive ids.
+/// Consecutive numbers.
 pub type Run = RangeInclusive<u64>;
 
 /// Runs in rising order, made small for a disk or a file: how far each starts from the end of the
@@ -22,7 +22,7 @@ pub struct Runs(Vec<(u64, u64)>);
 impl VolumeSet {
     /// Whether the volume is in the set.
     pub fn contains(&self, volume: VolumeId) -> bool {
-        self.covers(&(volume.0..=volume.0))
+        self.covers(&run_of(volume))
     }
 
     /// Whether all of `run` is.
@@ -32,7 +32,7 @@ impl VolumeSet {
 
     /// Adds a volume.
     pub fn insert(&mut self, volume: VolumeId) {
-        self.insert_run(volume.0..=volume.0);
+        self.insert_run(run_of(volume));
     }
 
     /// Joins the runs that it overlaps or touches.
@@ -56,6 +56,10 @@ impl VolumeSet {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+fn run_of(volume: VolumeId) -> Run {
+    volume.number().0..=volume.number().0
 }
 
 impl Extend<Run> for VolumeSet {

@@ -362,8 +362,7 @@ impl Monitor {
     }
 
     fn handle_delta(&mut self, now: Time, delta: &Delta) {
-        let is_whole = |it: &Change| matches!(it, Change::Found(_) | Change::Split);
-        if delta.changes.len() >= LONG_DELTA || delta.changes.iter().any(is_whole) {
+        if delta.changes.len() >= LONG_DELTA || delta.changes.iter().any(Change::adds_groups) {
             self.consensus.long_entry.note(now);
         }
         let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ballast_map::{Epoch, Group, GroupId, Members};
+use ballast_map::{ByGroup, Epoch, Group, GroupId, Members};
 
 use crate::state::State;
 
@@ -17,8 +17,7 @@ pub struct Heard {
 
 #[derive(Default)]
 pub struct Reports {
-    /// By group.
-    heard: Vec<Heard>,
+    heard: ByGroup<Heard>,
     changed: BTreeSet<GroupId>,
     once_active: BTreeSet<GroupId>,
 }
@@ -42,13 +41,13 @@ impl Reports {
     }
 
     fn place_of(&mut self, id: GroupId) -> &mut Heard {
-        let index = id.0 as usize;
-        self.heard.resize(self.heard.len().max(index + 1), Heard::default());
-        &mut self.heard[index]
+        let (heard, index) = (self.heard.of_mut(id.pool()), id.number() as usize);
+        heard.resize(heard.len().max(index + 1), Heard::default());
+        &mut heard[index]
     }
 
     pub fn heard_of(&self, id: GroupId, group: &Group) -> Option<&Heard> {
-        self.heard.get(id.0 as usize).filter(|heard| heard.interval >= group.planned_interval())
+        self.heard.get(id).filter(|heard| heard.interval >= group.planned_interval())
     }
 
     /// Whether a live primary has said nothing of some group in its present interval.

@@ -142,13 +142,24 @@ impl Context {
         self.incarnation.0 << 40 | self.tokens
     }
 
+    /// Every group of this node's pool.
+    pub fn groups_of_pool(&self) -> impl Iterator<Item = GroupId> + use<> {
+        let pool = self.map().pool_of(self.id);
+        pool.groups().take(self.map().groups.of(pool).len())
+    }
+
     pub fn has_ended(&self, receipt: Receipt) -> bool {
         self.map().gateways.get(&receipt.gateway) != Some(&receipt.incarnation)
     }
 
     pub fn proof_of_commit(&self, group: GroupId, position: Position) -> Pass {
         let map = self.map();
-        self.pass_key.proof_of_commit(map.given_up_in(group), group, map.group_bits(), position)
+        self.pass_key.proof_of_commit(
+            map.given_up_in(group),
+            group,
+            map.group_bits(group.pool()),
+            position,
+        )
     }
 
     /// Whether `proof` is from the group, or from one that it has split from.

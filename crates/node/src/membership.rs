@@ -1,6 +1,5 @@
 //! Keeps the node's groups in step with the map.
 
-use ballast_cast::Cast;
 use ballast_map::{Change, Delta, GroupId, NodeState};
 use ballast_wire::MapNews;
 use ballast_wire::old_disks::Reach;
@@ -86,7 +85,7 @@ impl Node {
 
     fn review_everything(&mut self) {
         let cx = &mut self.cx;
-        let bits = cx.map().group_bits();
+        let bits = cx.map().group_bits_on(cx.id);
         if bits > cx.store.group_bits() {
             let parents = cx.store.group_bits();
             cx.store.split(bits);
@@ -94,7 +93,7 @@ impl Node {
         }
         cx.upkeep.note_deleted();
         cx.upkeep.note_gateway(cx.now);
-        for id in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
+        for id in cx.groups_of_pool() {
             self.review_group(id);
         }
     }

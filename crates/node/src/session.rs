@@ -398,7 +398,7 @@ impl Session {
 /// gives the same judgement again.
 fn record_boot(cx: &mut Context, age: DiskAge, reaches: &[Reach]) -> Ticket {
     cx.store.keep_signature(cx.feed.signature());
-    let bits = cx.map().group_bits();
+    let bits = cx.map().group_bits_on(cx.id);
     if bits > cx.store.group_bits() {
         // The split may be among the records that were lost, and later positions are then one child's alone.
         for group in Vec::from_iter(cx.store.groups().filter(|_| cx.store.was_damaged())) {
@@ -410,7 +410,7 @@ fn record_boot(cx: &mut Context, age: DiskAge, reaches: &[Reach]) -> Ticket {
     }
     if age != DiskAge::Current {
         tracing::warn!(?age, "this disk's copies must be caught up before they are used");
-        for group in (0..cx.map().groups.len().exact::<u32>()).map(GroupId) {
+        for group in cx.groups_of_pool() {
             match cx.store.log(group).map(|log| log.state) {
                 Some(CopyState::Complete) => drop(cx.store.set_state(group, CopyState::Incomplete)),
                 None if cx.layout(group).acting.contains(&cx.id) => {
@@ -426,11 +426,12 @@ fn record_boot(cx: &mut Context, age: DiskAge, reaches: &[Reach]) -> Ticket {
 
 /// A stale copy can show up any other that lacks what it once had, in each group that its own has split into.
 fn note_reach(cx: &mut Context, Reach { group, group_bits, position }: Reach) {
+    let (pool, bits) = (cx.map().pool_of(cx.id), cx.map().group_bits_on(cx.id));
     // It is of a history that was given up when the whole cluster was put back to a copy.
-    if position.interval >= cx.map().epoch || group_bits > cx.map().group_bits() {
+    if position.interval >= cx.map().epoch || group_bits > bits || group.pool() != pool {
         return;
     }
-    for child in (group.0..1 << cx.map().group_bits()).step_by(1 << group_bits).map(GroupId) {
+    for child in group.children(group_bits, bits) {
         if cx.store.log(child).is_none() && cx.layout(child).involves(cx.id) {
             cx.store.reset(child, CopyState::Blank, Position::ZERO, Requests::default());
         }

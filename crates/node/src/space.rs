@@ -132,7 +132,7 @@ impl Space {
 
     /// Copies that are away from their homes are what the reserve is for, and will leave again.
     pub fn review_reserve(&mut self, id: NodeId, map: &Map, store: &Store) {
-        let percent = u64::from(map.settings.reserve_percent);
+        let percent = u64::from(map.reserve_percent(map.pool_of(id)));
         self.reserve = (u64::from(store.capacity_segments()) * percent / 100).clamped();
         if self.reserve > 0 {
             let is_away =

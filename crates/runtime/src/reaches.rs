@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{ptr, slice};
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GroupId};
+use ballast_map::{Epoch, PoolId};
 use ballast_wire::Position;
 use ballast_wire::old_disks::Reach;
 use rustc_hash::FxHashMap;
@@ -23,7 +23,7 @@ const MAPPED_BYTES: usize = MAX_SLOTS * size_of::<Slot>();
 
 #[repr(C)]
 struct Slot {
-    /// The group's number, with a one above its bits. Zero while the slot is empty.
+    /// The group's number, with a one above its bits, and its pool in the upper half. Zero while the slot is empty.
     name: AtomicU64,
     interval: AtomicU64,
     sequence: AtomicU64,
@@ -59,18 +59,25 @@ impl ReachFile {
     /// All that has been kept, by this process and those before it.
     pub fn read(&self) -> Vec<Reach> {
         let reach = |slot: &Slot| {
-            let name = u32::try_from(slot.name.load(Ordering::Relaxed)).ok()?;
+            let name = slot.name.load(Ordering::Relaxed);
+            let (pool, name) =
+                (PoolId((name >> u32::BITS).try_into().ok()?), name.wrapped::<u32>());
             let bits = name.checked_ilog2()?;
             let interval = Epoch(slot.interval.load(Ordering::Relaxed));
             let position = Position { interval, sequence: slot.sequence.load(Ordering::Relaxed) };
-            Some(Reach { group: GroupId(name - (1 << bits)), group_bits: bits.exact(), position })
+            Some(Reach {
+                group: pool.group(name - (1 << bits)),
+                group_bits: bits.exact(),
+                position,
+            })
         };
         self.slots().iter().filter_map(reach).collect()
     }
 
     /// Death between these stores leaves the last position or, in a new interval, one of the last interval.
     pub fn keep(&mut self, Reach { group, group_bits, position }: Reach) -> io::Result<()> {
-        let name = 1 << group_bits | u64::from(group.0);
+        let name =
+            u64::from(group.pool().0) << u32::BITS | 1 << group_bits | u64::from(group.number());
         let place = match self.places.get(&name) {
             Some(place) => *place,
             None => self.add_slot(name)?,
@@ -122,7 +129,7 @@ mod tests {
         let open = |is_outdated| ReachFile::open(&dir.path().join("reaches"), is_outdated).unwrap();
         let reach = |group_bits, sequence| {
             let position = Position { interval: Epoch(3), sequence };
-            Reach { group: GroupId(0), group_bits, position }
+            Reach { group: PoolId(3).group(0), group_bits, position }
         };
         for it in [reach(0, 1), reach(4, 2), reach(0, 3)] {
             open(false).keep(it).unwrap();

@@ -82,10 +82,10 @@ impl Start {
 }
 
 fn serves(cluster: &Cluster) -> bool {
-    let interval = cluster.map().groups.first().map(|it| it.interval);
+    let interval = cluster.map().groups.iter().next().map(|it| it.interval);
     let has_map = |number| {
         let gateway = cluster.gateway(gateway(number)).filter(|it| it.is_ready());
-        gateway.is_some_and(|it| it.map().groups.first().map(|it| it.interval) == interval)
+        gateway.is_some_and(|it| it.map().groups.iter().next().map(|it| it.interval) == interval)
     };
     (0..GATEWAYS).all(has_map) && cluster.is_clean()
 }

@@ -289,8 +289,8 @@ impl PassKey {
 
     /// Whether `proof` is from its group, or from one that it has split from, and is not void.
     pub fn has_made(&self, map: &Map, Proof { group, acknowledged, pass }: Proof) -> bool {
-        (0..=map.group_bits()).rev().any(|bits| {
-            let ancestor = GroupId(group.0 & ((1 << bits) - 1));
+        (0..=map.group_bits(group.pool())).rev().any(|bits| {
+            let ancestor = group.ancestor(bits);
             pass == self.proof_of_commit(map.given_up_in(group), ancestor, bits, acknowledged)
         })
     }

@@ -15,7 +15,7 @@ impl Encoded for Map {
     fn write(&self, format: Format, out: &mut Vec<u8>) {
         serialize(&(self, &self.cautions), out);
         if format >= Format::TEN {
-            serialize(&self.ten, out);
+            serialize(&(&self.ten, &self.groups.named), out);
         }
     }
 
@@ -23,7 +23,8 @@ impl Encoded for Map {
         let (mut map, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         (map.cautions, rest) = postcard::take_from_bytes(rest)?;
         if format >= Format::TEN {
-            (map.ten, rest) = postcard::take_from_bytes(rest)?;
+            ((map.ten, map.groups.named), rest) = postcard::take_from_bytes(rest)?;
+            map.follow_named_pools();
         }
         Ok((map, rest))
     }
@@ -70,7 +71,7 @@ impl Packed {
 #[cfg(test)]
 mod tests {
     use ballast_map::placement::{self, Site};
-    use ballast_map::{Change, Epoch, Group, GroupId, Learner, Members, NodeId, Table};
+    use ballast_map::{Change, Epoch, Group, GroupId, Learner, Members, NodeId, Tables};
 
     use super::*;
     use crate::{MapKey, Reach, Signer};
@@ -144,7 +145,7 @@ mod tests {
 
     #[test]
     fn the_table_is_pinned() {
-        let write = |_, table: Table| postcard::to_extend(&table, Vec::new()).unwrap();
+        let write = |_, table: Tables| postcard::to_extend(&table, Vec::new()).unwrap();
         ballast_shape::pin("map-table", write, |_, bytes| postcard::from_bytes(bytes).unwrap());
     }
 

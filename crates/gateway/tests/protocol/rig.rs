@@ -89,8 +89,12 @@ impl Rig {
             shareable_segments: 0,
         };
         let nodes = (0..3).map(|id| (NodeId(id), node.clone())).collect();
-        let map =
-            Map { epoch: Epoch(5), nodes, groups: vec![group(0..3, Epoch(3))], ..Map::default() };
+        let map = Map {
+            epoch: Epoch(5),
+            nodes,
+            groups: vec![group(0..3, Epoch(3))].into(),
+            ..Map::default()
+        };
         rig.deliver(
             Peer::Monitor(MONITOR),
             Message::Map(MapMessage::Whole(Packed::of(&map, &Steps::none(signature(map.epoch))))),

@@ -19,7 +19,7 @@ const MAX_QUESTIONS: usize = 1024;
 pub struct Originals {
     /// For each such clone, the groups that have yet to be seen with all their copies.
     unconfirmed: BTreeMap<VolumeId, BTreeSet<GroupId>>,
-    group_bits: u8,
+    group_bits: ballast_map::GroupBits,
     next_questions: Time,
 }
 
@@ -53,7 +53,7 @@ impl Originals {
         lost: &Lost,
         commands: &mut Vec<Command>,
     ) {
-        let (kept, bits) = (&state.tail.originals, state.map.group_bits());
+        let (kept, bits) = (&state.tail.originals, state.map.all_group_bits());
         let has_split = std::mem::replace(&mut self.group_bits, bits) != bits;
         self.unconfirmed.retain(|clone, _| !has_split && kept.are_kept_for(*clone));
         for clone in kept.clones() {
@@ -80,8 +80,8 @@ impl Originals {
 fn groups_of(state: &State, clone: VolumeId) -> BTreeSet<GroupId> {
     let (map, size) = (&state.map, state.originals_of(clone).next().map_or(0, |(.., size)| size));
     let chunks = size.div_ceil(CHUNK_SIZE);
-    if chunks > map.groups.len() as u64 {
-        return map.all_groups().map(|(id, _)| id).collect();
+    if chunks > map.groups.of(clone.pool()).len() as u64 {
+        return map.groups_in(clone.pool()).map(|(id, _)| id).collect();
     }
     (0..chunks).map(|at| map.group_of(ChunkKey::at(clone, at * CHUNK_SIZE))).collect()
 }

@@ -30,7 +30,7 @@ const REVIEWS_PER_TICK: usize = 16;
 #[derive(Default)]
 pub struct Quotas {
     /// In segments, by group, if its primary has said.
-    sizes: Vec<Option<u32>>,
+    sizes: ballast_map::ByGroup<Option<u32>>,
     /// When none was known.
     began: Time,
     /// The nodes whose groups have been reported since the present round of reviews began.
@@ -81,7 +81,7 @@ impl Quotas {
         let Some(report) = heartbeat.room.take() else { return };
         let state = world.state;
         if self.sizes.len() != state.map.groups.len() {
-            (self.sizes, self.began) = (vec![None; state.map.groups.len()], world.now);
+            (self.sizes, self.began) = (state.map.groups.map(|_| None), world.now);
         }
         for (id, size) in report.sizes {
             let Some(group) = state.map.group(id) else { continue };
@@ -146,7 +146,7 @@ impl Quotas {
         let mut led = BTreeMap::<NodeId, Vec<u32>>::new();
         let mut are_sizes_known = self.sizes.len() == state.map.groups.len();
         for id in state.groups_of(node).filter(|id| group(*id).home.contains(&node)) {
-            let size = self.sizes.get(id.0 as usize).copied().flatten();
+            let size = self.sizes.get(id).copied().flatten();
             are_sizes_known &= size.is_some();
             led.entry(group(id).primary()).or_default().push(size.unwrap_or(0));
         }

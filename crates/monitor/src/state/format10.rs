@@ -30,11 +30,11 @@ impl State {
     pub(super) fn enter_format_10(&mut self) {}
 
     pub(super) fn write_ten(&self, format: Format, out: &mut Vec<u8>) {
-        let parts = (&self.ten, &self.map.ten);
+        let parts = (&self.ten, &self.map.ten, &self.map.groups.named, &self.doubts.named);
         if format >= Format::TEN {
             return frame::serialize(&parts, out);
         }
-        let nothing = (Ten::default(), MapTen::default());
+        let nothing = (Ten::default(), MapTen::default(), [(); 0].as_slice(), [(); 0].as_slice());
         assert!(
             postcard::to_stdvec(&parts) == postcard::to_stdvec(&nothing),
             "format {format} cannot store {parts:?}"
@@ -47,8 +47,10 @@ impl State {
         mut bytes: &'a [u8],
     ) -> postcard::Result<&'a [u8]> {
         if format >= Format::TEN {
-            ((self.ten, Arc::make_mut(&mut self.map).ten), bytes) =
+            let map = Arc::make_mut(&mut self.map);
+            ((self.ten, map.ten, map.groups.named, self.doubts.named), bytes) =
                 postcard::take_from_bytes(bytes)?;
+            map.follow_named_pools();
         }
         Ok(bytes)
     }
@@ -58,10 +60,14 @@ impl State {
 mod tests {
     use super::*;
 
+    type Named<T> = std::collections::BTreeMap<ballast_map::PoolId, Vec<T>>;
+
     #[derive(Serialize, Deserialize)]
     struct Parts {
         state: Ten,
         map: MapTen,
+        groups: Named<ballast_map::Group>,
+        doubts: Named<crate::state::Doubts>,
     }
 
     impl frame::Encoded for Parts {}

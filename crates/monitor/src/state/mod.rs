@@ -63,7 +63,7 @@ pub struct State {
     /// Nodes that an operator has removed. None of these numbers ever boots again.
     removed: BTreeSet<NodeId>,
     /// One for each group.
-    pub doubts: Vec<Doubts>,
+    pub doubts: ballast_map::ByGroup<Doubts>,
     deposited: placement::deposits::Deposited,
     pub cuts: BTreeSet<(Peer, NodeId)>,
     /// Paths that work, but slowly.

@@ -151,7 +151,7 @@ impl Groups {
         let parents: BTreeMap<_, _> = self.iter().map(|it| (it.replica.id, legacy(it))).collect();
         self.clear(cx);
         for id in cx.store.groups().collect::<Vec<_>>() {
-            let parent = parents.get(&GroupId(id.0 & ((1 << parent_bits) - 1)));
+            let parent = parents.get(&id.ancestor(parent_bits));
             let (witness, owed_scrub) = parent.copied().unwrap_or_default();
             let mut group = Group::new(cx, id);
             group.replica.witness |= witness;

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use ballast_cast::Cast;
 use ballast_map::{Group, GroupId, Map, NodeId};
 
 use crate::world::Cluster;
@@ -31,7 +30,11 @@ pub(super) fn after_map(cluster: &mut Cluster, old: &Map) {
     let mut pairs = BTreeMap::new();
     for (id, group) in cluster.map().all_groups().filter(|(_, it)| !it.acting.is_full()) {
         // A group that has just split off has its parent's past.
-        let Some(parent) = id.0.checked_rem(old.groups.len().exact()).map(GroupId) else { break };
+        let Some(parent) =
+            Some(id.ancestor(old.group_bits(id.pool()))).filter(|it| old.group(*it).is_some())
+        else {
+            continue;
+        };
         let before = old.group(parent).expect("the remainder is in range");
         let pair = match before.acting.iter().copied().find(|node| !group.acting.contains(node)) {
             None => cluster.ledger.pairs.get(&parent).copied().unwrap_or_default(),

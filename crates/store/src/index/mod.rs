@@ -40,7 +40,7 @@ pub struct HashRange {
 
 impl HashRange {
     fn of(group: GroupId, bits: u8) -> Self {
-        Self { start: group.0.reverse_bits(), bits }
+        Self { start: group.number().reverse_bits(), bits }
     }
 
     pub fn end(self) -> u64 {
@@ -89,7 +89,7 @@ impl Index {
     /// See [`Shard::size`]. Groups that still share a shard are taken to be equal.
     pub fn size_of(&self, group: GroupId) -> u32 {
         let size = |at: usize| self.shards[at].size() >> (self.group_bits - self.ranges[at].bits);
-        self.place_of(group.0.reverse_bits()).map_or(0, size)
+        self.place_of(group.number().reverse_bits()).map_or(0, size)
     }
 
     pub fn get(&self, key: ChunkKey) -> Chunk {
@@ -224,14 +224,14 @@ impl Index {
 
     #[inline(never)]
     fn search(&self, key: ChunkKey) -> Search {
-        let shard = self.place_of(key.group(self.group_bits).0.reverse_bits()).ok();
+        let shard = self.place_of(key.group(self.group_bits).number().reverse_bits()).ok();
         let found = shard.and_then(|at| Some((at, self.shards[at].find(key)?)));
         self.latest.set(Some(Search { key, found }));
         Search { key, found }
     }
 
     fn shard_of(&self, group: GroupId) -> Option<&Shard> {
-        Some(&self.shards[self.place_of(group.0.reverse_bits()).ok()?])
+        Some(&self.shards[self.place_of(group.number().reverse_bits()).ok()?])
     }
 
     /// Where the shard that holds this reversed hash is, or else where it would be.

@@ -33,8 +33,9 @@ pub struct KeptProof {
 impl KeptProof {
     /// The proof for each group that its own has split into since.
     pub fn for_each_child(self, map: &Map) -> impl Iterator<Item = Proof> + use<> {
-        let children = (self.proof.group.0..1 << map.group_bits()).step_by(1 << self.group_bits);
-        children.map(move |child| Proof { group: GroupId(child), ..self.proof })
+        let children =
+            self.proof.group.children(self.group_bits, map.group_bits(self.proof.group.pool()));
+        children.map(move |group| Proof { group, ..self.proof })
     }
 }
 

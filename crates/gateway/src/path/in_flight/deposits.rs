@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ballast_cast::Cast;
 use ballast_map::{GroupId, Incarnation, NodeId, Time};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::Deposit;
@@ -82,7 +81,7 @@ fn page(
     first: GroupId,
     is_wanted: impl Fn(GroupId) -> bool,
 ) -> Deposit {
-    let rest = (first.0..lane.feed.map().groups.len().exact()).map(GroupId);
+    let rest = lane.feed.map().groups.ids_from(first);
     let mut rest =
         rest.filter_map(|it| groups.kept_proof(it)).filter(|it| is_wanted(it.proof.group));
     let proofs = rest.by_ref().take(Deposit::MAX_PROOFS).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ballast_map::{CautionChange, Change, ChunkKey, Epoch, GroupId, Incarnation, Map};
+use ballast_map::{CautionChange, Change, ChunkKey, Epoch, GroupBits, GroupId, Incarnation, Map};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{KeptProof, Proof};
 use ballast_wire::{MapNews, Position};
@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub struct Groups {
-    bits: u8,
+    bits: GroupBits,
     notes: FxHashMap<GroupId, Notes>,
     /// Those with a proof that [`Groups::take_new_proofs`] has not given out.
     with_news: Vec<GroupId>,
@@ -79,7 +79,7 @@ impl Groups {
     pub fn kept_proof(&self, group: GroupId) -> Option<KeptProof> {
         let &Notes { acknowledged, proof: pass, given_up, last_boot, .. } =
             self.notes.get(&group)?;
-        let group_bits = self.bits;
+        let group_bits = self.bits.of(group.pool());
         let proof = Proof { group, acknowledged, pass };
         (acknowledged != Position::ZERO).then_some(KeptProof {
             proof,
@@ -92,25 +92,27 @@ impl Groups {
     /// The last position that the group acknowledged, and the number below which every write to it
     /// has its answer.
     pub fn progress(&self, key: ChunkKey) -> (Position, u64) {
-        self.notes.get(&key.group(self.bits)).map_or((Position::ZERO, 0), |notes| {
+        self.notes.get(&self.bits.group_of(key)).map_or((Position::ZERO, 0), |notes| {
             (notes.acknowledged, notes.unsettled.front().copied().unwrap_or(0))
         })
     }
 
     /// The number from which every write to the group has its answer, up to the one with `number`.
     pub fn settled_since(&self, key: ChunkKey, number: u64) -> u64 {
-        let Some(Notes { unsettled, .. }) = self.notes.get(&key.group(self.bits)) else { return 0 };
+        let Some(Notes { unsettled, .. }) = self.notes.get(&self.bits.group_of(key)) else {
+            return 0;
+        };
         let before = unsettled.partition_point(|it| *it < number).checked_sub(1);
         before.map_or(0, |at| unsettled[at] + 1)
     }
 
     /// It came with the last position that the group acknowledged.
     pub fn proof(&self, key: ChunkKey) -> Pass {
-        self.notes.get(&key.group(self.bits)).map_or(Pass::default(), |notes| notes.proof)
+        self.notes.get(&self.bits.group_of(key)).map_or(Pass::default(), |notes| notes.proof)
     }
 
     pub fn fenced(&self, key: ChunkKey) -> Epoch {
-        self.notes.get(&key.group(self.bits)).map_or(Epoch(0), |notes| notes.fenced)
+        self.notes.get(&self.bits.group_of(key)).map_or(Epoch(0), |notes| notes.fenced)
     }
 
     /// An operator may have given up on a node or gone on from a stale copy, and so
@@ -128,14 +130,14 @@ impl Groups {
 
     /// Follows a split. Each group's log goes on from its parent's, and `writes`, which are all
     /// that are unsettled, are dealt out among them.
-    pub fn split(&mut self, bits: u8, writes: impl Iterator<Item = (u64, ChunkKey)>) {
-        if bits <= self.bits {
+    pub fn split(&mut self, bits: GroupBits, writes: impl Iterator<Item = (u64, ChunkKey)>) {
+        if bits == self.bits {
             return;
         }
         for (parent, notes) in std::mem::take(&mut self.notes) {
-            for child in (parent.0..1 << bits).step_by(1 << self.bits) {
+            for child in parent.children(self.bits.of(parent.pool()), bits.of(parent.pool())) {
                 let notes = Notes { unsettled: VecDeque::new(), ..notes };
-                self.notes.insert(GroupId(child), notes);
+                self.notes.insert(child, notes);
             }
         }
         self.bits = bits;
@@ -146,7 +148,7 @@ impl Groups {
     }
 
     fn notes_mut(&mut self, key: ChunkKey) -> &mut Notes {
-        self.notes.entry(key.group(self.bits)).or_default()
+        self.notes.entry(self.bits.group_of(key)).or_default()
     }
 }
 
@@ -170,7 +172,8 @@ mod tests {
         groups.acknowledge(proof, Epoch(0), Incarnation(1), Epoch(3));
         assert_eq!(groups.progress(key_in(1)), (position, 5));
 
-        groups.split(1, writes.into_iter().rev());
+        let map = Map { groups: vec![Default::default(); 2].into(), ..Map::default() };
+        groups.split(map.all_group_bits(), writes.into_iter().rev());
         groups.settle(key_in(1), 7);
         assert_eq!(groups.progress(key_in(0)), (position, 5));
         assert_eq!(groups.progress(key_in(1)), (position, 6));

@@ -394,7 +394,7 @@ impl InFlight {
 
     pub fn handle_map(&mut self, map: &Map, news: &MapNews) {
         let writes = self.pieces.iter().filter(|(_, piece)| !piece.is_read());
-        self.groups.split(map.group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
+        self.groups.split(map.all_group_bits(), writes.map(|(number, piece)| (*number, piece.key)));
         self.groups.follow_given_up(map, news);
         self.reminders.handle_map(map, news);
         self.questions.handle_map(map);

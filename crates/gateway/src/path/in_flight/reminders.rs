@@ -63,7 +63,7 @@ pub struct Reminders {
 /// What an unheard lane has left to do.
 struct Showing {
     /// The map's `doubted_in` and group bits when it began.
-    round: (Epoch, u8),
+    round: (Epoch, usize),
     /// The groups of which no member has answered since.
     groups: BTreeSet<GroupId>,
     due: Time,
@@ -198,7 +198,7 @@ impl Reminders {
         if map.cautions.unheard.is_empty() || !self.has_inherited() {
             return self.showing = None;
         }
-        let round = (map.cautions.doubted_in, map.group_bits());
+        let round = (map.cautions.doubted_in, map.groups.len());
         if self.showing.as_ref().is_some_and(|it| it.round == round && now < it.due) {
             return;
         }
@@ -281,7 +281,7 @@ impl Reminders {
 fn send_reminder(lane: &mut Lane, node: NodeId, proofs: Vec<Proof>) {
     let map = lane.feed.map();
     let (incarnation, epoch) = (map.nodes[&node].incarnation, map.epoch);
-    let reminder = Reminder { incarnation, epoch, group_bits: map.group_bits(), proofs };
+    let reminder = Reminder { incarnation, epoch, group_bits: map.group_bits_on(node), proofs };
     lane.out.push_back((Peer::Node(node), Message::Reminder(reminder)));
 }
 

@@ -100,7 +100,8 @@ impl Deposits {
     pub fn hear(&mut self, world: &mut World, lane: GatewayId, deposit: Deposit) {
         let Deposit { round, proofs, next } = deposit;
         let (state, map) = (world.state, &world.state.map);
-        let splits_since = |kept: &KeptProof| map.group_bits().checked_sub(kept.group_bits);
+        let splits_since =
+            |kept: &KeptProof| map.group_bits(kept.proof.group.pool()).checked_sub(kept.group_bits);
         let count = proofs.iter().map(|it| 1 << splits_since(it).unwrap_or(0)).sum();
         if count + self.pending.len() > Reminder::MAX_PROOFS
             || !self.ration.charge(world.now, lane.number, count)

@@ -129,7 +129,9 @@ impl Censuses {
         let is_same = |levels: &Vec<UnderWay>| {
             let asked = levels.iter().map(|it| (&it.question.volume, &it.question.topic));
             asked.eq(questions.iter().map(|(volume, topic)| (volume, topic)))
-                && levels[0].group_bits == state.map.group_bits()
+                && levels
+                    .iter()
+                    .all(|it| it.group_bits == state.map.group_bits(it.question.volume.pool()))
         };
         let levels = match earlier.filter(is_same) {
             Some(levels) => levels,
@@ -153,17 +155,17 @@ impl Censuses {
     fn begin(&mut self, world: &World, volume: VolumeId, topic: CensusTopic) -> UnderWay {
         let map = &world.state.map;
         let answers = match topic {
-            _ if map.groups.is_empty() => BTreeMap::new(),
+            _ if !map.is_founded(volume.pool()) => BTreeMap::new(),
             CensusTopic::Changes { first, last, .. } if last - first + 1 < PAGE_CHUNKS => {
                 (first..=last).map(|it| (map.group_of(ChunkKey::new(volume, it)), None)).collect()
             }
-            _ => map.all_groups().map(|(id, _)| (id, None)).collect(),
+            _ => map.groups_in(volume.pool()).map(|(id, _)| (id, None)).collect(),
         };
         self.last_token += 1;
         let (token, groups) = (self.last_token, Vec::new());
         let question = Census { token, epoch: Epoch(0), volume, topic, groups };
         let (began, due) = (world.now, world.now);
-        UnderWay { question, group_bits: map.group_bits(), answers, began, due }
+        UnderWay { question, group_bits: map.group_bits(volume.pool()), answers, began, due }
     }
 
     /// Asks the primaries of the groups that have not answered.

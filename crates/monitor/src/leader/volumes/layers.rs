@@ -57,7 +57,7 @@ pub struct Layers {
 /// A map that every acting member is to have.
 struct Spreading {
     epoch: Epoch,
-    group_bits: u8,
+    group_bits: ballast_map::GroupBits,
     /// Those that are not yet known to.
     groups: Vec<GroupId>,
 }
@@ -131,10 +131,11 @@ impl Layers {
         if !is_wanted || forest.last_fence <= forest.spread {
             return None;
         }
-        self.spreading.take_if(|it| it.epoch <= forest.spread || it.group_bits != map.group_bits());
+        self.spreading
+            .take_if(|it| it.epoch <= forest.spread || it.group_bits != map.all_group_bits());
         let Spreading { epoch, groups: waiting, .. } = self.spreading.get_or_insert_with(|| {
             let groups = map.all_groups().map(|(id, _)| id).collect();
-            Spreading { epoch: forest.last_fence, group_bits: map.group_bits(), groups }
+            Spreading { epoch: forest.last_fence, group_bits: map.all_group_bits(), groups }
         });
         waiting.retain(|&id| {
             let group = &map.groups[id.0 as usize];

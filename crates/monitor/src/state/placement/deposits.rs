@@ -35,15 +35,18 @@ impl State {
     pub(crate) fn deposit(&mut self, proofs: Vec<Proof>) {
         for proof in proofs {
             if self.is_good(proof) && self.is_news(proof) {
-                self.deposited.0.insert((self.map.group_bits(), proof.group), proof);
+                self.deposited
+                    .0
+                    .insert((self.map.group_bits(proof.group.pool()), proof.group), proof);
             }
         }
     }
 
     /// The latest that is still good, of the group or of one that it has split from.
     fn deposit_of(&self, group: GroupId) -> Option<Proof> {
-        let ancestor = |bits: u8| (bits, GroupId(group.0 & ((1 << bits) - 1)));
-        let kept = (0..=self.map.group_bits()).filter_map(|it| self.deposited.0.get(&ancestor(it)));
+        let ancestor = |bits: u8| (bits, group.ancestor(bits));
+        let kept = (0..=self.map.group_bits(group.pool()))
+            .filter_map(|it| self.deposited.0.get(&ancestor(it)));
         let good = kept.map(|kept| Proof { group, ..*kept }).filter(|it| self.is_good(*it));
         good.max_by_key(|proof| proof.acknowledged)
     }

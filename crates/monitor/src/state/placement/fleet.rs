@@ -69,7 +69,7 @@ impl Restless {
     pub fn follow(&mut self, change: &Change) {
         match change {
             Change::Group(id, group) if !group.is_plain() => self.note(*id),
-            Change::Found(_) | Change::Split => self.0 = None,
+            _ if change.adds_groups() => self.0 = None,
             _ => {}
         }
     }

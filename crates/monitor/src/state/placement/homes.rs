@@ -145,7 +145,7 @@ impl State {
             group.make_plain();
             group
         };
-        self.doubts = vec![Doubts::default(); homes.len()];
+        self.doubts = vec![Doubts::default(); homes.len()].into();
         self.record(EventKind::Founded, String::new(), format!("{} groups", homes.len()));
         self.change(Change::Found(homes.into_iter().map(group).collect()));
         // Nothing has been written yet, so no disk can be behind.
@@ -159,7 +159,7 @@ impl State {
         }
         let twin = |group: &GroupId| GroupId(group.0 + groups.exact::<u32>());
         self.change(Change::Split);
-        self.doubts.extend_from_within(..);
+        self.doubts.of_mut(ballast_map::PoolId::DEFAULT).extend_from_within(..);
         for node in self.nodes.values_mut() {
             node.vacated.extend(node.vacated.iter().map(twin).collect::<Vec<_>>());
         }

@@ -71,7 +71,8 @@ impl State {
     pub(crate) fn review_reserve(&mut self) {
         let is_founded = self.step.changes.iter().any(|it| matches!(it, Change::Found(_)));
         if is_founded || self.step.homes_outdated {
-            self.reserve_needed = needed(&self.map.groups, &self.loads());
+            self.reserve_needed =
+                needed(self.map.groups.of(ballast_map::PoolId::DEFAULT), &self.loads());
         }
         let (wanted, kept) = (self.reserve_wanted(), self.map.settings.reserve_percent);
         let percent = if self.step.has_shrunk {

@@ -318,7 +318,7 @@ impl State {
         if self.map.groups.is_empty() || inventories.len() < 2 || bits > MAX_GROUP_BITS {
             return Err(RestoreError::Unfit);
         }
-        while self.map.group_bits() < bits {
+        while self.map.group_bits(ballast_map::PoolId::DEFAULT) < bits {
             self.split(self.map.groups.len());
         }
         let mut holders = vec![Vec::new(); self.map.groups.len()];
@@ -486,7 +486,7 @@ mod tests {
             node,
             boot: boot_of(node, Mark::default(), 2),
             format: last.map.settings.format,
-            group_bits: last.map.group_bits(),
+            group_bits: last.map.group_bits(ballast_map::PoolId::DEFAULT),
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             remnants: Vec::new(),
             rewrites: last.map.rewrites.clone(),
@@ -811,7 +811,12 @@ mod tests {
         let mut backup = cluster();
         let (map, group, acknowledged) = (backup.map.clone(), GroupId(0), Default::default());
         let (given_up, node) = (map.settings.given_up, map.groups[0].primary());
-        let pass = backup.key.proof_of_commit(given_up, group, map.group_bits(), acknowledged);
+        let pass = backup.key.proof_of_commit(
+            given_up,
+            group,
+            map.group_bits(ballast_map::PoolId::DEFAULT),
+            acknowledged,
+        );
         backup.deposit(vec![ballast_wire::old_disks::Proof { group, acknowledged, pass }]);
         assert_eq!(backup.deposits_for(node).len(), 1);
         assert_eq!(restore(backup.clone(), &backup).unwrap().0.deposits_for(node), []);

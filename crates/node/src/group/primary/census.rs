@@ -69,7 +69,8 @@ impl Counts {
             if replica.log(cx).commit.sequence < count.after || !count.advance(cx, replica) {
                 return true;
             }
-            let groups = cx.news.censuses.entry((count.token, cx.map().group_bits())).or_default();
+            let groups =
+                cx.news.censuses.entry((count.token, cx.map().group_bits_on(cx.id))).or_default();
             let stopped_at =
                 count.unread.as_ref().and_then(|(_, unread, _)| unread.last().copied());
             let found = std::mem::take(&mut count.found);
