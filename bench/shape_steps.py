@@ -34,7 +34,12 @@ def start(fleet: Shape, title: str) -> None:
     if is_new:
         fleet.create([name for names in probes(fleet).values() for name in names])
     with guests(probes(fleet), fleet.options.patience) as arrivals:
-        wait_for("every group to be clean", lambda: is_clean(fleet), fleet.options.patience)
+        try:
+            wait_for("every group to be clean", lambda: is_clean(fleet), fleet.options.patience)
+        except TimeoutError:
+            status = fleet.ask("status")
+            out = [f"{it['name']} {it['state']}" for it in status["nodes"] if it["state"] != "up"]
+            raise SystemExit(f"{title}: NOT clean: {status['groups']}; {out[:10]}; {fleet.upsets()}") from None
         took = time.monotonic() - began
         distinct = {role: {it["pid"]: it for it in fleet.processes(role)}.values() for role in ROLES}
         used = " ".join(f"{role} {sum(map(cpu_seconds, processes)):.0f}" for role, processes in distinct.items())

@@ -22,6 +22,10 @@ pub trait Device {
     fn can_discard(&self) -> bool {
         false
     }
+    /// Where the first block from `offset` on begins that is not known to be in a file's hole.
+    fn skip_holes(&self, offset: u64) -> u64 {
+        offset
+    }
     /// The result is aligned in memory.
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes>;
     /// Lets `time` go by, so that a fault may pass, and has later reads come from the disk and no cache.

@@ -268,6 +268,15 @@ impl<'a> Reader<'a> {
         Ok(header.filter(|header| header.bytes(self.unit) <= room))
     }
 
+    /// How much of the area from `at` on is a file's hole, and so has no frame. It is not worth reading.
+    pub fn hole(&self, at: u64) -> u64 {
+        let start = self.area.start + at;
+        if (self.window_start..self.window_start + self.window.len() as u64).contains(&start) {
+            return 0;
+        }
+        self.device.skip_holes(start).clamp(start, self.area.end) - start
+    }
+
     pub fn items<T: Item>(
         &mut self,
         secret: &ChecksumKey,

@@ -144,15 +144,6 @@ impl Disk {
             && rustix::fs::fstatvfs(&self.file).is_ok_and(is_short)
     }
 
-    /// Where the first block from `offset` on begins that is not known to be in a file's hole.
-    pub fn skip_holes(&self, offset: u64) -> u64 {
-        match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
-            Ok(data) => data - data % BLOCK_SIZE as u64,
-            Err(Errno::NXIO) => self.size,
-            Err(_) => offset,
-        }
-    }
-
     /// What the memory of a write must be aligned to.
     pub(super) fn alignment(&self) -> usize {
         if self.is_direct { self.sector_size } else { 1 }
@@ -200,6 +191,14 @@ impl Device for Disk {
     }
 
     /// The first durable write to an unwritten extent must also commit the file system's journal.
+    fn skip_holes(&self, offset: u64) -> u64 {
+        match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
+            Ok(data) => data - data % BLOCK_SIZE as u64,
+            Err(Errno::NXIO) => self.size,
+            Err(_) => offset,
+        }
+    }
+
     fn prepare(&mut self, offset: u64, len: u64) -> io::Result<()> {
         if self.is_sparse || self.medium != Medium::Extents {
             return Ok(());

@@ -109,6 +109,10 @@ impl Device for Reading<'_> {
         self.device.can_discard()
     }
 
+    fn skip_holes(&self, offset: u64) -> u64 {
+        self.device.skip_holes(offset)
+    }
+
     fn read(&mut self, offset: u64, len: usize) -> io::Result<Bytes> {
         let (result, answer) = ask(self.device, offset, len);
         self.answers.push(answer);

@@ -109,9 +109,13 @@ impl<'a> Replay<'a> {
     fn is_next_vouched_for(&mut self) -> io::Result<bool> {
         let (Found { start, end, .. }, ring) = (self.found, self.shape.journal_bytes);
         if self.rest.is_none() {
-            let mut rest = Vec::new();
-            for position in (end..start + ring).step_by(self.shape.sector_size) {
-                rest.extend(self.reader.header(position % ring)?.map(|it| (position, it)));
+            let (mut rest, mut position) = (Vec::new(), end);
+            while position < start + ring {
+                let hole = self.reader.hole(position % ring);
+                if hole == 0 {
+                    rest.extend(self.reader.header(position % ring)?.map(|it| (position, it)));
+                }
+                position += hole.max(self.shape.sector_size as u64);
             }
             self.rest = Some(rest);
         }

@@ -227,6 +227,53 @@ fn a_damaged_batch_is_told_from_a_torn_end() {
     assert!(!rig.store.was_damaged() && !rig.after_power_cut(0).store.was_damaged());
 }
 
+/// A file in which every block of zeroes is a hole. It counts the bytes that are read.
+struct Sparse(SimDisk, usize);
+
+impl Device for Sparse {
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn skip_holes(&self, offset: u64) -> u64 {
+        let data = self.0.written().into_iter().filter(|it| *it >= offset - offset % 4096).min();
+        data.unwrap_or(self.size())
+    }
+
+    fn read(&mut self, offset: u64, len: usize) -> std::io::Result<bytes::Bytes> {
+        self.1 += len;
+        self.0.read(offset, len)
+    }
+
+    fn write(&mut self, offset: u64, data: &[u8]) -> std::io::Result<()> {
+        self.0.write(offset, data)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.0.flush()
+    }
+}
+
+#[test]
+fn a_journals_holes_are_not_read_and_hide_no_batch_beyond_them() {
+    let config = Config { journal_bytes: 64 << 20, ..Config::tiny() };
+    let mut rig = Rig::format(1 << 30, config.clone()).with_group();
+    let recover = |rig: &Rig| {
+        let mut file = Sparse(rig.disk.clone(), 0);
+        (Store::recover(&mut file, &config).unwrap().lacks_records(), file.1)
+    };
+    let (lacks_records, read) = recover(&rig);
+    assert!(!lacks_records && read < 32 << 20, "{read}");
+
+    // These leave a hole that is longer than anything read ahead.
+    for tag in 0..400 {
+        rig.apply(KEY, Op::Write(blocks(KEY, Span { first: 0, count: 4 }, tag)));
+        watch(&mut rig, IoClass::Journal, 1);
+    }
+    rig.write(KEY, ONE, 1);
+    assert!(recover(&rig).0);
+}
+
 /// Loses the next batch, and cuts the power after each operation that follows. `ONE` must then be
 /// sound, unless the store says that it was damaged.
 fn lose_a_batch(mut rig: Rig) {
