@@ -496,8 +496,13 @@ impl Machine for Gateway {
         }
     }
 
-    fn handle_narrow_path(&mut self, peer: Peer) {
-        self.lane.tell_monitor(ballast_wire::control::FromGateway::NarrowPath(peer));
+    fn handle_bad_path(&mut self, peer: Peer, fault: ballast_wire::PathFault) {
+        use ballast_wire::control::FromGateway;
+        if fault == ballast_wire::PathFault::LongPackets {
+            self.lane.tell_monitor(FromGateway::NarrowPath(peer));
+        } else if self.map().has_format_10() {
+            self.lane.tell_monitor(FromGateway::BadPath(peer, fault));
+        }
     }
 
     fn advance(&mut self, now: Time) {

@@ -11,7 +11,7 @@ use std::{io, mem, thread};
 
 use ballast_map::{Format, Peer, Time};
 use ballast_transport::Counters;
-use ballast_wire::{Machine, Message, Tempo};
+use ballast_wire::{Machine, Message, PathFault, Tempo};
 use mio::Registry;
 
 use crate::Waker;
@@ -62,6 +62,7 @@ enum Arrival {
     Message(Peer, Message),
     Hello(Peer, Format),
     Disconnect(Peer),
+    BadPath(Peer, PathFault),
     /// The reactor keeps the links.
     ForLink(Peer, Message),
 }
@@ -96,7 +97,7 @@ impl Courier {
     }
 
     /// The port's events have gone to `own` until now.
-    pub fn lend(&mut self, port: Port, own: &Registry) -> io::Result<()> {
+    pub fn lend(&mut self, mut port: Port, own: &Registry) -> io::Result<()> {
         port.move_events(own, &self.registry)?;
         self.state = State::of(&port);
         lock(&self.desk).state = self.state;
@@ -106,7 +107,7 @@ impl Courier {
     /// Waits for the courier's turn to end. What it has brought must still be [delivered](Self::deliver).
     pub fn recall(&mut self, own: &Registry) -> io::Result<Port> {
         self.ask_to_stop();
-        let port = self.returned.recv().map_err(io::Error::other)?;
+        let mut port = self.returned.recv().map_err(io::Error::other)?;
         port.move_events(&self.registry, own).map(|()| port)
     }
 
@@ -129,6 +130,7 @@ impl Courier {
                 Arrival::Message(from, message) => machine.handle_message(now, from, message),
                 Arrival::Hello(peer, newest) => machine.handle_hello(peer, newest),
                 Arrival::Disconnect(peer) => machine.handle_disconnect(now, peer),
+                Arrival::BadPath(peer, fault) => machine.handle_bad_path(peer, fault),
                 Arrival::ForLink(to, message) => links.queue(to, machine.format(), message),
             }
         }
@@ -240,6 +242,10 @@ impl Machine for Proxy {
 
     fn handle_disconnect(&mut self, _: Time, peer: Peer) {
         self.arrive(Arrival::Disconnect(peer));
+    }
+
+    fn handle_bad_path(&mut self, peer: Peer, fault: PathFault) {
+        self.arrive(Arrival::BadPath(peer, fault));
     }
 
     fn advance(&mut self, _: Time) {}

@@ -33,11 +33,13 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
     Datagrams,
+    /// Those at spare ports. It must follow the one above.
+    MoreDatagrams,
     Disk,
     Rest,
 }
 
-const SOURCES: [Source; 3] = [Source::Datagrams, Source::Disk, Source::Rest];
+const SOURCES: [Source; 4] = [Source::Datagrams, Source::MoreDatagrams, Source::Disk, Source::Rest];
 
 impl Berth {
     pub fn token(&self, source: Source) -> Token {

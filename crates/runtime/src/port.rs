@@ -26,14 +26,14 @@ impl Port {
     }
 
     /// Has another thread hear of its datagrams.
-    pub fn move_events(&self, from: &Registry, to: &Registry) -> io::Result<()> {
-        self.udp.iter().try_for_each(|udp| udp.move_events(from, to, Token(Udp::TOKEN)))
+    pub fn move_events(&mut self, from: &Registry, to: &Registry) -> io::Result<()> {
+        self.udp.iter_mut().try_for_each(|udp| udp.move_events(from, to, Token(Udp::TOKEN)))
     }
 
     /// Has the thread's crew hear of them.
-    pub fn join(&self, own: &Registry, berth: &Berth) -> io::Result<()> {
+    pub fn join(&mut self, own: &Registry, berth: &Berth) -> io::Result<()> {
         let token = berth.token(Source::Datagrams);
-        self.udp.iter().try_for_each(|udp| udp.move_events(own, &berth.registry, token))
+        self.udp.iter_mut().try_for_each(|udp| udp.move_events(own, &berth.registry, token))
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -80,6 +80,7 @@ impl Port {
         if let Some(udp) = &mut self.udp {
             self.endpoint.transmit(now, &mut udp.sender);
             udp.sender.flush();
+            udp.sender.sweep(now);
         }
     }
 }

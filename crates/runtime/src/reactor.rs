@@ -190,7 +190,7 @@ impl Reactor {
     /// It must have no disk yet.
     pub fn join(&mut self, crew: &Crew, place: usize) -> io::Result<()> {
         let berth = crew.berth(place)?;
-        self.port.iter().try_for_each(|port| port.join(self.poller.registry(), &berth))?;
+        self.port.iter_mut().try_for_each(|port| port.join(self.poller.registry(), &berth))?;
         self.poller.report_to(&berth.registry, berth.token(Source::Rest))?;
         self.berth = Some(berth);
         Ok(())
@@ -199,7 +199,9 @@ impl Reactor {
     /// Notes what has woken its crew.
     pub fn handle_call(&mut self, call: &Call) {
         match call.source {
-            Source::Datagrams => self.port.iter_mut().for_each(|it| it.handle_event(call.event)),
+            Source::Datagrams | Source::MoreDatagrams => {
+                self.port.iter_mut().for_each(|it| it.handle_event(call.event))
+            }
             Source::Rest => self.is_called = true,
             Source::Disk => {}
         }
@@ -227,7 +229,7 @@ impl Reactor {
     pub fn wait(&mut self, machine: &mut impl Machine, deadline: Time) -> io::Result<Time> {
         let (deadline, tempo) = self.due(machine, deadline);
         let now = self.poller.wait(deadline, tempo, |token, event| match &mut self.port {
-            Some(port) if token == Udp::TOKEN => port.handle_event(event),
+            Some(port) if token >= Udp::TOKEN => port.handle_event(event),
             _ => self.links.handle_event(token, event),
         })?;
         self.deliver(now, machine);

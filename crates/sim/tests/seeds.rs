@@ -45,6 +45,7 @@ fn seeds_pass_over_the_real_transport_and_replay_exactly() {
     let summary = search(FIRST_DATAGRAM_SEED..FIRST_DATAGRAM_SEED + 500, cores(), 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.reached.contains_key("fault NewAddress"), "no process changed its address");
+    assert!(summary.reached.contains_key("fault Flaw"), "no datagram met a bad link");
     let [once, again] = [(); 2].map(|()| run(FIRST_DATAGRAM_SEED, Trace::default()));
     assert_eq!(once, again);
 }

@@ -1,6 +1,6 @@
 //! How messages travel between processes, without the I/O.
 //!
-//! Gateways and nodes exchange sealed datagrams, from one socket each and with no connection. The
+//! Gateways and nodes exchange sealed datagrams, as a rule from one socket each, and with no connection. The
 //! monitors are reached over TLS links, which also hand out the keys for those datagrams. An
 //! [`Endpoint`] stands between a [`Machine`](ballast_wire::Machine) and both. The daemons and the
 //! simulator drive the same one.
@@ -12,6 +12,7 @@
 //! | `session`, `expectation` | one peer: what to send, and who notices a loss |
 //! | `outgoing`, `incoming` | the two halves of a session, each an ordered stream of `frames` |
 //! | `congestion`, `probing` | how much may be in flight, and when to ask what became of it |
+//! | `flows`, `narrowness` | what is assumed of the path to a peer, and when that is given up |
 //! | `packet`, `cipher` | a datagram's format, and its seal |
 //! | `keys`, `directory` | getting keys, and handing them out at a monitor |
 
@@ -25,6 +26,7 @@ mod congestion;
 mod directory;
 mod endpoint;
 mod expectation;
+mod flows;
 mod frames;
 mod incoming;
 mod keys;
@@ -41,6 +43,7 @@ use std::net::SocketAddr;
 
 pub use assembler::Assembler;
 pub use endpoint::{Config, Endpoint};
+pub use flows::{FLOWS, Path};
 pub use kinds::Kinds;
 pub use packet::{MAX_DATAGRAM, MIN_DATAGRAM};
 
@@ -50,7 +53,7 @@ pub trait Sink {
     fn max_datagram(&mut self, to: SocketAddr) -> usize;
 
     /// Room for one datagram, which is sent once the caller has filled it.
-    fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8];
+    fn reserve(&mut self, path: Path, len: usize) -> &mut [u8];
 }
 
 /// What an [`Endpoint`] has done since it was made.
@@ -68,6 +71,8 @@ pub struct Counters {
     pub dropped: u64,
     /// How often a key was asked of a node itself, at the price of a TLS handshake.
     pub handshakes: u64,
+    /// How many of the paths in use have left their main flow. It is a level, and not a total.
+    pub rerouted: u64,
     /// The messages that it has sent, and those that monitors have sent it.
     pub kinds: Kinds,
 }

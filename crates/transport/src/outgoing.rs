@@ -73,6 +73,10 @@ impl Outgoing {
         stream == self.stream && (self.first_number..self.next_number).contains(&number)
     }
 
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
     pub fn acked(&self) -> u64 {
         self.acked
     }

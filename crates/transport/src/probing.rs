@@ -13,6 +13,8 @@ pub(crate) const ACK_DELAY: Duration = Duration::from_micros(250);
 const MIN_TIMEOUT: Duration = Duration::from_micros(600);
 /// Service resumes within this long of the end of a cut, unless answers usually take half as long.
 const MAX_TIMEOUT: Duration = Duration::from_millis(400);
+/// So many probes follow the first with no longer wait, since each tries another flow.
+const BRISK_PROBES: u8 = 3;
 /// No path is believed to be slower than this.
 const MAX_QUEUE: Duration = Duration::from_secs(1);
 
@@ -51,7 +53,7 @@ impl RoundTrip {
     fn timeout_nanos(&self, unanswered: u8) -> u64 {
         let first = (self.mean + 4 * self.deviation + nanos(ACK_DELAY)).max(nanos(MIN_TIMEOUT));
         let longest = nanos(MAX_TIMEOUT).max(self.mean.min(nanos(MAX_QUEUE)) * 2);
-        (first << unanswered.min(10)).min(longest)
+        (first << unanswered.saturating_sub(BRISK_PROBES).min(10)).min(longest)
     }
 }
 

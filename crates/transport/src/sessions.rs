@@ -141,10 +141,11 @@ impl Sessions {
         }
     }
 
-    /// Has unused sessions go idle. It sets no timer, since machines take turns often enough.
-    pub fn sweep(&mut self, now: Time) {
+    /// Has unused sessions go idle, and shows the rest to `count`. Returns whether it was time to. It sets
+    /// no timer, since machines take turns often enough.
+    pub fn sweep(&mut self, now: Time, mut count: impl FnMut(&Session)) -> bool {
         if now < self.next_sweep {
-            return;
+            return false;
         }
         self.next_sweep = now + SWEEP_EVERY;
         let mut active = std::mem::take(&mut self.active);
@@ -154,9 +155,12 @@ impl Sessions {
             let is_idle = is_unused && self.update(index, Session::go_idle);
             if is_idle {
                 self.entries[place(index)].last_used = None;
+            } else {
+                count(&self.entries[place(index)].session);
             }
             !is_idle
         });
         self.active = active;
+        true
     }
 }

@@ -51,7 +51,7 @@ pub use budget::{Budget, Price};
 pub use decay::Decay;
 pub use histogram::Histogram;
 pub use log::{CopyState, Entry, Mark, Op, Position};
-pub use machine::{Backlog, Machine, Outbox, Tempo};
+pub use machine::{Backlog, Machine, Outbox, PathFault, Tempo};
 pub use map_feed::{LARGE_NEWS, MapFeed, MapMessage, MapNews, WATCH_FOR};
 pub use old_disks::Marker;
 pub use packed::Packed;

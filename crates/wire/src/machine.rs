@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Format, Peer, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::Message;
 
@@ -44,6 +45,27 @@ pub struct Backlog {
     pub is_held_by_receiver: bool,
 }
 
+/// What a path between two sound machines loses, with no word of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PathFault {
+    /// Packets that are as long as the sender's MTU allows.
+    LongPackets,
+    /// Those of one pair of ports, and not those of another.
+    Flow,
+    /// Runs of datagrams that the sender's kernel or card is asked to cut up.
+    Runs,
+}
+
+impl std::fmt::Display for PathFault {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::LongPackets => "drops long packets, so short ones are sent",
+            Self::Flow => "loses the packets of one flow, so another source port is used",
+            Self::Runs => "loses segmented runs, so datagrams are sent one by one",
+        })
+    }
+}
+
 /// A role's logic. It does no I/O, reads no clock, and is deterministic.
 ///
 /// The driver hands over every input that is ready, calls [`Machine::advance`] once, and then
@@ -62,8 +84,8 @@ pub trait Machine {
     /// no more of each other than the map's format.
     fn handle_hello(&mut self, _peer: Peer, _newest: Format) {}
 
-    /// The path to `peer` silently drops long packets. Messages get through all the same.
-    fn handle_narrow_path(&mut self, _peer: Peer) {}
+    /// The path to `peer` has a fault, which the transport is going round.
+    fn handle_bad_path(&mut self, _peer: Peer, _fault: PathFault) {}
 
     /// Lets a machine that sends bulk look at its links, before each [`Machine::advance`]. A peer
     /// without a link has no backlog.

@@ -87,6 +87,9 @@ fn describe_transport<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Cou
     add("probes_total", "Datagrams that asked a late peer what it had received.", |it| it.probes);
     add("messages_dropped_total", "Messages for a peer whose queue was full.", |it| it.dropped);
     add("key_handshakes_total", "Keys asked of a node, for want of a monitor.", |it| it.handshakes);
+    add("paths_rerouted", "Paths in use that have left a flow which lost packets.", |it| {
+        it.rerouted
+    });
     page.family("messages_total", "Messages that it has sent, and that monitors have sent it.");
     for (kind, count) in Kinds::sum(threads.map(|it| &it.kinds)) {
         page.sample(&[("kind", kind)], count);

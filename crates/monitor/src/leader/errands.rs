@@ -164,7 +164,7 @@ impl Leader {
             unheard: nodes().filter(|node| self.fleet.liveness.is_unheard(now, *node)).collect(),
             live_lanes: lanes.filter(|life| self.access.gateways.is_up(now, *life)).collect(),
             disks: nodes().map(|node| (node, self.fleet.health.disk_figures(node))).collect(),
-            narrow_paths: self.fleet.narrow_paths.list(world),
+            narrow_paths: self.fleet.bad_paths.narrow(world),
             stale_guests: self.access.gateways.stale.list(world),
             warnings: waits
                 .chain(self.waiting_writes(world))
@@ -172,6 +172,7 @@ impl Leader {
                 .chain(self.fleet.boots.twins.warnings(world))
                 .chain(self.recovery.vouching.warning(state))
                 .chain(self.access.gateways.twins.warnings(world))
+                .chain(self.fleet.bad_paths.warnings(world))
                 .chain(self.fleet.damaged.warnings(world))
                 .collect(),
         }

@@ -160,7 +160,14 @@ impl Leader {
                 _,
                 Message::FromNode(FromNode::NarrowPath(to))
                 | Message::FromGateway(FromGateway::NarrowPath(to)),
-            ) => self.fleet.narrow_paths.hear(world.now, from, to),
+            ) => {
+                self.fleet.bad_paths.hear(world.now, from, to, ballast_wire::PathFault::LongPackets)
+            }
+            (
+                _,
+                Message::FromNode(FromNode::BadPath(to, fault))
+                | Message::FromGateway(FromGateway::BadPath(to, fault)),
+            ) => self.fleet.bad_paths.hear(world.now, from, to, fault),
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Node(node), Message::Pong { token, .. }) => {
                 self.fleet.lag.hear_pong(world.now, token);

@@ -5,6 +5,7 @@
 
 mod damage;
 mod dismantle;
+mod flaws;
 mod floods;
 mod heal;
 mod lags;
@@ -41,6 +42,8 @@ use workload::Workload;
 const FLOODED: f64 = 0.2;
 /// The share of the seeds over the real transport in which processes restart at new addresses.
 const RENUMBERED: f64 = 0.5;
+/// The share of them in which the links between switches have faults.
+const FLAWED: f64 = 0.5;
 /// The share of the seeds with ample room, and no nodes lost for good, that end with a last copy.
 const WITH_LAST_COPY: f64 = 0.5;
 
@@ -141,6 +144,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if mix.spec.datagrams.is_some() && address_dice.chance(RENUMBERED) {
         cluster.renumber_at_restarts(address_dice);
     }
+    let mut flaw_dice = Dice::new(seed.swap_bytes());
+    let has_flaws = mix.spec.datagrams.is_some() && flaw_dice.chance(FLAWED);
     let mut vm_deeds = BTreeSet::new();
     let is_varied = has_vms && seed % FIRST_SNAPSHOT_SEED >= FIRST_VARIED_VM_SEED;
     if is_varied {
@@ -155,6 +160,9 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
             workload.backup = Some(restore::Backup::take(&mut cluster, &workload, dice.fork()));
         }
         upgrade.iter_mut().for_each(|it| it.begin_round(&cluster, round, mix.round));
+        if has_flaws {
+            flaws::plan(&mut cluster, mix.round, &mut flaw_dice);
+        }
         storm(&mut cluster, &mut workload, &mut nemesis, flood, upgrade.as_mut(), mix.round);
         let heal = if mix.room == Room::Tiny { heal::heal_as_far_as_it_fits } else { heal::heal };
         heal(&mut cluster, &mut workload, &mut nemesis);
@@ -172,6 +180,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let lags = (nemesis.lags.count > 0).then(|| ("fault Lag".to_owned(), nemesis.lags.count));
     let floods = has_floods.then(|| ("fault Flood".to_owned(), 1));
     let moves = cluster.has_renumbered().then(|| ("fault NewAddress".to_owned(), 1));
+    let flaws = (cluster.network.fabric.harmed > 0).then(|| ("fault Flaw".to_owned(), 1));
+    let faults = faults.chain(flaws);
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
     let deeds = deeds.chain(vm_deeds.into_iter().map(|deed| (format!("vm {deed}"), 1)));
     let steps = upgrade.iter().flat_map(|it| &it.reached).map(|it| (format!("upgrade {it}"), 1));

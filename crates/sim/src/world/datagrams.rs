@@ -6,15 +6,30 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use ballast_cast::Cast;
 use ballast_map::{Format, Peer, Time};
-use ballast_transport::{Config, Counters, Endpoint, Sink};
-use ballast_wire::{Machine, Message};
+use ballast_transport::{Config, Counters, Endpoint, Path, Sink};
+use ballast_wire::{Machine, Message, PathFault};
 
 use super::process::Input;
 use super::seats::refuses_once_vacated;
 use super::spec::peer_at;
 use super::{Cluster, Due};
 use crate::meter;
+
+/// A process's spare ports lie this far apart, above its main one.
+const PORT_STEP: u16 = 2048;
+const FIRST_PORT: u16 = 7000;
+
+fn port_of_flow(main: SocketAddr, flow: u8) -> SocketAddr {
+    SocketAddr::new(main.ip(), main.port() + u16::from(flow) * PORT_STEP)
+}
+
+/// The main address, and the flow.
+fn split(address: SocketAddr) -> (SocketAddr, u8) {
+    let flow = address.port().saturating_sub(FIRST_PORT) / PORT_STEP;
+    (SocketAddr::new(address.ip(), address.port() - flow * PORT_STEP), flow.exact())
+}
 
 /// A datagram, or word that one found nobody listening.
 #[derive(Clone)]
@@ -36,7 +51,7 @@ pub(super) struct Transport {
 struct Sealed {
     max_datagram: usize,
     /// Each with its place in `bytes`, which is used again in every turn, as a real socket's is.
-    datagrams: Vec<(SocketAddr, Range<usize>)>,
+    datagrams: Vec<(Path, Range<usize>)>,
     bytes: Vec<u8>,
 }
 
@@ -45,7 +60,7 @@ impl Sink for Sealed {
         self.max_datagram
     }
 
-    fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8] {
+    fn reserve(&mut self, to: Path, len: usize) -> &mut [u8] {
         let start = self.datagrams.last().map_or(0, |(_, last)| last.end);
         self.datagrams.push((to, start..start + len));
         self.bytes.resize(self.bytes.len().max(start + len), 0);
@@ -57,6 +72,7 @@ impl Sink for Sealed {
 #[derive(Default)]
 struct Tap {
     inputs: Vec<Input>,
+    bad_path: Option<(Peer, PathFault)>,
     output: Option<(Peer, Message)>,
     address: Option<SocketAddr>,
     format: Format,
@@ -69,6 +85,10 @@ impl Machine for Tap {
 
     fn handle_disconnect(&mut self, _: Time, peer: Peer) {
         self.inputs.push(Input::Disconnect(peer));
+    }
+
+    fn handle_bad_path(&mut self, peer: Peer, fault: PathFault) {
+        self.bad_path = Some((peer, fault));
     }
 
     fn advance(&mut self, _: Time) {}
@@ -103,7 +123,7 @@ impl Transport {
         address: Option<SocketAddr>,
         format: Format,
     ) -> Vec<(Peer, Message)> {
-        let mut tap = Tap { inputs: Vec::new(), output: output.take(), address, format };
+        let mut tap = Tap { output: output.take(), address, format, ..Tap::default() };
         std::iter::from_fn(|| self.endpoint.poll_link_message(now, &mut tap)).collect()
     }
 }
@@ -139,7 +159,8 @@ impl Cluster {
                 Input::Packet(Packet { bytes, is_returned: true, .. }) => {
                     endpoint.handle_unreachable(local, &bytes, &mut tap);
                 }
-                Input::Packet(Packet { from, mut bytes, .. }) => {
+                Input::Packet(Packet { from, to, mut bytes, .. }) => {
+                    let from = Path { flow: split(to).1, far: from };
                     meter::charge(me, || {
                         endpoint.handle_datagram(local, (from, &mut bytes), &mut tap, sealed)
                     });
@@ -161,6 +182,9 @@ impl Cluster {
         }
         meter::charge(me, || endpoint.advance(local, &mut tap));
         *opened = std::mem::replace(&mut process.inbox, tap.inputs);
+        if let (Some((peer, fault)), Some(machine)) = (tap.bad_path, process.role.machine()) {
+            machine.handle_bad_path(peer, fault);
+        }
     }
 
     /// Sends what the transport has to say at the end of a turn.
@@ -170,8 +194,11 @@ impl Cluster {
         let Transport { endpoint, sealed, .. } = transport;
         meter::charge(me, || endpoint.transmit(local, sealed));
         let copy = |(to, place): (_, Range<usize>)| (to, sealed.bytes[place].to_vec());
-        for (to, bytes) in sealed.datagrams.drain(..).map(copy).collect::<Vec<_>>() {
-            let from = self.process(me).seat.address;
+        for (Path { flow, far: to }, bytes) in
+            sealed.datagrams.drain(..).map(copy).collect::<Vec<_>>()
+        {
+            assert!(flow == 0 || split(to).1 == 0, "a firewall passes nothing between spare ports");
+            let from = port_of_flow(self.process(me).seat.address, flow);
             self.traffic.datagrams += 1;
             self.send_packet(Packet { from, to, bytes, is_returned: false });
         }
@@ -180,7 +207,11 @@ impl Cluster {
 
     fn send_packet(&mut self, packet: Packet) {
         let (ends, len) = ((peer_at(packet.from), peer_at(packet.to)), packet.bytes.len());
-        let arrivals = self.network.carry_datagram(self.now, ends, len, &mut self.dice);
+        let mut arrivals = self.network.carry_datagram(self.now, ends, len, &mut self.dice);
+        let Some(delay) = self.network.fabric.pass(self.now, [packet.from, packet.to], len) else {
+            return;
+        };
+        arrivals.iter_mut().for_each(|time| *time = *time + delay);
         let Some((last, others)) = arrivals.split_last() else { return };
         let packet = Box::new(packet);
         others.iter().for_each(|time| self.agenda.add(*time, Due::Packet(packet.clone())));
@@ -193,8 +224,9 @@ impl Cluster {
             return;
         }
         let receiver = self.process(peer_at(to));
-        let is_vacated = receiver.seat.address != to;
-        let is_refused = if is_vacated { refuses_once_vacated(to) } else { receiver.powered };
+        let (main, _) = split(to);
+        let is_vacated = receiver.seat.address != main;
+        let is_refused = if is_vacated { refuses_once_vacated(main) } else { receiver.powered };
         if receiver.is_up() && !is_vacated {
             self.give(peer_at(to), Input::Packet(packet));
         } else if is_refused && !is_returned {

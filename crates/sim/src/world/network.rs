@@ -116,6 +116,8 @@ pub struct Network {
     pub latency: Latency,
     /// How often messages are mistreated.
     pub conditions: Conditions,
+    /// What happens to datagrams besides.
+    pub fabric: super::Fabric,
     pub(super) cuts: BTreeMap<Route, Cut>,
     sockets: FxHashMap<Peer, Socket>,
     /// By [`pair`].
@@ -124,8 +126,8 @@ pub struct Network {
 
 impl Network {
     pub(super) fn new(latency: Latency) -> Self {
-        let (conditions, cuts, sockets, paths) = Default::default();
-        Self { latency, conditions, cuts, sockets, paths }
+        let (conditions, fabric, cuts, sockets, paths) = Default::default();
+        Self { latency, conditions, fabric, cuts, sockets, paths }
     }
 
     /// A process's attachment to the network, to be changed.

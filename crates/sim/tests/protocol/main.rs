@@ -31,6 +31,7 @@ mod news;
 mod old_copies;
 mod originals;
 mod outcomes;
+mod paths;
 mod peering;
 mod reads;
 mod relays;

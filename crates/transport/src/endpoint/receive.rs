@@ -1,7 +1,6 @@
 //! What an endpoint does with a datagram. Anybody may have sent it, so it changes nothing until it
 //! has been opened, and is never answered with anything longer than itself.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use ballast_map::{Peer, Time};
@@ -12,7 +11,7 @@ use super::Endpoint;
 use crate::cipher::{Cipher, PairKey};
 use crate::packet::{Body, Correction, HEADER_LEN, Header, Kind, Name};
 use crate::sessions::Index;
-use crate::{Sink, budget};
+use crate::{Path, Sink, budget};
 
 const WARN_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 
@@ -34,7 +33,7 @@ impl Endpoint {
     pub fn handle_datagram(
         &mut self,
         now: Time,
-        (from, datagram): (SocketAddr, &mut [u8]),
+        (from, datagram): (Path, &mut [u8]),
         machine: &mut (impl Machine + ?Sized),
         sink: &mut impl Sink,
     ) {
@@ -143,7 +142,7 @@ impl Endpoint {
     fn handle_packet(
         &mut self,
         now: Time,
-        (from, header, index): (SocketAddr, &Header, Option<Index>),
+        (from, header, index): (Path, &Header, Option<Index>),
         Opened { body, key, cipher }: Opened,
         machine: &mut (impl Machine + ?Sized),
         sink: &mut impl Sink,

@@ -212,6 +212,8 @@ pub enum FromGateway {
         /// The lane that expects it.
         to: Landing,
     },
+    /// Its path to this peer has a fault other than a narrow one. It is only shown to operators, from format 10 on.
+    BadPath(ballast_map::Peer, crate::PathFault),
 }
 
 /// Where a [`FromGateway::Transfer`] leads.

@@ -98,6 +98,8 @@ pub enum FromNode {
     },
     /// Answers [`ToNode::AskReceipt`]: its disk has the signature of this epoch.
     Receipt(Epoch),
+    /// Its path to this peer has a fault other than a narrow one. It is only shown to operators, from format 10 on.
+    BadPath(ballast_map::Peer, crate::PathFault),
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.

@@ -12,8 +12,8 @@ pub(super) mod leaves;
 pub(super) mod liveness;
 pub(super) mod long_lags;
 pub(super) mod marks;
-pub(super) mod narrow;
 pub(super) mod overrule;
+pub(super) mod paths;
 pub(super) mod roll_call;
 pub(super) mod stalls;
 pub(super) mod start;
@@ -37,7 +37,7 @@ pub(super) struct Fleet {
     pub groups: groups::Groups,
     pub health: Health,
     pub lag: lag::Lag,
-    pub narrow_paths: narrow::NarrowPaths,
+    pub bad_paths: paths::BadPaths,
     pub lag_roll_call: roll_call::LagRollCall,
     pub leaves: leaves::Leaves,
     pub liveness: liveness::Liveness,
@@ -62,7 +62,7 @@ impl Fleet {
             groups: Default::default(),
             health: Health::new(state),
             lag: Default::default(),
-            narrow_paths: Default::default(),
+            bad_paths: Default::default(),
             lag_roll_call: Default::default(),
             leaves: Default::default(),
             liveness: liveness::Liveness::new(term),

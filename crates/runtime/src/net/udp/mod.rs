@@ -1,18 +1,20 @@
-//! The one UDP socket of a node or a lane. A turn's datagrams for all peers leave in one system call.
+//! The UDP sockets of a node or a lane. A turn's datagrams for all peers leave in one system call.
 
+mod sockets;
 mod sys;
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use ballast_transport::{MAX_DATAGRAM, MIN_DATAGRAM, Sink};
+use ballast_cast::Cast;
+use ballast_map::Time;
+use ballast_transport::{MAX_DATAGRAM, MIN_DATAGRAM, Path, Sink};
 use mio::event::Event;
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
-use socket2::Socket;
 
+use self::sockets::{FlowSet, Sockets};
 use self::sys::{BATCH, Batch, Run};
 
 /// The most that is read in one turn, in bytes and in batches, so that timers and disks get theirs.
@@ -26,10 +28,12 @@ const SLOT: usize = (64 << 10) + (4 << 10) + 256;
 const RECEIVE_BYTES: usize = 128 << 10;
 /// What Linux will cut one run into.
 const MAX_SEGMENTS: usize = 64;
+/// A peer answers to a spare port for as long as it takes to give that peer up, and no longer.
+const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// Something that the socket has brought.
 pub enum Input<'a> {
-    Datagram(SocketAddr, &'a mut [u8]),
+    Datagram(Path, &'a mut [u8]),
     /// The start of a datagram of ours that found nobody listening.
     Unreachable(&'a [u8]),
 }
@@ -40,13 +44,14 @@ pub struct Udp {
     /// How many of them the next call may fill.
     room: usize,
     batch: Batch,
-    is_readable: bool,
-    has_errors: bool,
+    readable: FlowSet,
+    with_errors: FlowSet,
 }
 
 /// The sending half, which can be used while a received datagram is being handled.
 pub struct UdpSender {
-    socket: Socket,
+    sockets: Sockets,
+    next_sweep: Time,
     source: IpAddr,
     buffer: Vec<u8>,
     runs: Vec<Run>,
@@ -57,24 +62,22 @@ pub struct UdpSender {
 }
 
 impl Udp {
+    /// It takes the next one too.
     pub const TOKEN: usize = 1 << 61;
 
     /// Without an address, it takes any port, for peers of both IP versions if the host has both.
     pub fn bind(address: Option<SocketAddr>, registry: &Registry) -> io::Result<Self> {
-        let socket = match address {
-            Some(address) => sys::bind(address)?,
-            None => sys::bind((Ipv6Addr::UNSPECIFIED, 0).into())
-                .or_else(|_| sys::bind((Ipv4Addr::UNSPECIFIED, 0).into()))?,
+        let bind = |address| Sockets::bind(address, registry, Token(Self::TOKEN));
+        let mut sockets = match address {
+            Some(address) => bind(address)?,
+            None => bind((Ipv6Addr::UNSPECIFIED, 0).into())
+                .or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))?,
         };
-        registry.register(
-            &mut SourceFd(&socket.as_raw_fd()),
-            Token(Self::TOKEN),
-            Interest::READABLE,
-        )?;
         let sender = UdpSender {
             source: address.map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip()),
-            can_segment: sys::can_segment(&socket),
-            socket,
+            can_segment: sys::can_segment(sockets.get(0)),
+            sockets,
+            next_sweep: Time(0),
             buffer: vec![0; SEND_BUFFER],
             runs: Vec::new(),
             batch: Batch::new(),
@@ -85,45 +88,62 @@ impl Udp {
             slots: vec![0; BATCH * SLOT],
             room: BATCH,
             batch: Batch::new(),
-            is_readable: false,
-            has_errors: false,
+            readable: 0,
+            with_errors: 0,
         })
     }
 
-    pub fn move_events(&self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
-        let socket = &mut SourceFd(&self.sender.socket.as_raw_fd());
-        to.register(socket, token, Interest::READABLE)?;
-        from.deregister(socket)
+    pub fn move_events(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
+        self.sender.sockets.move_events(from, to, token)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        self.is_readable |= event.is_readable() || event.is_error();
-        self.has_errors |= event.is_error();
+        let (readable, with_errors) = self.sender.sockets.sort(event);
+        self.readable |= readable;
+        self.with_errors |= with_errors;
     }
 
     /// Whether [`Udp::receive`] has work that no event will announce.
     pub fn has_input(&self) -> bool {
-        self.is_readable || self.has_errors
+        self.readable | self.with_errors != 0
     }
 
+    /// The main socket comes first, since what was sent before a flow was left came to that one.
     pub fn receive(&mut self, mut handle: impl FnMut(Input, &mut UdpSender)) {
+        let mut flows = self.readable | self.with_errors;
+        while flows != 0 {
+            let flow = flows.trailing_zeros().exact();
+            flows &= flows - 1;
+            self.receive_datagrams(flow, &mut handle);
+            if self.with_errors & 1 << flow != 0 {
+                self.receive_errors(flow, &mut handle);
+            }
+        }
+    }
+
+    fn receive_datagrams(&mut self, flow: u8, mut handle: impl FnMut(Input, &mut UdpSender)) {
         let (mut bytes, mut batches) = (0, 0);
-        while self.is_readable && bytes < MAX_READ.0 && batches < MAX_READ.1 {
+        while self.readable & 1 << flow != 0 && bytes < MAX_READ.0 && batches < MAX_READ.1 {
             batches += 1;
             let slots = self.slots.chunks_exact_mut(SLOT).take(self.room);
-            let count = match self.batch.receive(&self.sender.socket, slots) {
+            let count = match self.batch.receive(self.sender.sockets.get(flow), slots) {
                 Ok(count) => count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 // It concerns something that we sent, and is in the queue of errors too.
                 Err(_) => continue,
             };
-            self.is_readable = count == self.room;
+            if count < self.room {
+                self.readable &= !(1 << flow);
+            }
             let mut len = 0;
             for (at, slot) in self.slots.chunks_exact_mut(SLOT).take(count).enumerate() {
                 let arrival = self.batch.arrival(at);
                 len += arrival.len;
                 for datagram in slot[..arrival.len].chunks_mut(arrival.segment.max(1)) {
-                    handle(Input::Datagram(arrival.from, datagram), &mut self.sender);
+                    handle(
+                        Input::Datagram(Path { flow, far: arrival.from }, datagram),
+                        &mut self.sender,
+                    );
                 }
             }
             if let Some(fitting) = (RECEIVE_BYTES * count).checked_div(len) {
@@ -132,21 +152,19 @@ impl Udp {
             }
             bytes += len;
         }
-        if self.has_errors {
-            self.receive_errors(handle);
-        }
     }
 
-    fn receive_errors(&mut self, mut handle: impl FnMut(Input, &mut UdpSender)) {
+    fn receive_errors(&mut self, flow: u8, mut handle: impl FnMut(Input, &mut UdpSender)) {
         for _ in 0..MAX_READ.1 * BATCH {
-            match sys::receive_error(&self.sender.socket, &mut self.slots[..MIN_DATAGRAM]) {
+            match sys::receive_error(self.sender.sockets.get(flow), &mut self.slots[..MIN_DATAGRAM])
+            {
                 Ok((libc::ECONNREFUSED, len)) => {
                     handle(Input::Unreachable(&self.slots[..len]), &mut self.sender);
                 }
                 Ok((libc::EMSGSIZE, _)) => self.sender.max_datagrams.clear(),
                 // As for TCP, a missing route is only silence.
                 Ok(_) => {}
-                Err(_) => return self.has_errors = false,
+                Err(_) => return self.with_errors &= !(1 << flow),
             }
         }
     }
@@ -157,8 +175,10 @@ impl UdpSender {
     /// been further on, and the transport then sends less.
     pub fn flush(&mut self) {
         let (mut next, mut has_failed) = (0, false);
-        while next < self.runs.len() {
-            match self.batch.send(&self.socket, &self.buffer, &self.runs[next..]) {
+        self.runs.sort_by_key(|run| run.path.flow);
+        while let Some(flow) = self.runs.get(next).map(|run| run.path.flow) {
+            let end = self.runs.partition_point(|run| run.path.flow <= flow);
+            match self.batch.send(self.sockets.get(flow), &self.buffer, &self.runs[next..end]) {
                 Ok(count) => (next, has_failed) = (next + count, false),
                 // The first error may be news of an earlier datagram, to any peer.
                 Err(_) if !has_failed => has_failed = true,
@@ -171,11 +191,19 @@ impl UdpSender {
         self.runs.clear();
     }
 
+    /// Lets go of what has not been needed for a while.
+    pub fn sweep(&mut self, now: Time) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.sockets.close_unused();
+        }
+    }
+
     fn handle_refusal(&mut self, run: Run, error: &io::Error) {
-        tracing::debug!(to = %run.to, %error, "a datagram was not sent");
+        tracing::debug!(to = %run.path.far, %error, "a datagram was not sent");
         if let Some(libc::EMSGSIZE | libc::EINVAL | libc::EIO) = error.raw_os_error() {
             self.max_datagrams.clear();
-            let would_fit = run.segment <= self.max_datagram(run.to);
+            let would_fit = run.segment <= self.max_datagram(run.path.far);
             self.can_segment &= !(would_fit && run.len > run.segment);
         }
     }
@@ -193,20 +221,20 @@ impl Sink for UdpSender {
         })
     }
 
-    fn reserve(&mut self, to: SocketAddr, len: usize) -> &mut [u8] {
+    fn reserve(&mut self, path: Path, len: usize) -> &mut [u8] {
         if self.filled() + len > SEND_BUFFER {
             self.flush();
         }
         let start = self.filled();
         let can_join = |run: &&mut Run| {
-            run.to == to
+            run.path == path
                 && len <= run.segment
                 && run.len.is_multiple_of(run.segment)
                 && run.len + len <= MAX_DATAGRAM.min(run.segment * MAX_SEGMENTS)
         };
         match self.runs.last_mut().filter(can_join).filter(|_| self.can_segment) {
             Some(run) => run.len += len,
-            None => self.runs.push(Run { to, start, len, segment: len }),
+            None => self.runs.push(Run { path, start, len, segment: len }),
         }
         &mut self.buffer[start..start + len]
     }

@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
 use ballast_cast::Cast;
+use ballast_transport::Path;
 use libc::{c_int, iovec, mmsghdr, msghdr, sockaddr_in, sockaddr_in6, socklen_t};
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -19,7 +20,7 @@ const AMPLE_BUFFER_BYTES: usize = 2 << 20;
 /// Datagrams for one peer that lie end to end in a buffer. All but the last are `segment` long.
 #[derive(Clone, Copy)]
 pub struct Run {
-    pub to: SocketAddr,
+    pub path: Path,
     pub start: usize,
     pub len: usize,
     pub segment: usize,
@@ -52,6 +53,11 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
         set(&socket, libc::SOL_SOCKET, privileged, BUFFER_BYTES)
             .or_else(|_| set(&socket, libc::SOL_SOCKET, limited, BUFFER_BYTES))?;
     }
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+pub fn warn_of_small_buffers(socket: &Socket) -> io::Result<()> {
     let bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?);
     if bytes < AMPLE_BUFFER_BYTES {
         tracing::warn!(
@@ -59,8 +65,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
             "small socket buffers slow large transfers: raise net.core.rmem_max and wmem_max to {BUFFER_BYTES}"
         );
     }
-    socket.bind(&address.into())?;
-    Ok(socket)
+    Ok(())
 }
 
 pub fn can_segment(socket: &Socket) -> bool {
@@ -114,7 +119,7 @@ impl Batch {
     pub fn send(&mut self, socket: &Socket, buffer: &[u8], runs: &[Run]) -> io::Result<usize> {
         let runs = &runs[..runs.len().min(BATCH)];
         for (at, run) in runs.iter().enumerate() {
-            let address_len = write_address(run.to, &mut self.parts[at].address);
+            let address_len = write_address(run.path.far, &mut self.parts[at].address);
             let message =
                 self.describe(at, ptr::from_ref(&buffer[run.start..][..run.len]).cast_mut());
             message.msg_namelen = address_len;

@@ -1,0 +1,95 @@
+//! Paths that lose some flows, some kinds of packet, or only their order.
+
+use ballast_map::Peer;
+use ballast_wire::{Message, PathFault};
+use rand::Rng;
+
+use crate::delivery::bulk;
+use crate::rig::{Rig, lane, millis, node};
+
+const LANE: Peer = lane(1, 0);
+const A: Peer = node(1);
+const B: Peer = node(2);
+
+fn acquainted(seed: u64) -> Rig {
+    let mut rig = Rig::new(seed, &[LANE, A, B]);
+    for _ in 0..30 {
+        [(LANE, A), (B, A), (A, B)].into_iter().for_each(|(from, to)| _ = rig.ping(from, to));
+    }
+    [LANE, A, B].into_iter().for_each(|peer| _ = rig.received(peer));
+    rig
+}
+
+/// Pings every 20 ms, and says how many of them met a loss.
+fn late_pings(rig: &mut Rig, from: Peer, seconds: u32) -> usize {
+    let is_late = |_: &u32| {
+        rig.run_for(millis(20));
+        rig.received(from);
+        rig.ping(from, A) > millis(1) / 2
+    };
+    (0..50 * seconds).filter(is_late).count()
+}
+
+#[test]
+fn a_flow_that_is_dead_in_either_direction_is_left_within_milliseconds() {
+    for (asker, mute) in [(LANE, LANE), (LANE, A), (B, B), (B, A)] {
+        let mut rig = acquainted(1);
+        rig.flow_loss =
+            Box::new(move |from, ports| f64::from(from == mute && ports[0].max(ports[1]) < 3));
+        let took = rig.ping(asker, A);
+        assert!(took < millis(4), "{asker} waited {took:?} for {mute}");
+        assert_eq!(late_pings(&mut rig, asker, 1), 0);
+    }
+}
+
+#[test]
+fn a_bad_flow_is_reported_and_tried_ever_less_often_and_is_used_again_once_it_is_sound() {
+    for (asker, loss) in [(LANE, 1.0), (LANE, 0.3), (B, 1.0), (B, 0.3)] {
+        let mut rig = acquainted(1);
+        rig.flow_loss = Box::new(move |_, ports| if ports == [0; 2] { loss } else { 0.0 });
+        let late = late_pings(&mut rig, asker, 60);
+        assert!(late <= 20, "{late} pings of {asker} were late at a loss of {loss}");
+        let reports = [asker, A].map(|it| rig.host(it).notes.bad_paths.clone()).concat();
+        assert!(matches!(reports[..], [(_, PathFault::Flow), ..]), "{asker}, {loss}: {reports:?}");
+        assert!(rig.counters(asker).rerouted + rig.counters(A).rerouted > 0);
+        rig.flow_loss = Box::new(|_, _| 0.0);
+        assert_eq!(late_pings(&mut rig, asker, 61), 0);
+        assert_eq!((rig.ports, rig.counters(asker).rerouted), ([0; 2], 0));
+    }
+}
+
+#[test]
+fn a_pause_moves_no_flow() {
+    for asker in [LANE, B] {
+        let mut rig = acquainted(1);
+        rig.host(A).is_paused = true;
+        rig.send(asker, A, Message::Ping { token: 1 });
+        rig.run_for(millis(100));
+        assert_ne!(rig.ports, [0; 2], "no other flow was tried");
+        rig.host(A).is_paused = false;
+        rig.run_for(millis(1));
+        rig.ping(asker, A);
+        assert_eq!(rig.ports, [0; 2]);
+    }
+}
+
+#[test]
+fn two_nodes_that_both_look_for_a_flow_find_one() {
+    for seed in 0..300 {
+        let mut rig = acquainted(seed);
+        let dead: [[u32; 2]; 2] = [(); 2]
+            .map(|()| [(); 2].map(|()| rig.random.random::<u32>() & rig.random.random::<u32>()));
+        rig.flow_loss = Box::new(move |from, [own, theirs]| {
+            let set = dead[usize::from(from == A)][usize::from(own > 0)];
+            f64::from(set >> own.max(theirs) & 1 | u32::from(own.max(theirs) == 0))
+        });
+        for fill in 0..40 {
+            rig.send(A, B, bulk(fill, 4200));
+            rig.send(B, A, bulk(fill, 4200));
+            let pause = millis([0, 1, 4, 1200][rig.random.random_range(0..4)]);
+            rig.run_for(pause);
+        }
+        rig.run_for(millis(100));
+        assert_eq!([A, B].map(|it| rig.received(it).len()), [40; 2], "seed {seed}");
+    }
+}
