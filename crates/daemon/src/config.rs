@@ -122,6 +122,12 @@ pub struct NodeConfig {
     // (journal/snapshots.md). journal/speed.md says why polling was chosen.
     #[serde(default)]
     pub never_poll: bool,
+    /// Sends each datagram by itself, and none in runs that the kernel or the card cuts up.
+    // Off by default, since runs save most of the processor time of a large transfer
+    // (journal/transport.md). Turn it on behind a card that loses runs: each path otherwise finds
+    // that out for itself, once a minute, at the cost of a late request (journal/paths.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_segment: bool,
     /// Memory for checksums. By default they all fit, up to 128 MiB, which covers 64 GiB of data.
     pub checksum_cache_bytes: Option<usize>,
     /// The machine that the disk is in. By default, no two copies of a group share one.
@@ -324,6 +330,12 @@ pub struct GatewayConfig {
     // with batch jobs. `NodeConfig::never_poll` has later figures, for the switch itself.
     #[serde(default)]
     pub never_poll: bool,
+    /// Sends each datagram by itself, and none in runs that the kernel or the card cuts up.
+    // Off by default, since runs save most of the processor time of a large transfer
+    // (journal/transport.md). Turn it on behind a card that loses runs: each path otherwise finds
+    // that out for itself, once a minute, at the cost of a late request (journal/paths.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_segment: bool,
     /// Where Prometheus metrics are served.
     // Off if left out, though `join` and `up` set it. See `NodeConfig::metrics`, and
     // journal/operating.md.

@@ -36,6 +36,10 @@ impl Port {
         self.udp.iter_mut().try_for_each(|udp| udp.move_events(own, &berth.registry, token))
     }
 
+    pub fn never_segment(&mut self) {
+        self.udp.iter_mut().for_each(|udp| udp.sender.can_segment = false);
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         self.udp.iter_mut().for_each(|udp| udp.handle_event(event));
     }

@@ -296,6 +296,11 @@ impl Reactor {
         self.poll_policy = PollPolicy::Never;
     }
 
+    /// Hands the kernel no runs of datagrams to cut up. Call it before the first wait.
+    pub fn never_segment(&mut self) {
+        self.port.iter_mut().for_each(Port::never_segment);
+    }
+
     /// The processor time that this thread has used, other than for polling.
     pub fn working_time(&self) -> Duration {
         cpu_time().saturating_sub(self.poller.polled)

@@ -54,6 +54,20 @@ pub trait Sink {
 
     /// Room for one datagram, which is sent once the caller has filled it.
     fn reserve(&mut self, path: Path, len: usize) -> &mut [u8];
+
+    /// The last datagram is not to be joined with the next, in a run that the kernel or the card cuts up.
+    fn end_run(&mut self) {}
+}
+
+/// How many paths do without each thing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::AddAssign)]
+pub struct Fallbacks {
+    /// Their main flow.
+    pub rerouted: u64,
+    /// Long packets.
+    pub short: u64,
+    /// Runs.
+    pub unsegmented: u64,
 }
 
 /// What an [`Endpoint`] has done since it was made.
@@ -71,8 +85,8 @@ pub struct Counters {
     pub dropped: u64,
     /// How often a key was asked of a node itself, at the price of a TLS handshake.
     pub handshakes: u64,
-    /// How many of the paths in use have left their main flow. It is a level, and not a total.
-    pub rerouted: u64,
+    /// What has been given up on the paths that are in use now.
+    pub paths: Fallbacks,
     /// The messages that it has sent, and those that monitors have sent it.
     pub kinds: Kinds,
 }

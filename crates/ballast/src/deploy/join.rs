@@ -422,6 +422,7 @@ impl JoinArgs {
             any_zeroed_drive: false,
             sparse: self.sparse,
             never_poll: false,
+            never_segment: false,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
             rack: self.rack.clone().unwrap_or(admin::NO_RACK.into()),

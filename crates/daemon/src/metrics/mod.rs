@@ -88,8 +88,10 @@ fn describe_transport<'a>(page: &mut Page, threads: impl Iterator<Item = &'a Cou
     add("messages_dropped_total", "Messages for a peer whose queue was full.", |it| it.dropped);
     add("key_handshakes_total", "Keys asked of a node, for want of a monitor.", |it| it.handshakes);
     add("paths_rerouted", "Paths in use that have left a flow which lost packets.", |it| {
-        it.rerouted
+        it.paths.rerouted
     });
+    add("paths_with_short_packets", "Paths in use that lose long packets.", |it| it.paths.short);
+    add("paths_unsegmented", "Paths in use that lose segmented runs.", |it| it.paths.unsegmented);
     page.family("messages_total", "Messages that it has sent, and that monitors have sent it.");
     for (kind, count) in Kinds::sum(threads.map(|it| &it.kinds)) {
         page.sample(&[("kind", kind)], count);

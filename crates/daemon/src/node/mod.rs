@@ -275,6 +275,9 @@ fn listen(config: &NodeConfig, keyring: &Keyring) -> anyhow::Result<Reactor> {
     if config.never_poll {
         reactor.never_poll();
     }
+    if config.never_segment {
+        reactor.never_segment();
+    }
     Ok(reactor)
 }
 

@@ -51,10 +51,10 @@ fn a_bad_flow_is_reported_and_tried_ever_less_often_and_is_used_again_once_it_is
         assert!(late <= 20, "{late} pings of {asker} were late at a loss of {loss}");
         let reports = [asker, A].map(|it| rig.host(it).notes.bad_paths.clone()).concat();
         assert!(matches!(reports[..], [(_, PathFault::Flow), ..]), "{asker}, {loss}: {reports:?}");
-        assert!(rig.counters(asker).rerouted + rig.counters(A).rerouted > 0);
+        assert!(rig.counters(asker).paths.rerouted + rig.counters(A).paths.rerouted > 0);
         rig.flow_loss = Box::new(|_, _| 0.0);
         assert_eq!(late_pings(&mut rig, asker, 61), 0);
-        assert_eq!((rig.ports, rig.counters(asker).rerouted), ([0; 2], 0));
+        assert_eq!((rig.ports, rig.counters(asker).paths.rerouted), ([0; 2], 0));
     }
 }
 
@@ -91,5 +91,31 @@ fn two_nodes_that_both_look_for_a_flow_find_one() {
         }
         rig.run_for(millis(100));
         assert_eq!([A, B].map(|it| rig.received(it).len()), [40; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn what_a_path_loses_is_given_up_on_it_alone_and_named_and_taken_up_again() {
+    use PathFault::{LongPackets, Runs};
+    for (longest, loses_runs, fault) in
+        [(None, true, Runs), (Some(1472), false, LongPackets), (Some(1472), true, Runs)]
+    {
+        let mut rig = acquainted(1);
+        (rig.mtu, rig.conditions.longest) = (8972, longest);
+        rig.loses_runs_to = loses_runs.then_some(A);
+        let write = |rig: &mut Rig, seconds: u32| {
+            for _ in 0..20 * seconds {
+                rig.send(LANE, A, bulk(1, 30_000));
+                rig.send(LANE, B, bulk(1, longest.map_or(30_000, |_| 1000)));
+                rig.run_for(millis(50));
+                assert_eq!([A, B].map(|it| rig.received(it).len()), [1; 2], "{fault:?}");
+            }
+            let paths = rig.counters(LANE).paths;
+            [paths.short, paths.unsegmented]
+        };
+        assert_eq!(write(&mut rig, 20), [longest.is_some(), loses_runs].map(u64::from));
+        assert_eq!(rig.host(LANE).notes.bad_paths, [(A, fault)]);
+        (rig.conditions.longest, rig.loses_runs_to) = (None, None);
+        assert_eq!(write(&mut rig, 60), [0, 0]);
     }
 }

@@ -180,6 +180,9 @@ impl Kit {
         if self.config.never_poll {
             reactor.never_poll();
         }
+        if self.config.never_segment {
+            reactor.never_segment();
+        }
         let writer = Writer::spawn(format!("writer-{lane}"), &reactor)?;
         Ok((reactor, writer))
     }

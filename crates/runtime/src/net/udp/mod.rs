@@ -57,7 +57,11 @@ pub struct UdpSender {
     runs: Vec<Run>,
     batch: Batch,
     /// Whether the kernel, or the network card, cuts runs into datagrams for us.
-    can_segment: bool,
+    pub can_segment: bool,
+    /// Whether the last run may grow.
+    is_run_open: bool,
+    /// A run has been refused since the last sweep.
+    has_warned: bool,
     max_datagrams: FxHashMap<IpAddr, usize>,
 }
 
@@ -78,6 +82,8 @@ impl Udp {
             can_segment: sys::can_segment(sockets.get(0)),
             sockets,
             next_sweep: Time(0),
+            is_run_open: false,
+            has_warned: false,
             buffer: vec![0; SEND_BUFFER],
             runs: Vec::new(),
             batch: Batch::new(),
@@ -191,11 +197,14 @@ impl UdpSender {
         self.runs.clear();
     }
 
-    /// Lets go of what has not been needed for a while.
+    /// Lets go of what has not been needed for a while, and of what may no longer be true.
     pub fn sweep(&mut self, now: Time) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.sockets.close_unused();
+            // A route's MTU may have grown again, or could not be found at the time.
+            self.max_datagrams.clear();
+            self.has_warned = false;
         }
     }
 
@@ -203,8 +212,23 @@ impl UdpSender {
         tracing::debug!(to = %run.path.far, %error, "a datagram was not sent");
         if let Some(libc::EMSGSIZE | libc::EINVAL | libc::EIO) = error.raw_os_error() {
             self.max_datagrams.clear();
-            let would_fit = run.segment <= self.max_datagram(run.path.far);
-            self.can_segment &= !(would_fit && run.len > run.segment);
+            if run.len > run.segment && run.segment <= self.max_datagram(run.path.far) {
+                self.send_singly(run, error);
+            }
+        }
+    }
+
+    /// Nothing is remembered of the refusal, since it costs little and may pass.
+    fn send_singly(&mut self, run: Run, error: &io::Error) {
+        if !std::mem::replace(&mut self.has_warned, true) {
+            let to = run.path.far;
+            tracing::warn!(%to, %error, "the kernel refuses runs of datagrams: set `never-segment`");
+        }
+        let end = run.start + run.len;
+        let single = |start| Run { start, len: run.segment.min(end - start), ..run };
+        let singles = Vec::from_iter((run.start..end).step_by(run.segment).map(single));
+        for lot in singles.chunks(BATCH) {
+            _ = self.batch.send(self.sockets.get(run.path.flow), &self.buffer, lot);
         }
     }
 
@@ -232,10 +256,39 @@ impl Sink for UdpSender {
                 && run.len.is_multiple_of(run.segment)
                 && run.len + len <= MAX_DATAGRAM.min(run.segment * MAX_SEGMENTS)
         };
-        match self.runs.last_mut().filter(can_join).filter(|_| self.can_segment) {
+        let is_open = std::mem::replace(&mut self.is_run_open, self.can_segment);
+        match self.runs.last_mut().filter(|_| is_open).filter(can_join) {
             Some(run) => run.len += len,
             None => self.runs.push(Run { path, start, len, segment: len }),
         }
         &mut self.buffer[start..start + len]
+    }
+
+    fn end_run(&mut self) {
+        self.is_run_open = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    /// A socket that sends no checksums is refused runs, as is one behind a card that cannot make them.
+    #[test]
+    fn a_run_that_the_kernel_refuses_arrives_all_the_same_and_runs_are_not_given_up() {
+        let (poll, peer) = (mio::Poll::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let mut udp = Udp::bind("127.0.0.1:0".parse().ok(), poll.registry()).unwrap().sender;
+        sys::set(udp.sockets.get(0), libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
+        (0..20).for_each(|fill| udp.reserve(peer.local_addr().unwrap().into(), 1000).fill(fill));
+        assert_eq!(udp.runs.len(), 1);
+        udp.flush();
+        for fill in 0..20 {
+            let mut datagram = [0xff; 1000];
+            assert_eq!((peer.recv(&mut datagram).unwrap(), datagram), (1000, [fill; 1000]));
+        }
+        assert!(udp.has_warned && udp.can_segment);
     }
 }

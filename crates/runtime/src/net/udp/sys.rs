@@ -246,7 +246,7 @@ fn socket_address(address: &sockaddr_in6) -> SocketAddr {
     }
 }
 
-fn set(socket: &Socket, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
+pub fn set(socket: &Socket, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
     let (value, len) = ((&raw const value).cast(), size::<c_int>());
     // SAFETY: the descriptor is open, and `value` points to `len` bytes that outlive the call.
     check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, len) }).map(drop)
