@@ -4,8 +4,8 @@
 //! it rides on the answer wherever there is one. A wrong guess here costs a packet or two, and never
 //! a message that somebody waits for.
 
+use ballast_wire::Message;
 use ballast_wire::replica::{Body, Lead};
-use ballast_wire::{MapMessage, Message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Expectation {
@@ -20,9 +20,11 @@ pub(crate) enum Expectation {
 pub(crate) fn expectation(message: &Message) -> Expectation {
     match message {
         Message::Request(_) | Message::Ping { .. } => Expectation::Answer,
-        Message::Map(MapMessage::Behind { .. }) => Expectation::Answer,
         Message::Replica(envelope) => match envelope.body {
             Body::Lead(Lead::Commit { .. }) => Expectation::Nothing,
+            Body::Lead(Lead::KeepRoom { .. } | Lead::Release { .. } | Lead::Consent { .. }) => {
+                Expectation::Receipt
+            }
             Body::Lead(_) | Body::Confirm { .. } => Expectation::Answer,
             _ => Expectation::Receipt,
         },

@@ -30,6 +30,9 @@ pub(crate) struct Incoming {
     early: BTreeMap<u64, Vec<u8>>,
     early_bytes: usize,
     assembler: Assembler,
+    /// How many packets have brought only bytes that had come before, and whether the peer has been told.
+    duplicates: u64,
+    has_told_of_duplicates: bool,
     /// A frame made no sense, so nothing that follows it can.
     pub is_broken: bool,
 }
@@ -37,6 +40,8 @@ pub(crate) struct Incoming {
 /// What a packet has changed.
 pub(crate) struct Arrival {
     pub has_advanced: bool,
+    /// It has brought bytes that had not come before.
+    pub is_news: bool,
     /// The packet lies beyond a gap, and the peer should hear of that at once.
     pub shows_loss: bool,
 }
@@ -54,6 +59,8 @@ impl Incoming {
             early: BTreeMap::new(),
             early_bytes: 0,
             assembler: Assembler::new(sender),
+            duplicates: 0,
+            has_told_of_duplicates: true,
             is_broken: false,
         }
     }
@@ -75,15 +82,20 @@ impl Incoming {
         self.assembler.discard();
     }
 
-    pub fn ack(&self) -> Ack {
+    /// For a packet that is about to be sent.
+    pub fn take_ack(&mut self) -> Ack {
         let Self { stream, latest, received, .. } = *self;
-        let mut ack = Ack { stream, latest, received, ..Ack::default() };
+        let has_told = std::mem::replace(&mut self.has_told_of_duplicates, true);
+        let duplicates = if has_told { 0 } else { self.duplicates };
+        let mut ack = Ack { stream, latest, received, duplicates, ..Ack::default() };
         for (&start, bytes) in &self.early {
             let end = start + distance(bytes.len());
             if let Some(last) = ack.ranges.last_mut().filter(|last| start <= last.end) {
                 last.end = last.end.max(end);
-            } else if ack.ranges.try_push(start..end).is_err() {
+            } else if ack.is_full() {
                 break;
+            } else {
+                ack.ranges.push(start..end);
             }
         }
         ack
@@ -102,6 +114,13 @@ impl Incoming {
         let is_early = offset > self.received;
         let end = offset + distance(data.len());
         self.announced = self.announced.max(end + u64::from(control.has_sequel));
+        let is_known = |(start, bytes): (&u64, &Vec<u8>)| end <= start + distance(bytes.len());
+        let is_news = !data.is_empty()
+            && end > self.received
+            && !(is_early && self.early.range(..=offset).next_back().is_some_and(is_known));
+        if !is_news && !data.is_empty() {
+            (self.duplicates, self.has_told_of_duplicates) = (self.duplicates + 1, false);
+        }
         if is_early {
             self.keep_early(offset, data);
         } else {
@@ -112,7 +131,7 @@ impl Incoming {
             self.early_bytes -= data.len() + PIECE_COST;
             self.take_in(offset, &data, &mut deliver)?;
         }
-        Ok(Arrival { has_advanced: self.received > before, shows_loss: is_early })
+        Ok(Arrival { has_advanced: self.received > before, is_news, shows_loss: is_early })
     }
 
     fn keep_early(&mut self, offset: u64, data: &[u8]) {

@@ -11,7 +11,7 @@
 //! | `sessions`, `timers` | all peers: their timers, and the sum of their memory |
 //! | `session`, `expectation` | one peer: what to send, and who notices a loss |
 //! | `outgoing`, `incoming` | the two halves of a session, each an ordered stream of `frames` |
-//! | `congestion`, `probing` | how much may be in flight, and when to ask what became of it |
+//! | `congestion`, `probing`, `reordering` | how much may be in flight, when to ask what became of it, and when it is lost |
 //! | `flows`, `narrowness` | what is assumed of the path to a peer, and when that is given up |
 //! | `packet`, `cipher` | a datagram's format, and its seal |
 //! | `keys`, `directory` | getting keys, and handing them out at a monitor |
@@ -35,6 +35,7 @@ mod narrowness;
 mod outgoing;
 mod packet;
 mod probing;
+mod reordering;
 mod session;
 mod sessions;
 mod timers;

@@ -11,12 +11,14 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::ops::Range;
 
+use ballast_map::Time;
 use ballast_wire::Rewind;
 
 use crate::cipher::Random;
 use crate::congestion::Congestion;
 use crate::frames::Frames;
 use crate::packet::{Ack, distance, length};
+use crate::reordering::Reordering;
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
@@ -29,8 +31,12 @@ pub(crate) struct Outgoing {
     /// The packets that are later than the latest that the peer has seen, by number.
     flight: VecDeque<(u64, Range<u64>)>,
     flight_bytes: usize,
-    /// Earlier ones that the peer holds beyond a gap, or may. It is free to drop them.
-    parked: Vec<(u64, Range<u64>)>,
+    /// Earlier ones that the peer holds beyond a gap, or may. It is free to drop them. Those that it lacks
+    /// wait here too, each until the time at which it counts as lost.
+    parked: Vec<(u64, Range<u64>, Time)>,
+    /// The first of those times.
+    next_loss: Option<Time>,
+    pub reordering: Reordering,
     lost: VecDeque<Range<u64>>,
     latest_seen: u64,
     congestion: Congestion,
@@ -41,7 +47,8 @@ pub(crate) struct Outgoing {
 pub(crate) struct Verdict {
     pub is_news: bool,
     pub has_advanced: bool,
-    pub lost_packets: u32,
+    /// Some packet has just been found missing. It may yet arrive.
+    pub shows_gap: bool,
 }
 
 /// The bytes of the next packet.
@@ -75,6 +82,10 @@ impl Outgoing {
 
     pub fn next_number(&self) -> u64 {
         self.next_number
+    }
+
+    pub fn latest_seen(&self) -> u64 {
+        self.latest_seen
     }
 
     pub fn acked(&self) -> u64 {
@@ -127,34 +138,39 @@ impl Outgoing {
         if is_repeat && range.end < all.end {
             self.lost.push_front(range.end..all.end);
         }
+        if is_repeat {
+            self.reordering.handle_repeat();
+        }
         self.sent = self.sent.max(range.end);
         self.flight_bytes += len_of(&range);
         self.flight.push_back((number, range.clone()));
         Piece { range, is_repeat }
     }
 
-    pub fn handle_ack(&mut self, ack: &Ack, packet_len: usize) -> Verdict {
+    pub fn handle_ack(&mut self, now: Time, ack: &Ack, packet_len: usize) -> Verdict {
         let is_news = ack.latest > self.latest_seen || ack.received > self.acked;
         let is_possible = ack.latest < self.next_number && ack.received <= self.frames.end();
-        if ack.stream != self.stream || !is_news || !is_possible {
+        // A packet that was overtaken shows only in the ranges.
+        if ack.stream != self.stream || !is_possible || !is_news && self.next_loss.is_none() {
             return Verdict::default();
         }
         let mut verdict =
-            Verdict { is_news, has_advanced: ack.received > self.acked, lost_packets: 0 };
+            Verdict { is_news, has_advanced: ack.received > self.acked, shows_gap: false };
         if verdict.has_advanced {
             let (bytes, in_flight) = (ack.received - self.acked, self.sent - self.acked);
             self.congestion.handle_delivery(length(bytes), length(in_flight), packet_len);
             self.advance_to(ack.received);
         }
         self.latest_seen = self.latest_seen.max(ack.latest);
-        for (number, range) in take(&mut self.parked) {
-            self.settle(number, range, ack, packet_len, &mut verdict);
+        self.next_loss = None;
+        for packet in take(&mut self.parked) {
+            self.settle(now, packet, ack, &mut verdict);
         }
         while let Some((number, range)) =
             self.flight.pop_front_if(|(number, _)| *number <= ack.latest)
         {
             self.flight_bytes -= len_of(&range);
-            self.settle(number, range, ack, packet_len, &mut verdict);
+            self.settle(now, (number, range, Time::NEVER), ack, &mut verdict);
         }
         assert_eq!(self.flight.is_empty(), self.flight_bytes == 0, "every packet is counted once");
         self.flight.rewind();
@@ -172,13 +188,12 @@ impl Outgoing {
         });
     }
 
-    /// Decides the fate of a packet that the peer would have seen by now.
+    /// Notes what has become of a packet that the peer would have seen by now.
     fn settle(
         &mut self,
-        number: u64,
-        range: Range<u64>,
+        now: Time,
+        (number, range, mut lost_at): (u64, Range<u64>, Time),
         ack: &Ack,
-        packet_len: usize,
         verdict: &mut Verdict,
     ) {
         let range = range.start.max(self.acked)..range.end;
@@ -186,23 +201,41 @@ impl Outgoing {
             return;
         }
         let is_listed = ack.ranges.iter().any(|it| it.start <= range.start && range.end <= it.end);
-        let is_beyond_list =
-            ack.ranges.is_full() && ack.ranges.iter().all(|it| it.end <= range.start);
+        let is_beyond_list = ack.is_full() && ack.ranges.iter().all(|it| it.end <= range.start);
         if is_listed || is_beyond_list {
-            return self.parked.push((number, range));
+            return self.parked.push((number, range, Time::NEVER));
         }
-        verdict.lost_packets += 1;
-        self.congestion.handle_loss(number, self.next_number, packet_len);
-        match self.lost.back_mut() {
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => self.lost.push_back(range),
+        verdict.shows_gap |= lost_at == Time::NEVER;
+        lost_at = lost_at.min(self.reordering.deadline(now, ack.latest.saturating_sub(number)));
+        self.next_loss = Some(lost_at.min(self.next_loss()));
+        self.parked.push((number, range, lost_at));
+    }
+
+    /// When to call [`Outgoing::find_losses`].
+    pub fn next_loss(&self) -> Time {
+        self.next_loss.unwrap_or(Time::NEVER)
+    }
+
+    /// Gives up the missing packets whose time has come, and says whether there were any.
+    pub fn find_losses(&mut self, now: Time, packet_len: usize) -> bool {
+        if now < self.next_loss() {
+            return false;
         }
+        for (number, range, _) in self.parked.extract_if(.., |(.., lost_at)| *lost_at <= now) {
+            self.congestion.handle_loss(number, self.next_number, packet_len);
+            match self.lost.back_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => self.lost.push_back(range),
+            }
+        }
+        self.next_loss = self.parked.iter().map(|it| it.2).filter(|it| *it != Time::NEVER).min();
+        true
     }
 
     /// The peer has forgotten the stream, so all that is held goes again.
     pub fn rewind(&mut self) {
-        let Self { stream, first_number, next_number, frames, .. } = take(self);
-        *self = Self { stream, first_number, next_number, frames, ..Self::default() };
+        let Self { stream, first_number, next_number, frames, reordering, .. } = take(self);
+        *self = Self { stream, first_number, next_number, frames, reordering, ..Self::default() };
         (self.acked, self.sent) = (self.frames.floor(), self.frames.floor());
     }
 

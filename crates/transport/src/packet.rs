@@ -135,12 +135,31 @@ pub(crate) struct Control {
 pub(crate) struct Ack {
     /// Zero if nothing has.
     pub stream: u64,
-    /// The highest packet number. Whatever was sent before it, and is not listed here, was lost.
+    /// The highest packet number. Whatever was sent before it, and is not listed here, is missing.
     pub latest: u64,
     /// Every byte before this offset.
     pub received: u64,
     /// The first few runs of bytes beyond a gap.
     pub ranges: ArrayVec<Range<u64>, MAX_RANGES>,
+    /// How many packets have brought nothing but known bytes, if one just has. It travels as a first
+    /// range that ends at zero, which lists nothing to a program that does not know of it.
+    pub duplicates: u64,
+}
+
+impl Ack {
+    fn all_ranges(&self) -> impl Iterator<Item = [u64; 2]> {
+        let duplicates = (self.duplicates > 0).then_some([self.duplicates, 0]);
+        duplicates.into_iter().chain(self.ranges.iter().map(|it| [it.start, it.end]))
+    }
+
+    fn count(&self) -> usize {
+        self.ranges.len() + usize::from(self.duplicates > 0)
+    }
+
+    /// Whether there may be more runs than it lists.
+    pub fn is_full(&self) -> bool {
+        self.count() == MAX_RANGES
+    }
 }
 
 /// The sealed part of a packet.
@@ -152,7 +171,7 @@ pub(crate) struct Body<'a> {
 
 /// The length of a datagram with this acknowledgement and no bytes of the stream.
 pub(crate) fn overhead(ack: &Ack) -> usize {
-    let ack_len = size_of::<[U64; 3]>() + 1 + size_of::<[U64; 2]>() * ack.ranges.len();
+    let ack_len = size_of::<[U64; 3]>() + 1 + size_of::<[U64; 2]>() * ack.count();
     HEADER_LEN + size_of::<Control>() + ack_len + TAG_LEN
 }
 
@@ -171,8 +190,8 @@ pub(crate) fn begin<'a>(
     put(header.as_bytes());
     put(control.as_bytes());
     put([ack.stream, ack.latest, ack.received].map(U64::new).as_bytes());
-    put(&[u8::try_from(ack.ranges.len()).expect("they are few")]);
-    ack.ranges.iter().for_each(|range| put([range.start, range.end].map(U64::new).as_bytes()));
+    put(&[u8::try_from(ack.count()).expect("they are few")]);
+    ack.all_ranges().for_each(|range| put(range.map(U64::new).as_bytes()));
     rest
 }
 
@@ -185,10 +204,13 @@ impl<'a> Body<'a> {
         let (numbers, rest) = <[U64; 3]>::read_from_prefix(rest).ok()?;
         let [stream, latest, received] = numbers.map(U64::get);
         let (&count, mut data) = rest.split_first()?;
-        let mut ack = Ack { stream, latest, received, ranges: ArrayVec::new() };
+        let mut ack = Ack { stream, latest, received, ..Ack::default() };
         for _ in 0..count {
             let ([start, end], rest) = <[U64; 2]>::read_from_prefix(data).ok()?;
-            ack.ranges.try_push(start.get()..end.get()).ok()?;
+            match end.get() {
+                0 => ack.duplicates = start.get(),
+                end => ack.ranges.try_push(start.get()..end).ok()?,
+            }
             data = rest;
         }
         let is_sane = control.floor <= control.offset && control.offset.get() < Self::MAX_OFFSET;
@@ -226,7 +248,7 @@ mod tests {
             let control =
                 Control { ack_wanted, has_sequel: true, offset: 10.into(), floor: 9.into() };
             let ranges = [14..15, 16..17].into_iter().collect();
-            let ack = Ack { stream: 11, latest: 12, received: 13, ranges };
+            let ack = Ack { stream: 11, latest: 12, received: 13, ranges, duplicates: 0 };
             let mut datagram = vec![0xee; overhead(&ack) + 4];
             begin(&mut datagram, &header, &control, &ack).copy_from_slice(b"data");
             (format!("{kind:?}"), datagram)

@@ -119,3 +119,59 @@ fn what_a_path_loses_is_given_up_on_it_alone_and_named_and_taken_up_again() {
         assert_eq!(write(&mut rig, 60), [0, 0]);
     }
 }
+
+#[test]
+fn reordering_is_not_taken_for_loss() {
+    for jitter in [millis(1) / 20, millis(1) / 2, millis(3)] {
+        let mut rig = acquainted(1);
+        rig.jitter = jitter;
+        let before = rig.counters(LANE);
+        for fill in 0..100 {
+            rig.send(LANE, A, bulk(fill, 256 << 10));
+            while rig.received(A).is_empty() {
+                rig.run_for(millis(1));
+            }
+        }
+        let after = rig.counters(LANE);
+        let (sent, resent) = (after.sent - before.sent, after.resent - before.resent);
+        println!("{jitter:?}: {resent} of {sent}");
+        assert!(resent * 50 < sent, "{resent} of {sent} were repeated at {jitter:?}");
+        assert_eq!(rig.host(LANE).notes.bad_paths, []);
+    }
+}
+
+#[test]
+fn questions_that_get_no_answer_delay_neither_other_messages_nor_probes() {
+    let mut rig = acquainted(1);
+    rig.host(A).notes.is_mute = true;
+    for token in 0..100 {
+        rig.send(LANE, A, Message::Ping { token });
+        rig.run_for(millis(1));
+        assert_eq!(rig.received(A).len(), 1, "question {token} was held");
+        rig.run_for(millis(100));
+    }
+    rig.host(A).notes.is_mute = false;
+    rig.doomed.insert(rig.log.len());
+    assert!(rig.ping(LANE, A) < millis(2));
+}
+
+#[test]
+fn answers_that_are_always_slow_soon_draw_no_probes_and_hold_nothing_back() {
+    let mut rig = acquainted(1);
+    rig.host(A).notes.is_mute = true;
+    let ask = |rig: &mut Rig, then_wait| {
+        rig.send(LANE, A, Message::Ping { token: 0 });
+        rig.run_for(millis(1));
+        assert_eq!(rig.received(A).len(), 1, "a question was held");
+        rig.run_for(millis(then_wait));
+    };
+    let mut probes = 0;
+    for _ in 0..50 {
+        probes = rig.counters(LANE).probes;
+        ask(&mut rig, 80);
+        rig.send(A, LANE, bulk(0, 1));
+        rig.run_for(millis(10));
+    }
+    [60, 0].into_iter().for_each(|then_wait| ask(&mut rig, then_wait));
+    assert_eq!(rig.counters(LANE).probes, probes);
+}
