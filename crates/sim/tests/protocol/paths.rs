@@ -26,7 +26,7 @@ fn a_dead_or_lossy_link_is_left_before_anybody_is_accused_and_is_named() {
     for (seed, (links, loss)) in (0..4).zip([(8, 1.0), (4, 0.3)].into_iter().cycle()) {
         let (mut cluster, mut load) = serving(seed);
         let healthy = load.run(&mut cluster, seconds(3)).quantile(0.99);
-        let changes = cluster.ledger.acting_changes;
+        let changes = cluster.map().epoch;
         inflict(&mut cluster, Harm::BadLink { links, loss }, seed);
         let samples = load.run(&mut cluster, seconds(25));
         let (p99, worst) = (samples.quantile(0.99), samples.quantile(1.0));
@@ -34,7 +34,7 @@ fn a_dead_or_lossy_link_is_left_before_anybody_is_accused_and_is_named() {
         println!("{seen}");
         assert!(p99 <= 2 * healthy && worst <= millis(50), "{seen}");
         assert_eq!(
-            (cluster.waiting().count() < 10, cluster.ledger.acting_changes),
+            (cluster.waiting().count() < 10, cluster.map().epoch),
             (true, changes)
         );
         assert!(warnings(&mut cluster).contains("some flows lose packets"), "{seen}");
