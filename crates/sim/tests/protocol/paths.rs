@@ -33,10 +33,7 @@ fn a_dead_or_lossy_link_is_left_before_anybody_is_accused_and_is_named() {
         let seen = format!("seed {seed}: p99 from {healthy:?} to {p99:?}, and at worst {worst:?}");
         println!("{seen}");
         assert!(p99 <= 2 * healthy && worst <= millis(50), "{seen}");
-        assert_eq!(
-            (cluster.waiting().count() < 10, cluster.map().epoch),
-            (true, changes)
-        );
+        assert_eq!((cluster.waiting().count() < 10, cluster.map().epoch), (true, changes));
         assert!(warnings(&mut cluster).contains("some flows lose packets"), "{seen}");
     }
 }
