@@ -425,6 +425,11 @@ impl Scheduler {
         self.emergency_until = now + EMERGENCY_LASTS;
     }
 
+    /// Whether other repair yields to that of a group with one copy.
+    pub fn has_emergency(&self, now: Time) -> bool {
+        now < self.emergency_until
+    }
+
     /// Whether discards must wait, since the last one was in tenants' way.
     pub fn holds_discards(&self, now: Time) -> bool {
         self.expects_tenants(now) && now < self.pacer.next_discard()

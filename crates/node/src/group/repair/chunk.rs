@@ -215,8 +215,11 @@ impl ChunkRepair {
 
     /// Forgets the questions that are not worth waiting for, so that they are asked again. Their
     /// source is down, or has them too far back in its queue now that the group has this `urgency`.
+    /// Or else their answers would be written ahead of an emergency's, which began after they were asked.
     pub fn withdraw_questions(&mut self, cx: &Context, urgency: Urgency) {
+        let must_yield = |asked| asked > Urgency::OneCopy && cx.scheduler.has_emergency(cx.now);
         self.pending.retain(|pending| match pending.step {
+            Step::Ask(_, Question::Data { .. }) if must_yield(pending.urgency) => false,
             Step::Ask(node, _) => cx.map().is_alive(node) && pending.urgency <= urgency,
             Step::Read(..) | Step::ReadAbove(..) => true,
         });
