@@ -13,7 +13,7 @@ No limit, seed or workload of the simulator has been eased, and no rule of a che
 | `monitor/src/applier/tests.rs:69` | After every entry, the fold was compared byte for byte with the frozen crate's own state. That has gone. The comparison of conversions was always of every sixteenth entry, and now covers format 8 too. | Apply each entry to a `format7::State` as well, and compare it with `applier.encode(&view)` outside the `if`. |
 | Five scenarios that bare names or a confirmation still allow | Each now shows only the refusal or the safe way. They are `guests/bars.rs:392` (k-61), `guests/late.rs:315` (X48), `guests/nvme.rs:196` (X61, whose last assertion has gone), `two-qemus-write-one-private-volume.py container` and `a-failed-migrations-target-writes-a-multiattach-volume.py several beside`. All were expected to show a bug, so no promise has lost its guard. But nothing records what `trust-bare-names`, `forget-guests` and `ballast_trust_migrations` give up. | Add each old body with its setting or confirmation, as `should_panic` or `always`. |
 | `node/src/scheduler/mod.rs`, two tests of a long repair | `repair_stays_at_its_floor_if_only_that_keeps_the_promise` demanded a p99 under twice the baseline. `repair_leaves_its_floor_if_tenants_are_far_later_whatever_it_does` allowed repair to add a quarter. Their successors in `pacer.rs` judge the pacer by its own `LATE_SHARE` and `LEAST_SHARE`, so they pass if those are loosened. The simulator's limits on repair have not changed. But the new brake [misses promise 5](../own-harm.md#on-real-processes) on some disks, where the old one kept it. | Assert the figures themselves there, such as a late share under 0.36%. |
-| `elections-put-a-rebuild-off-for-ever.py` (core4-4) | It was deleted when its bug was mended. It only reported, and a test in the simulator now demands more. But no test restarts real leaders during the wait. | Bring it back on the new rig, as `never`. |
+| `elections-put-a-rebuild-off-for-ever.py` (core4-4) | It was deleted when its bug was mended. It only reported, and a test in the simulator now demands more. But no test restarts real leaders during the wait. | It is back, on the new rig, as `never`. |
 
 The search of histories, the comparison with format 7 and the pacer's figures have since been restored. The rest of this table is still to do.
 
