@@ -7,6 +7,7 @@
 //! - [`repair`] times a repair under such a load, on hardware of many kinds.
 //! - [`costs`] counts what a small request costs, with the [`meter`].
 //! - [`troubles`] counts what a fleet sends when requests are late.
+//! - [`machines`] is a fleet on hosts that are shared with strangers.
 //!
 //! `docs/internals/simulator.md` has the fault model, and how to replay a seed.
 
@@ -17,6 +18,7 @@ pub mod costs;
 pub mod flood;
 pub mod gray;
 pub mod load;
+pub mod machines;
 pub mod meter;
 pub mod repair;
 pub mod seed;

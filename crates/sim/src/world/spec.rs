@@ -25,6 +25,8 @@ pub struct Spec {
     pub gateways: u32,
     /// Nodes are dealt round this many racks. With none, each is its own failure domain.
     pub racks: u32,
+    /// And round this many hosts, which must be a multiple of that. With none, each has its own.
+    pub hosts: u32,
     /// This sets the number of groups.
     pub max_copies_per_node: u32,
     /// The size of each node's disk.
@@ -68,6 +70,7 @@ impl Default for Spec {
             nodes: 6,
             gateways: 1,
             racks: 0,
+            hosts: 0,
             max_copies_per_node: 32,
             disk_bytes,
             sector_size: 4096,
@@ -109,7 +112,7 @@ impl Spec {
     ) -> ballast_node::Config {
         ballast_node::Config {
             name: name_of(id),
-            host: format!("host-{id}"),
+            host: format!("host-{}", id.0.checked_rem(self.hosts).unwrap_or(id.0)),
             rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
             drive: Default::default(),
             address: address_of(id.into()),
