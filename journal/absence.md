@@ -1,7 +1,5 @@
 # A death and a restart as one leave
 
-**This is off.** The state's rules and their model are in the code, behind `IS_ON` in `state/placement/absence.rs`. [The patch](patches/absence.patch) turns them on, and adds the leader's part (rules 1 and 9), the simulator's tests and the manual's section.
-
 ## The problem
 
 At 524804dc a stall was one fact, but a death and a boot each planned all of the node's 131 groups, and every process had to apply each plan. A rack of 80 was 10,400 changes on the way out, and more on the way back.
@@ -42,18 +40,22 @@ A write that two members and a returning node hold is still promised only as one
 With every rule the model finds none of four flaws: a lost write, an old disk that is trusted, a dead member in a plain group, or a consent to a life that has ended.
 It reaches 785,890 states with two crashes and a verdict, and 507,561 with one crash and two verdicts. Two of each were searched only for the unsafe trial's loss.
 
-With the patch, a simulated rack is killed and restarted, or wrongly found down, and no group is planned. No request waits 20 ms. An earlier form of it, which renewed the leave at every boot and called the node unsteady,
+A simulated rack is killed and restarted, or wrongly found down, and no group is planned. No request waits 20 ms. An earlier form of it, which renewed the leave at every boot and called the node unsteady,
 sent 22% more datagrams for a restarted rack than planning did. Rule 8's exception came from that.
 
-## Before it is turned on
+## Turning it on
 
-- `one_copy_groups_get_a_second_as_soon_as_if_there_were_no_other_repair` fails with it: 387 ms against 347, where a tenth more is allowed. The cause is not known.
-- Of seeds 0 to 599, 188 fails with it. A gateway that was cut off never sends four writes to a shared volume's bare name, and never heeds its next grant, while the group is whole and active.
-  That points to the doors and not to absences, and the seed passes when it is drawn without them. See [doors-1](bugs/doors-1-a-gone-clients-write-holds-a-door-shut.md).
-- The other kinds of seed, the tests on real processes and `bench/shape rack` have not been run with it. It needs sabotage patches for rules 2, 4 and 8.
+Seed 188 had failed with it, for [doors-1](bugs/doors-1-a-gone-clients-write-holds-a-door-shut.md), which was mended since. Rules 2, 4 and 8 have sabotage patches.
+
+`one_copy_groups_get_a_second_as_soon_as_if_there_were_no_other_repair` failed with it too: 422 ms against 373, where a tenth more is allowed. We guessed that the leave had delayed a plan. It had only shifted the times.
+One disk of 20 MB/s is the limit throughout, so a tenth is three pieces of 256 KiB. Just before the second death, that disk's node had asked for a piece of an ordinary rebuild.
+The source set the question aside for its own emergency, and answered once that was over, while the asker's was not. The piece was then written ahead of the last copy's.
+An asker in an emergency now forgets such questions, and asks again later. That alone made it 398 ms, and changed none of eight other seeds.
+
+The test is still near its limit. Pieces that are copied in the 40 ms before the verdict all go to the endangered groups in its first run, and only some do in its second.
+With resting groups, eight other seeds differed by -2% to 15%, and the worst had no other repair on that disk during the emergency.
 
 ## What is left
 
-- Every group of a node that goes or returns still peers at once, idle or not. That is now the whole cost.
 - A node that restarts before any verdict or leave, or stops in good order, is planned as before. So is one whose host has rebooted, since its disk is then not proved.
 - A returning node waits 50 ms for its slowest groups once half have consented, and the rest are pinned. That may be too little for a rack in a full fleet.

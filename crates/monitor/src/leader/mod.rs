@@ -421,6 +421,7 @@ impl Leader {
             }
         }
         self.fleet.leaves.decide(world.real_now, &world.state.map, &mut commands);
+        fleet::leaves::accompany_deaths(world.state, &mut commands);
         fleet::roll_call::hold_back_drops(world.state, &mut commands, |it| {
             self.fleet.liveness.is_linked(it)
         });

@@ -76,10 +76,12 @@ fn check_derivation(map: &Map, id: GroupId, group: &Group) {
         let mut derived = group.clone();
         derived.derive(&map.leaves);
         assert!(derived == *group, "the roles in group {id} do not follow from the leaves");
-        assert!(
-            group.nodes().all(|it| map.state_of(it) == NodeState::Up),
-            "group {id} is not plain"
-        );
+        let may_be_down = |node| map.has_format_10() && group.out() == Some(node);
+        let is_well = |node| match map.state_of(node) {
+            NodeState::Down => may_be_down(node),
+            state => state == NodeState::Up,
+        };
+        assert!(group.nodes().all(is_well), "group {id} is not plain");
     }
 }
 

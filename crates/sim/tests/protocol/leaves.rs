@@ -263,7 +263,12 @@ fn the_member_that_is_out_stays_out_through_later_leaves_and_its_own_second() {
 
 #[test]
 fn a_leave_that_a_boot_or_an_order_ends_puts_nobody_back() {
-    let by_boot: fn(&mut Script) = |s| s.restart(s.cast[2]);
+    let by_boot: fn(&mut Script) = |s| {
+        let c = s.cast[2];
+        s.power_off(c);
+        s.lose_marker(c);
+        s.start(c);
+    };
     for end_leave in [by_boot, |s| _ = s.order(Order::Set(Setting::Isolation(false)))] {
         let mut s = script();
         let [a, b, c, ..] = s.cast;
@@ -278,6 +283,23 @@ fn a_leave_that_a_boot_or_an_order_ends_puts_nobody_back() {
         s.until_active(&[a, b, c]);
         s.end();
     }
+}
+
+#[test]
+fn a_boot_on_a_proved_disk_keeps_the_leave_and_frees_a_primary_that_had_consented() {
+    let mut s = script();
+    let [a, b, c, ..] = s.cast;
+    let back = s.about_to_come_back(Cut::Drops);
+    let offers = s.lose(Route::towards(c).only("Learn"));
+    s.restart(c);
+    s.mend(back);
+    s.write(block(0, 1));
+    s.run_for(millis(100));
+    assert_eq!((s.group().out(), s.map().is_alive(c)), (Some(c), true));
+    s.mend(offers);
+    s.take_back(c);
+    s.until_active(&[a, b, c]);
+    s.end();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Short stories of one group, each with its transcript, so that a change of behaviour reads as a
 //! diff (`cargo insta review`). The simulator's checkers watch them as they do any run.
 
+mod absences;
 mod advice;
 mod attachments;
 mod bars;

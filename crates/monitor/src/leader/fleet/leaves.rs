@@ -6,7 +6,7 @@ use std::time::Duration;
 use ballast_map::{Map, NodeId, Time};
 use ballast_wire::leave::{Back, Leave};
 
-use crate::state::Command;
+use crate::state::{Command, NodeCommand, State};
 
 /// A wish that has waited for longer is dropped, since its roll call is out of date.
 const FRESH_FOR: Duration = Duration::from_millis(20);
@@ -42,6 +42,20 @@ impl Leaves {
         let backs = std::mem::take(&mut self.backs).into_iter();
         let backs = backs.filter(|(node, back)| back.stands(map, *node));
         commands.extend(backs.map(|(node, back)| Command::Back(node, back)));
+    }
+}
+
+/// Gives each node that is about to be declared down a leave, in place of a plan for each of its groups.
+/// The verdict's own roll call serves for both. For one group, a plan is as cheap.
+pub fn accompany_deaths(state: &State, commands: &mut Vec<Command>) {
+    let leave = |command: &Command| match *command {
+        Command::Node(node, _, NodeCommand::Down { .. }) if state.map.groups_of(node).len() > 1 => {
+            Some(Command::Leave(node, Leave::of(&state.map, node)?))
+        }
+        _ => None,
+    };
+    if state.keeps_absentees() {
+        commands.extend(Vec::from_iter(commands.iter().filter_map(leave)));
     }
 }
 

@@ -6,6 +6,8 @@
 //!
 //! A leave is long sooner if a group with no other live node has stood still for it. To lag is not enough:
 //! under load healthy nodes do, and a needless rescue slows every tenant.
+//!
+//! It is long later if the node is down, or has been: most are back before a plan would have changed anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,17 +20,36 @@ use crate::state::{Command, State};
 
 /// As long as a node that had no excuse would lag before it was sidelined.
 const LONG_LAG: Duration = Duration::from_secs(2);
+/// The same from when a node is found down, and from when it is back. A process restarts well within that.
+const LONG_ABSENCE: Duration = Duration::from_secs(10);
 /// Each pin goes to every process, so a rack's worth are spread over a few seconds.
 const REST_FOR_EACH_PIN: Duration = Duration::from_micros(200);
 
 /// A new leader starts every wait afresh.
 #[derive(Default)]
 pub struct LongLags {
-    /// When each leave of a live node was first seen, by the node and the epoch in which it began.
-    since: BTreeMap<(NodeId, Option<Epoch>), Time>,
+    /// For each leave, by the node and the epoch in which it began.
+    waits: BTreeMap<(NodeId, Option<Epoch>), Wait>,
     /// The nodes that some group has stood still for, since the last decision.
     awaited: BTreeSet<NodeId>,
     rests_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Wait {
+    since: Time,
+    patience: Duration,
+    is_alive: bool,
+}
+
+impl Wait {
+    fn next(earlier: Option<Self>, now: Time, is_alive: bool) -> Self {
+        match earlier {
+            Some(wait) if wait.is_alive == is_alive => wait,
+            None if is_alive => Self { since: now, patience: LONG_LAG, is_alive },
+            _ => Self { since: now, patience: LONG_ABSENCE, is_alive },
+        }
+    }
 }
 
 impl LongLags {
@@ -39,15 +60,18 @@ impl LongLags {
     }
 
     pub fn decide(&mut self, now: Time, state: &State) -> Option<Command> {
-        let (map, earlier) = (&*state.map, std::mem::take(&mut self.since));
+        let (map, earlier) = (&*state.map, std::mem::take(&mut self.waits));
         let (awaited, mut long) = (std::mem::take(&mut self.awaited), Vec::new());
         let is_awaited = |node| awaited.contains(&node);
-        let is_short = |node: &NodeId| map.is_alive(*node) && !state.nodes[node].lagged_long;
+        let is_short = |node: &NodeId| {
+            !state.nodes[node].lagged_long && (map.is_alive(*node) || state.is_out_of_any(*node))
+        };
         for node in map.leaves.open().filter(is_short) {
             let leave = (node, map.leaves.left(node));
-            let since = earlier.get(&leave).copied().unwrap_or(now);
-            self.since.insert(leave, since);
-            if now - since >= LONG_LAG && now >= self.rests_until
+            let wait = Wait::next(earlier.get(&leave).copied(), now, map.is_alive(node));
+            self.waits.insert(leave, wait);
+            let Wait { since, patience, .. } = wait;
+            if now - since >= patience && now >= self.rests_until
                 || now - since >= Stall::ON_LEAVE && is_awaited(node)
             {
                 self.rests_until = now + REST_FOR_EACH_PIN * map.groups_of(node).len().clamped();

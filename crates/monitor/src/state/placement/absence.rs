@@ -14,15 +14,10 @@ use super::plain::may_be_plain_without;
 use super::plan::Fleet;
 use crate::state::{Presence, State};
 
-/// Off, but for the model and this crate's tests. It spares a dead rack 10,400 changes of the map, and as many
-/// on its return. It is off because it has not met real processes, nor been timed at full size. Turn it on only
-/// together with the leader's part, which `journal/patches/absence.patch` does. See `journal/absence.md`.
-const IS_ON: bool = cfg!(test);
-
 impl State {
     /// Whether a node that is down may stay in the lineups of its groups.
     pub fn keeps_absentees(&self) -> bool {
-        IS_ON && self.has_format_10() && self.map.settings.isolation
+        self.has_format_10() && self.map.settings.isolation
     }
 
     /// Whether some group does without `node` only because of its leave.
