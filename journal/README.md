@@ -13,7 +13,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
 | | [return](return.md) | a return that costs only what was missed | in part, [leaves](leaves.md) |
 | | [leaves](leaves.md) | a lag as one fact about a node | |
-| | [absence](absence.md) | a death and a restart as one leave: the rules and their model. It is off | |
+| | [absence](absence.md) | a death and a restart as one leave: the rules and their model | |
+| | [resting](resting.md) | an idle group peers when it is next used | |
 | | [budgets](budgets.md) | what lateness may cause | |
 | | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
 | | [markers](markers.md) | proving that a disk has not gone back | |

@@ -123,6 +123,8 @@ pub enum Lead {
         /// The feed by which it came to hold them.
         feed: FeedId,
     },
+    /// To a member, from format 10 on: if you have put off your report since the group was idle, send it.
+    Wake,
 }
 
 /// Begins a feed. A copy whose log meets the outline resumes there. Any other discards its log,

@@ -17,7 +17,7 @@ use ballast_wire::control::Trouble;
 use ballast_wire::replica::{Ack, FeedId, Follow, Lead, Learn};
 use ballast_wire::{CopyState, Entry, Op, Position};
 
-use super::Replica;
+use super::{Replica, rest};
 use crate::context::Context;
 use crate::tails;
 
@@ -71,10 +71,21 @@ enum Gap {
 
 impl Follower {
     pub fn new(cx: &mut Context, replica: &Replica) -> Self {
-        if replica.is_member(cx) {
+        let follower = Self::at(cx.now, Stage::Apart, FeedId(0));
+        if !replica.is_resting() {
+            follower.report(cx, replica);
+        }
+        follower
+    }
+
+    /// Takes a member's first step in peering.
+    pub fn report(&self, cx: &mut Context, replica: &Replica) {
+        if replica.is_member(cx) && self.stage == Stage::Apart {
+            if rest::is_allowed(cx, replica.id) {
+                cx.feed.tell(replica.primary().into(), replica.interval, &mut cx.out);
+            }
             replica.tell_primary(cx, Follow::Report(replica.report(cx)));
         }
-        Self::at(cx.now, Stage::Apart, FeedId(0))
     }
 
     fn at(now: Time, stage: Stage, feed: FeedId) -> Self {

@@ -11,6 +11,7 @@ mod primary;
 mod read;
 pub(crate) mod repair;
 mod replica;
+pub(crate) mod rest;
 mod salvage;
 mod table;
 
@@ -73,8 +74,10 @@ impl Group {
             let returned = acting.into_iter().filter(|node| !self.replica.acting.contains(node));
             returned.for_each(|node| cx.quotas.note_return(node));
             cx.comeback.stir(cx.now);
+            let was_peering = self.replica.is_member(cx) && !self.replica.is_ready(cx);
             self.end_interval(cx);
             self.replica.enter_interval(cx);
+            self.replica.rest_if_idle(cx, was_peering);
             self.role = Role::new(cx, &self.replica);
         } else if let Role::Follower(follower) = &mut self.role {
             follower.quit_if_given_up(cx, &mut self.replica);
@@ -119,6 +122,7 @@ impl Group {
                 self.reads.begin(cx, receipt, (key, stack), read);
             }
             (Action::Write { settled, since, write }, Role::Primary(primary)) => {
+                replica.rest.wake();
                 primary.write(cx, receipt, (key, stack), (settled, since), write);
             }
             (Action::Write { .. }, Role::Follower(_)) => cx.refuse_as_stale(receipt),
@@ -128,6 +132,9 @@ impl Group {
     pub fn handle(&mut self, cx: &mut Context, from: NodeId, body: Body) {
         let nominee = self.nominee();
         let replica = &mut self.replica;
+        if rest::is_ended_by(&body) {
+            replica.rest.wake();
+        }
         match (body, &mut self.role) {
             (Body::Lead(lead), Role::Follower(follower)) if from == replica.primary() => {
                 follower.handle(cx, replica, lead);
@@ -215,6 +222,21 @@ impl Group {
         self.replica.act_on_proof(cx);
         let nominee = self.nominee();
         self.reads.advance(cx, &mut self.replica, nominee);
+        if self.reads.are_waiting() || self.has_rested_enough(cx) {
+            self.replica.rest.wake();
+        }
+        if self.replica.rest.poll_woken() {
+            match &mut self.role {
+                Role::Primary(primary) => primary.call_members(cx, &self.replica),
+                Role::Follower(follower) => follower.report(cx, &self.replica),
+            }
+        }
+    }
+
+    fn has_rested_enough(&self, cx: &Context) -> bool {
+        let has_chores =
+            || matches!(&self.role, Role::Primary(it) if !it.reclaimer.is_finished(cx));
+        self.replica.has_rested_enough(cx) || self.replica.is_resting() && has_chores()
     }
 
     /// Returns whether anything is unfinished.
@@ -226,6 +248,7 @@ impl Group {
         role | self.reads.tick(cx)
             | self.replica.work.tick(cx, self.replica.id)
             | self.is_released()
+            | self.has_rested_enough(cx)
     }
 
     pub fn status(&self) -> Option<GroupStatus> {
@@ -253,18 +276,21 @@ impl Group {
 
     pub fn free_if_empty(&mut self, cx: &mut Context, key: ChunkKey) {
         if let Role::Primary(primary) = &mut self.role {
+            self.replica.rest.wake();
             primary.free_if_empty(cx, &mut self.replica, key);
         }
     }
 
     pub fn accept(&mut self, cx: &mut Context, order: Accept, sight: Option<Sight>) {
         if let Role::Primary(primary) = &mut self.role {
+            self.replica.rest.wake();
             primary.accept(cx, &mut self.replica, order, sight);
         }
     }
 
-    pub fn read_original(&self, cx: &mut Context, original: Original) {
+    pub fn read_original(&mut self, cx: &mut Context, original: Original) {
         if let Role::Primary(primary) = &self.role {
+            self.replica.rest.wake();
             primary.read_original(cx, &self.replica, original);
         }
     }
@@ -274,6 +300,7 @@ impl Group {
             && (census.topic == CensusTopic::Usage
                 || !awaits_writer(cx, &self.replica, census.volume, None))
         {
+            self.replica.rest.wake();
             primary.counts.begin(cx, &self.replica, census);
         }
     }

@@ -139,6 +139,10 @@ impl Reads {
         });
     }
 
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Asks again for whatever is still awaited, and returns whether there is anything.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         while let Some(read) = self.waiting.pop_front_if(|it| cx.now - it.arrived >= MAX_WAIT) {

@@ -17,6 +17,7 @@ use ballast_wire::{
 use crate::context::Context;
 use crate::group::first_writes::FirstWrites;
 use crate::group::repair::Work;
+use crate::group::rest::Rest;
 use crate::retained::Stretch;
 
 pub(crate) struct Replica {
@@ -33,6 +34,7 @@ pub(crate) struct Replica {
     /// fed takes its primary's word.
     pub(super) is_resuming: bool,
     pub work: Work,
+    pub(super) rest: Rest,
     pub(super) first_writes: FirstWrites,
     /// How far the log is known to be on the disk. It starts each interval at zero.
     pub durable: u64,
@@ -67,6 +69,7 @@ impl Replica {
             was_member_at_start: layout.acting.contains(&cx.id),
             is_resuming: true,
             work: Work::new(cx, id),
+            rest: Rest::default(),
             first_writes: FirstWrites::default(),
             durable: 0,
             journalling: VecDeque::new(),
@@ -252,6 +255,9 @@ impl Replica {
     pub fn append(&mut self, cx: &mut Context, entry: Entry) -> Result<(), NoSpace> {
         assert!(entry.position.interval <= self.interval, "no entry is from an interval to come");
         cx.scheduler.note_entry(cx.now, &entry);
+        if entry.op != Op::Noop {
+            self.rest.note_use(cx.now);
+        }
         let sequence = entry.position.sequence;
         cx.space.taken(&entry);
         let ticket = cx.store.append(self.id, entry)?;

@@ -38,6 +38,7 @@ mod reads;
 mod relays;
 mod repair;
 mod reserve;
+mod resting;
 mod returns;
 mod rot;
 mod salvage;

@@ -33,6 +33,13 @@ pub fn led_by(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> Opti
     state.map.group(id).filter(|group| group.interval == interval && group.primary() == node)
 }
 
+/// Whether `node` is the primary, and only leaves have begun intervals since that one. An idle group does not peer for those.
+fn may_have_rested_since(state: &State, node: NodeId, id: GroupId, interval: Epoch) -> bool {
+    state.map.group(id).is_some_and(|group| {
+        group.primary() == node && (group.planned_interval()..group.interval).contains(&interval)
+    })
+}
+
 /// Whether the group might drop a member, were it only known that it has a witness.
 fn may_shed(state: &State, group: &Group, doubts: &Doubts) -> bool {
     let sound = group.acting.iter().filter(|it| state.is_sound(**it, doubts));
@@ -66,7 +73,12 @@ impl Groups {
             let GroupStatus { group, interval, active, held_up, stale, sound, .. } = status;
             let GroupStatus { copying, needs_mending, spare, has_damage, wants_interval, .. } =
                 status;
-            let Some(layout) = led_by(state, from, group, interval) else { continue };
+            let Some(layout) = led_by(state, from, group, interval) else {
+                if active && may_have_rested_since(state, from, group, interval) {
+                    self.reports.hear(group, Heard { interval, active, copying, needs_mending });
+                }
+                continue;
+            };
             let doubts = &state.doubts[group.0 as usize];
             let active = active && stale.is_empty() && !doubts.is_behind(from);
             if doubts.salvage_in == interval && stale.contains(&from) {

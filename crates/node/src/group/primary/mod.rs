@@ -75,8 +75,8 @@ pub(super) struct Primary {
 
 impl Primary {
     pub fn new(cx: &mut Context, replica: &Replica) -> Self {
-        Self {
-            peering: Peering::new(cx, replica),
+        let mut primary = Self {
+            peering: Peering::new(cx.now),
             stale: Members::new(),
             backups: Vec::new(),
             learners: Learners::default(),
@@ -89,7 +89,11 @@ impl Primary {
             has_told: false,
             told_down: 0,
             stall: None,
+        };
+        if !replica.is_resting() {
+            primary.call_members(cx, replica);
         }
+        primary
     }
 
     pub fn handle(
@@ -152,6 +156,9 @@ impl Primary {
 
     /// Returns whether anything is unfinished.
     pub fn tick(&mut self, cx: &mut Context, replica: &mut Replica) -> bool {
+        if replica.is_resting() {
+            return self.learners.tick(cx, replica);
+        }
         self.report_stall(cx, replica);
         self.complain_of_laggards(cx, replica);
         self.tick_peering(cx, replica)
@@ -231,6 +238,12 @@ impl Primary {
                 || status.has_damage
                 || !status.spare.is_empty()
         };
+        if replica.is_resting() {
+            // A new leader must hear of every group, so it is told when this one was last active.
+            let interval = replica.last_active(cx);
+            self.status = Some(GroupStatus { interval, active: true, ..status });
+            return;
+        }
         if is_news {
             cx.news.statuses.push(status.clone());
             (self.has_told, self.told_down) = (true, down);

@@ -28,7 +28,7 @@ use ballast_wire::{CopyState, Entry, Op, Position};
 use super::Primary;
 use super::replicate::Backup;
 use crate::context::Context;
-use crate::group::Replica;
+use crate::group::{Replica, rest};
 use crate::tails;
 
 const ASK_AGAIN: Duration = Duration::from_millis(50);
@@ -61,10 +61,9 @@ enum Stage {
 }
 
 impl Peering {
-    pub fn new(cx: &mut Context, replica: &Replica) -> Self {
-        replica.other_members(cx).into_iter().for_each(|node| cx.peers.expect(cx.now, node));
+    pub fn new(now: Time) -> Self {
         let (reports, testimony) = Default::default();
-        Self { stage: Stage::Gathering, reports, testimony, began: cx.now, asked: cx.now }
+        Self { stage: Stage::Gathering, reports, testimony, began: now, asked: now }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -130,6 +129,19 @@ impl Peering {
 }
 
 impl Primary {
+    /// From now on the other members' reports are awaited. Any that may be resting is asked for its own.
+    pub fn call_members(&mut self, cx: &mut Context, replica: &Replica) {
+        (self.peering.began, self.peering.asked) = (cx.now, cx.now);
+        let members = replica.other_members(cx).into_iter();
+        for node in members.filter(|node| !self.peering.has_report(*node)) {
+            cx.peers.expect(cx.now, node);
+            if rest::is_allowed(cx, replica.id) {
+                cx.feed.tell(node.into(), replica.interval, &mut cx.out);
+                replica.lead(cx, node, Lead::Wake);
+            }
+        }
+    }
+
     pub(super) fn handle_report(
         &mut self,
         cx: &mut Context,
