@@ -61,7 +61,11 @@ impl Node {
                 cx.scheduler.note_lag(cx.now, matches!(change, Change::Leave(_)));
             }
         }
-        let is_ours = |it: &Change| matches!(it, Change::Group(_, it) if it.involves(cx.id));
+        let is_ours = |it: &Change| match it {
+            Change::Group(_, group) => group.involves(cx.id),
+            Change::Leave(node) => self.groups.shared_with(cx.map(), *node).next().is_some(),
+            _ => false,
+        };
         let is_failure =
             |it: &Change| matches!(it, Change::Node(_, Some(it)) if it.state != NodeState::Up);
         if delta.changes.iter().any(is_failure) && delta.changes.iter().any(is_ours) {
