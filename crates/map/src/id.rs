@@ -121,6 +121,17 @@ impl Peer {
             other => other,
         }
     }
+
+    /// Which of a monitor's `count` fronts has its links. A credential's are all on one, and a
+    /// monitor's on none.
+    pub fn front(self, count: usize) -> Option<usize> {
+        match self {
+            Self::Monitor(_) => None,
+            Self::Node(NodeId(number)) | Self::Gateway(GatewayId { number, .. }) => {
+                (number as usize).checked_rem(count)
+            }
+        }
+    }
 }
 
 impl fmt::Display for Peer {

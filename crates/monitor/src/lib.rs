@@ -2,7 +2,8 @@
 //!
 //! Three layers, from the bottom: `consensus` keeps a log that the monitors agree on; `state` is
 //! what that log adds up to, the map among it; and `leader`, on one monitor at a time, listens to
-//! nodes and gateways, proposes what goes in the log, and publishes the map. `monitor` joins them.
+//! nodes and gateways, proposes what goes in the log, and publishes the map. `monitor` joins them,
+//! as the [`Sequencer`]. Other threads have the links to nodes and gateways, each as a [`Front`].
 
 #![deny(clippy::disallowed_methods)]
 
@@ -15,6 +16,8 @@ mod durable;
 #[cfg(test)]
 mod format9_logs;
 mod forward;
+mod front;
+mod fronts;
 mod health;
 mod leader;
 mod monitor;
@@ -29,6 +32,7 @@ mod seekers;
 mod shadow;
 mod share;
 mod state;
+mod whole;
 
 use std::collections::BTreeMap;
 
@@ -37,9 +41,11 @@ use ballast_wire::Marker;
 
 pub use backup::{BetterBackup, check_replacement};
 pub use durable::{Save, Stored, StoredError};
-pub use monitor::{Monitor, Restored};
+pub use front::{Dispatch, Front, Intake};
+pub use monitor::{Restored, Sequencer};
 pub use shadow::{Finished, Job};
 pub use state::{Inventory, RestoreError, RestoreOptions, TopLayers};
+pub use whole::Monitor;
 
 /// What a monitor needs to know at its start.
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ballast_map::{Change, Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
-use ballast_wire::{Backlog, Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
+use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
 use crate::admin::{Answer, Error, Key, MonitorInfo, MonitorState, Order, Reply, Request};
 use crate::announcement::{Announcement, fresh_start};
@@ -14,6 +14,8 @@ use crate::applier::{Applied, Applier, decode_backup, encode_state};
 use crate::consensus::{self, Committed, Consensus, TICK};
 use crate::durable::encode_record;
 use crate::forward::{AdminMessage, Forwarder};
+use crate::front::{Dispatch, Front, Intake, Standing};
+use crate::fronts::Fronts;
 use crate::leader::{Leader, World};
 use crate::outflow::Outflow;
 use crate::referred::Referred;
@@ -28,9 +30,9 @@ const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
 /// So many changes take longer than a tick to make.
 const LONG_DELTA: usize = 8192;
 
-/// One monitor: its part in the consensus, the state that is agreed, and while it leads, the
-/// decisions.
-pub struct Monitor {
+/// The thread that orders a monitor's work: its part in the consensus, the state that is agreed, and
+/// while it leads, the decisions. Its own links are those to the other monitors.
+pub struct Sequencer {
     id: MonitorId,
     /// The name in its certificate and the address that it listens at, if the configuration gives them.
     own: Option<MonitorInfo>,
@@ -47,7 +49,11 @@ pub struct Monitor {
     leader: Option<Leader>,
     forwarder: Forwarder,
     seekers: Seekers,
+    /// For what other monitors pass on. The fronts charge for the rest.
     shares: Shares,
+    fronts: Fronts,
+    /// When the leader's timers fell due, while they wait for the fronts.
+    timers_due: Option<Time>,
     next_tick: Time,
     next_claim: Time,
     /// A node or gateway has had a map, so an order to found the cluster is a mistake.
@@ -88,9 +94,14 @@ impl Stored {
     }
 }
 
-impl Monitor {
+impl Sequencer {
     /// A monitor whose disk is [damaged](StoredError::Damaged) can start again with an empty one.
-    pub fn new(config: Config, stored: Stored, now: Time) -> Result<Self, StoredError> {
+    pub fn new(
+        config: Config,
+        stored: Stored,
+        fronts: usize,
+        now: Time,
+    ) -> Result<Self, StoredError> {
         let mut monitor = Self {
             id: config.id,
             own: config.monitors.get(&config.id).cloned(),
@@ -112,6 +123,8 @@ impl Monitor {
             forwarder: Forwarder::default(),
             seekers: Seekers::default(),
             shares: Shares::default(),
+            fronts: Fronts::new(fronts),
+            timers_due: None,
             next_tick: now,
             next_claim: now,
             has_heard_of_cluster: false,
@@ -126,7 +139,25 @@ impl Monitor {
         Ok(monitor)
     }
 
-    /// The next write. No other is offered until [`Monitor::handle_saved`].
+    /// One of its fronts, as that begins.
+    pub fn new_front(&self) -> Front {
+        Front::new(self.standing())
+    }
+
+    /// Takes what the front of this number has heard.
+    pub fn handle_intake(&mut self, now: Time, front: usize, intake: Intake) {
+        let Intake { read_at, inputs, flow, .. } = intake;
+        inputs.into_iter().for_each(|(from, input)| input.give_to(self, now, from));
+        flow.into_iter().for_each(|flow| self.outflow.hear(now, front, flow));
+        self.fronts.hear(front, read_at);
+    }
+
+    /// What is next to go to a front, with its number.
+    pub fn poll_dispatch(&mut self) -> Option<(usize, Dispatch)> {
+        self.fronts.poll_dispatch(self.standing(), &mut self.outbox, &mut self.outflow)
+    }
+
+    /// The next write. No other is offered until [`Sequencer::handle_saved`].
     pub fn poll_save(&mut self, now: Time) -> Option<Save> {
         self.consensus.poll_save(now)
     }
@@ -138,7 +169,7 @@ impl Monitor {
     }
 
     /// The next long job, to be run in another thread. No other is offered until
-    /// [`Monitor::handle_finished`].
+    /// [`Sequencer::handle_finished`].
     pub fn poll_job(&mut self, now: Time) -> Option<Job> {
         self.shadow.retain_backups(|key| self.forwarder.awaits(key));
         if !self.may_fold() || !self.shadow.is_free() {
@@ -171,7 +202,7 @@ impl Monitor {
         self.unix_ms_at_zero = unix_ms_at_zero;
     }
 
-    /// To be kept at the start, and after [`Monitor::handle_saved`] before anything more is sent.
+    /// To be kept at the start, and after [`Sequencer::handle_saved`] before anything more is sent.
     pub fn marker(&self) -> Marker {
         self.consensus.marker()
     }
@@ -181,7 +212,7 @@ impl Monitor {
         self.consensus.set_configured(monitors);
     }
 
-    /// Always leads to an answer from [`Monitor::poll_admin`].
+    /// Always leads to an answer from [`Sequencer::poll_admin`].
     pub fn handle_admin(&mut self, now: Time, key: Key, request: Request) {
         let lost = match &request {
             Request::DeclareMonitorLost(name) if self.consensus.leader().is_none() => {
@@ -251,6 +282,25 @@ impl Monitor {
         }
     }
 
+    fn standing(&self) -> Standing {
+        Standing { format: self.format(), volumes: self.state.catalogue.count() }
+    }
+
+    /// No timer may blame a peer whose answer a front has yet to read.
+    fn run_timers(&mut self, now: Time) {
+        if self.leader.as_ref().is_some_and(|leader| leader.poll_timeout() <= now) {
+            self.timers_due.get_or_insert(now);
+        }
+        if self.timers_due.is_none_or(|due| self.fronts.await_reading(now, due)) {
+            self.timers_due = None;
+            self.lead(now, Leader::advance);
+        }
+    }
+
+    pub(crate) fn are_timers_ready(&self) -> bool {
+        self.timers_due.is_some() && !self.fronts.is_one_awaited()
+    }
+
     fn apply_committed(&mut self, now: Time) {
         while let Some(committed) = self.consensus.poll_committed(now) {
             match committed {
@@ -317,6 +367,9 @@ impl Monitor {
     fn lead(&mut self, now: Time, act: impl FnOnce(&mut Leader, &mut World)) {
         let unix_ms = self.unix_ms(now);
         let Some(leader) = &mut self.leader else { return };
+        if self.fronts.is_one_behind(now) {
+            leader.stop_clock(now);
+        }
         let mut world = World {
             real_now: now,
             now: leader.clock(now),
@@ -387,6 +440,10 @@ impl Monitor {
         self.consensus.tick(self.next_tick, now);
         self.next_tick = now + TICK;
         self.lead(now, Leader::tick);
+        if self.leader.is_some() && self.fronts.tick(now) {
+            tracing::warn!("a thread that has links has stopped, so this monitor hands over");
+            self.consensus.hand_over(now);
+        }
         self.claim_name_and_address(now);
         if self.leader.is_some() && self.consensus.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
@@ -440,18 +497,18 @@ impl Monitor {
             }
             AdminMessage::Answer(key, answer) => self.forwarder.answer(key, answer),
             AdminMessage::Relayed(gateway, message) if self.leader.is_some() => {
-                self.handle_message(now, gateway.into(), Message::FromGateway(message));
+                let (from, message) = (gateway.into(), Message::FromGateway(message));
+                if self.shares.admit(now, from, &message, self.state.catalogue.count()) {
+                    self.handle_message(now, from, message);
+                }
             }
             AdminMessage::Relayed(..) => {}
         }
     }
 }
 
-impl Machine for Monitor {
+impl Machine for Sequencer {
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
-        if !self.shares.admit(now, from, &message, self.state.catalogue.count()) {
-            return;
-        }
         self.has_news = true;
         if let Message::Map(MapMessage::Subscribe { have, seen, .. }) = &message {
             self.has_heard_of_cluster |= seen.reach().epoch.max(*have) > Epoch(0);
@@ -499,10 +556,6 @@ impl Machine for Monitor {
         }
     }
 
-    fn review_links(&mut self, now: Time, backlog_of: &mut dyn FnMut(Peer) -> Option<Backlog>) {
-        self.outflow.review(now, backlog_of);
-    }
-
     fn advance(&mut self, now: Time) {
         // An entry may take long to apply. If the others hear of it first, all are busy at once, and
         // none takes another for dead.
@@ -524,29 +577,28 @@ impl Machine for Monitor {
                 admin_message,
             );
         }
-        self.lead(now, Leader::advance);
+        self.run_timers(now);
         self.propose(now);
         self.apply_committed(now);
+        self.outflow.advance(now);
         self.lead(now, Leader::publish);
         self.referred.serve(now, (&self.state, &self.history), &mut self.outflow, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Time {
         let is_idle = self.consensus.is_idle();
-        let has_work = self.leader.as_ref().is_some_and(|leader| leader.has_work(is_idle));
-        let probe = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
-        let bulk = match self.leader.as_ref().is_some_and(Leader::has_bulk) {
-            true => self.outflow.poll_timeout(),
-            false if self.referred.is_empty() => Time::NEVER,
-            false => self.outflow.next_review(),
-        };
-        if self.has_news || has_work { Time(0) } else { self.next_tick.min(probe).min(bulk) }
+        let has_work = self.leader.as_ref().is_some_and(|leader| {
+            leader.has_work(is_idle) || leader.has_bulk() && self.outflow.has_room()
+        });
+        // A front that owes its report will wake this thread.
+        let timers = self.leader.as_ref().filter(|_| !self.fronts.is_one_awaited());
+        let timers = timers.map_or(Time::NEVER, Leader::poll_timeout);
+        if self.has_news || has_work { Time(0) } else { self.next_tick.min(timers) }
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
-        let consensus = self.consensus.poll_transmit();
-        let consensus = consensus.map(|(to, bytes)| (Peer::Monitor(to), Message::Consensus(bytes)));
-        consensus.or_else(|| self.outbox.pop_front())
+        let (to, bytes) = self.consensus.poll_transmit()?;
+        Some((Peer::Monitor(to), Message::Consensus(bytes)))
     }
 
     fn format(&self) -> Format {
@@ -576,7 +628,7 @@ mod tests {
             founding: Default::default(),
         };
         let mut disk = Stored::default();
-        let mut monitor = Monitor::new(config.clone(), disk.clone(), Time(0)).unwrap();
+        let mut monitor = Sequencer::new(config.clone(), disk.clone(), 1, Time(0)).unwrap();
         for turn in 0..1000 {
             let now = Time(0) + TICK * turn;
             if monitor.leader.is_some() {
@@ -594,7 +646,7 @@ mod tests {
         assert_eq!(monitor.format(), format);
         assert!(disk.log.len() < 500 || !format.is_known(), "the log was long enough to fold");
         disk.log.clear();
-        Monitor::new(config, disk, Time(0)).unwrap().format()
+        Sequencer::new(config, disk, 1, Time(0)).unwrap().format()
     }
 
     #[test]

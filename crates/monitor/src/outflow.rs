@@ -6,6 +6,8 @@
 //!
 //! It is the receivers' kernels that acknowledge. One that has stopped reading, or has gone, says nothing
 //! of the link, and is left out.
+//!
+//! Each front watches the [`Loads`] on its own links, and the sequencer's [`Outflow`] adds them up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,13 +16,15 @@ use ballast_cast::Cast;
 use ballast_map::{Peer, Time};
 use ballast_wire::Backlog;
 
+use crate::consensus::TICK;
+
 /// It is far under the silence that leads to an election, and long enough to bridge TCP's timeouts.
 const QUEUE: Duration = Duration::from_millis(150);
 /// The link's speed is taken over this many times as long.
 const SPAN: u32 = 2;
 /// So much may always be on its way.
 const LEAST: usize = 256 << 10;
-/// A turn seals and writes no more than this, which takes a few milliseconds.
+/// The fronts are given no more than this to seal and write at a time, which takes a few milliseconds.
 const MOST_IN_A_TURN: usize = 4 << 20;
 /// What may wait for all receivers, including those that do not read. It is a quarter of the links' limit.
 const MOST_HELD: usize = 64 << 20;
@@ -29,78 +33,138 @@ const GONE: Duration = Duration::from_secs(1);
 /// No event says that bytes have been acknowledged, so the links are asked this often.
 const REVIEW_EVERY: Duration = Duration::from_millis(2);
 
-/// The bulk that is on its way, and how much more may go.
-pub struct Outflow {
+/// What a front has found since it last said.
+#[derive(Clone, Copy, Default)]
+pub struct Flow {
+    /// The bulk that it has been given, and that which has been acknowledged.
+    taken: usize,
+    carried: usize,
+    waiting: Waiting,
+}
+
+/// What is unacknowledged.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Waiting {
+    all: usize,
+    /// The part that waits for the link.
+    moving: usize,
+}
+
+/// The bulk that is on its way over one front's links.
+#[derive(Default)]
+pub struct Loads {
     on_its_way: BTreeMap<Peer, Load>,
-    /// What each review has found acknowledged, oldest first.
-    carried: VecDeque<(Time, usize)>,
-    room: usize,
+    /// What has been added since the last review.
+    added: usize,
+    flow: Flow,
+    has_news: bool,
     next_review: Time,
 }
 
 struct Load {
     bytes: usize,
     moved: Time,
-    is_held_by_receiver: bool,
 }
 
-impl Default for Outflow {
-    fn default() -> Self {
-        let (on_its_way, carried, next_review) = Default::default();
-        Self { on_its_way, carried, room: LEAST, next_review }
-    }
+/// All fronts look at the same moments, so that the sequencer hears them together.
+fn next_beat(now: Time) -> Time {
+    let beat = REVIEW_EVERY.as_nanos().exact::<u64>();
+    Time((now.0 / beat + 1) * beat)
 }
 
-impl Outflow {
-    /// Whether another message may go, however long it is.
-    pub fn has_room(&self) -> bool {
-        self.room > 0
+impl Loads {
+    pub fn add(&mut self, now: Time, to: Peer, bytes: usize) {
+        self.on_its_way.entry(to).or_insert(Load { bytes: 0, moved: now }).bytes += bytes;
+        self.added += bytes;
+        self.next_review = next_beat(now);
     }
 
-    /// When the links are next looked at.
-    pub fn next_review(&self) -> Time {
-        self.next_review
-    }
-
-    /// When there may next be room.
     pub fn poll_timeout(&self) -> Time {
-        if self.has_room() { Time(0) } else { self.next_review }
+        if self.on_its_way.is_empty() { Time::NEVER } else { self.next_review }
     }
 
-    pub fn note_sent(&mut self, now: Time, to: Peer, bytes: usize) {
-        let idle = Load { bytes: 0, moved: now, is_held_by_receiver: false };
-        self.on_its_way.entry(to).or_insert(idle).bytes += bytes;
-        self.room = self.room.saturating_sub(bytes);
-    }
-
-    pub fn review(&mut self, now: Time, mut backlog_of: impl FnMut(Peer) -> Option<Backlog>) {
-        if now < self.next_review {
-            return;
+    /// Says whether the sequencer has yet to hear of something.
+    pub fn review(
+        &mut self,
+        now: Time,
+        mut backlog_of: impl FnMut(Peer) -> Option<Backlog>,
+    ) -> bool {
+        if now < self.poll_timeout() {
+            return false;
         }
-        self.next_review = now + REVIEW_EVERY;
-        let mut carried = 0;
+        let (mut carried, mut waiting) = (0, Waiting::default());
         self.on_its_way.retain(|peer, load| {
             let Some(backlog) = backlog_of(*peer) else { return false };
             if backlog.bytes < load.bytes {
                 carried += load.bytes - backlog.bytes;
                 (load.bytes, load.moved) = (backlog.bytes, now);
             }
-            load.is_held_by_receiver = backlog.is_held_by_receiver;
+            waiting.all += load.bytes;
+            if !backlog.is_held_by_receiver && now - load.moved < GONE {
+                waiting.moving += load.bytes;
+            }
             load.bytes > 0
         });
-        self.carried.extend((carried > 0).then_some((now, carried)));
-        while self.carried.pop_front_if(|(at, _)| now - *at >= QUEUE * SPAN).is_some() {}
-        self.room = self.room_at(now);
+        let (flow, added) = (&mut self.flow, std::mem::take(&mut self.added));
+        self.has_news |= added > 0 || waiting != flow.waiting;
+        *flow = Flow { taken: flow.taken + added, carried: flow.carried + carried, waiting };
+        self.next_review = if waiting.moving > 0 { next_beat(now) } else { now + TICK };
+        self.has_news
     }
 
-    fn room_at(&self, now: Time) -> usize {
-        let lately: usize = self.carried.iter().map(|(_, bytes)| bytes).sum();
-        let window = (lately / SPAN.exact::<usize>()).max(LEAST);
-        let loads = || self.on_its_way.values();
-        let moving = loads().filter(|it| !it.is_held_by_receiver && now - it.moved < GONE);
-        let moving: usize = moving.map(|it| it.bytes).sum();
-        let held: usize = loads().map(|it| it.bytes).sum();
-        window.saturating_sub(moving).min(MOST_HELD.saturating_sub(held)).min(MOST_IN_A_TURN)
+    pub fn take_flow(&mut self) -> Option<Flow> {
+        let next = Flow { waiting: self.flow.waiting, ..Flow::default() };
+        std::mem::take(&mut self.has_news).then(|| std::mem::replace(&mut self.flow, next))
+    }
+}
+
+/// How much more bulk may go.
+#[derive(Default)]
+pub struct Outflow {
+    /// What the fronts have yet to be told of.
+    sent: Vec<(Peer, usize)>,
+    /// That, and what they have yet to say that they have taken.
+    untaken: usize,
+    /// By front.
+    waiting: BTreeMap<usize, Waiting>,
+    /// What each report has found acknowledged, oldest first, and the sum of those.
+    carried: VecDeque<(Time, usize)>,
+    lately: usize,
+}
+
+impl Outflow {
+    /// Whether another message may go, however long it is.
+    pub fn has_room(&self) -> bool {
+        let with_untaken = |part: fn(&Waiting) -> usize| {
+            self.untaken + self.waiting.values().map(part).sum::<usize>()
+        };
+        self.untaken < MOST_IN_A_TURN
+            && with_untaken(|it| it.moving) < (self.lately / SPAN.exact::<usize>()).max(LEAST)
+            && with_untaken(|it| it.all) < MOST_HELD
+    }
+
+    pub fn note_sent(&mut self, to: Peer, bytes: usize) {
+        self.sent.push((to, bytes));
+        self.untaken += bytes;
+    }
+
+    pub fn drain_sent(&mut self) -> impl Iterator<Item = (Peer, usize)> {
+        self.sent.drain(..)
+    }
+
+    pub fn hear(&mut self, now: Time, front: usize, flow: Flow) {
+        self.untaken -= flow.taken;
+        self.waiting.insert(front, flow.waiting);
+        self.carried.push_back((now, flow.carried));
+        self.lately += flow.carried;
+    }
+
+    /// To be called before bulk is sent.
+    pub fn advance(&mut self, now: Time) {
+        while let Some((_, bytes)) = self.carried.pop_front_if(|(at, _)| now - *at >= QUEUE * SPAN)
+        {
+            self.lately -= bytes;
+        }
     }
 }
 
@@ -116,6 +180,7 @@ mod tests {
     /// the share of the link that was used, and its longest queue.
     fn send(bytes_in_ms: usize, stuck: impl Fn(u32) -> Option<bool>) -> (f64, Duration) {
         let (mut outflow, mut queue) = (Outflow::default(), VecDeque::<(u32, usize)>::new());
+        let mut loads = Loads::default();
         let (mut receivers, mut carried, mut longest) = (0.., 0, 0);
         for now in (0..5000).map(|ms| Time(0) + Duration::from_millis(ms)) {
             let mut left = bytes_in_ms;
@@ -124,16 +189,19 @@ mod tests {
                 (*bytes, left, carried) = (*bytes - part, left - part, carried + part);
                 queue.pop_front_if(|(_, bytes)| *bytes == 0);
             }
-            outflow.review(now, |peer| {
+            loads.review(now, |peer| {
                 let Peer::Node(NodeId(number)) = peer else { return None };
                 let queued = queue.iter().find(|it| it.0 == number).map_or(0, |it| it.1);
                 let bytes = stuck(number).map_or(queued, |_| MAP);
                 Some(Backlog { bytes, is_held_by_receiver: stuck(number) == Some(true) })
             });
+            loads.take_flow().into_iter().for_each(|flow| outflow.hear(now, 0, flow));
+            outflow.advance(now);
             while let Some(number) = outflow.has_room().then(|| receivers.next()).flatten() {
-                outflow.note_sent(now, NodeId(number).into(), MAP);
+                outflow.note_sent(NodeId(number).into(), MAP);
                 queue.extend(stuck(number).is_none().then_some((number, MAP)));
             }
+            outflow.drain_sent().for_each(|(to, bytes)| loads.add(now, to, bytes));
             longest = longest.max(queue.iter().map(|it| it.1).sum::<usize>() / bytes_in_ms);
         }
         (carried as f64 / (5000 * bytes_in_ms) as f64, Duration::from_millis(longest as u64))

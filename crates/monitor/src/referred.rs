@@ -34,10 +34,6 @@ impl Referred {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     pub fn serve(
         &mut self,
         now: Time,
@@ -52,7 +48,7 @@ impl Referred {
             }
             self.packer.forget_if_before(reach.epoch);
             let pack = self.packer.pack(now, ring, &state.map);
-            outflow.note_sent(now, peer, pack.bytes.size());
+            outflow.note_sent(peer, pack.bytes.size());
             out.push_back((peer, Message::Map(MapMessage::Whole(pack.bytes.clone()))));
             false
         });

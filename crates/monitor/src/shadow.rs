@@ -110,7 +110,7 @@ impl Shadow {
 }
 
 impl Job {
-    /// The outcome goes to [`Monitor::handle_finished`](crate::Monitor::handle_finished).
+    /// The outcome goes to [`Sequencer::handle_finished`](crate::Sequencer::handle_finished).
     pub fn run(self) -> Finished {
         let Self { mut copy, news, fold, backups, errand } = self;
         let (applier, state) = &mut *copy;

@@ -91,14 +91,41 @@ impl PollPolicy {
 impl Reactor {
     /// Binds the sockets, and starts the thread that makes links.
     pub fn new(config: ReactorConfig) -> Result<Self, ReactorError> {
+        Ok(Self::with_fronts(config, 0)?.0)
+    }
+
+    /// Also makes `count` reactors for a monitor's fronts, each of which has the links of the nodes
+    /// and gateways that [`Peer::front`] gives it.
+    pub fn with_fronts(
+        config: ReactorConfig,
+        count: usize,
+    ) -> Result<(Self, Vec<Self>), ReactorError> {
         raise_descriptor_limit();
-        let poller = Poller::new()?;
-        // A person's credential gets no link, and so no key.
-        let me = config.keyring.identity().peer(config.lane).unwrap_or(Peer::Node(NodeId(0)));
-        let cannot_listen = |address| move |cause| ReactorError::Listen { address, cause };
         let listen = |address| socket::listen(address).map_err(cannot_listen(address));
         let listener = config.listen.map(listen).transpose()?;
         let address = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
+        let pollers = (0..=count).map(|_| Poller::new()).collect::<io::Result<Vec<_>>>()?;
+        let wakers = Vec::from_iter(pollers.iter().map(|it| it.waker.clone()));
+        let parts = pollers.into_iter().zip(Connector::spawn(config.clone(), listener, &wakers)?);
+        let all =
+            parts.map(|(poller, connector)| Self::assemble(&config, address, poller, connector));
+        let mut fronts = all.collect::<Result<Vec<_>, _>>()?;
+        let first = fronts.remove(0);
+        let own = first.port.as_ref().expect("it has not been lent");
+        for port in fronts.iter_mut().flat_map(|front| &mut front.port) {
+            port.endpoint.share_directory(&own.endpoint);
+        }
+        Ok((first, fronts))
+    }
+
+    fn assemble(
+        config: &ReactorConfig,
+        address: Option<SocketAddr>,
+        poller: Poller,
+        connector: Connector,
+    ) -> Result<Self, ReactorError> {
+        // A person's credential gets no link, and so no key.
+        let me = config.keyring.identity().peer(config.lane).unwrap_or(Peer::Node(NodeId(0)));
         let source =
             config.source.filter(|ip| !ip.is_unspecified()).map(|ip| SocketAddr::new(ip, 0));
         let udp = match (me, address.or(source)) {
@@ -109,7 +136,6 @@ impl Reactor {
             }
         };
         let keyring = config.keyring.clone();
-        let connector = Connector::spawn(config, listener, &poller.waker)?;
         let started = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().try_into().unwrap_or(0);
         let endpoint =
             Endpoint::new(ballast_transport::Config { me, seed: rand::random(), started });
@@ -334,6 +360,10 @@ impl Reactor {
         }
         self.links.transmit(now, |peer| machine.address_of(peer));
     }
+}
+
+fn cannot_listen(address: SocketAddr) -> impl Fn(io::Error) -> ReactorError {
+    move |cause| ReactorError::Listen { address, cause }
 }
 
 /// A monitor has a link for each peer, and the usual soft limit is 1,024.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ballast_map::{MonitorId, NodeId};
+use ballast_map::{Epoch, MonitorId, NodeId};
+use ballast_monitor::Monitor;
 use ballast_monitor::admin::Bottleneck;
 use ballast_sim::load::{Load, Profile};
 use ballast_sim::world::{Cluster, DiskFault, Latency, Spec, millis, seconds};
@@ -159,4 +160,38 @@ fn where_whoever_leads_is_starved_each_tries_once_a_minute() {
         }
     }
     assert_eq!(changes, 2);
+}
+
+/// Whether any node has been found down, or has been on leave since `before`.
+fn is_one_blamed(cluster: &Cluster, before: Epoch) -> bool {
+    let map = cluster.map();
+    map.nodes.keys().any(|node| !map.is_alive(*node) || map.leaves.touched(*node) > before)
+}
+
+#[test]
+fn a_front_that_falls_behind_has_none_of_its_nodes_blamed() {
+    let (mut cluster, leader) = cluster(0, 3);
+    let (mut load, before) = (Load::attach(&mut cluster, Profile::default()), cluster.map().epoch);
+    for (front, length) in [5, 20, 60, 200, 500, 1500].into_iter().enumerate() {
+        cluster.hold_front(leader, front % Monitor::FRONTS, millis(length));
+        load.run(&mut cluster, millis(length + 700));
+        assert!(!is_one_blamed(&cluster, before), "{length} ms");
+        assert_eq!(cluster.leader(), Some(leader), "{length} ms");
+    }
+}
+
+#[test]
+fn a_leader_with_a_hung_front_hands_over_and_a_dead_node_is_then_dropped() {
+    for front in 0..Monitor::FRONTS {
+        let (mut cluster, leader) = cluster(0, 3);
+        let mut load = Load::attach(&mut cluster, Profile::default());
+        cluster.hold_front(leader, front, seconds(3600));
+        cluster.kill(NodeId(2));
+        load.run(&mut cluster, seconds(5));
+        assert!(cluster.leader().is_some_and(|it| it != leader));
+        let down = Vec::from_iter(cluster.nodes().filter(|it| !cluster.map().is_alive(*it)));
+        assert_eq!(down, [NodeId(2)]);
+        load.drain(&mut cluster);
+        cluster.history.check();
+    }
 }

@@ -10,6 +10,7 @@
 //! start together are not told of each other, or a cold start would be news to everyone about everyone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ballast_map::{NodeId, Peer, Time};
@@ -58,18 +59,43 @@ struct Holder {
     is_new: bool,
 }
 
+/// Tickets that have yet to be worked out. That takes long, so it is done without the directory's lock.
+pub(crate) struct Owed {
+    holder: (Name, u64),
+    unknown: Vec<NodeId>,
+    secrets: Vec<(NodeId, u64, Secret)>,
+}
+
+impl Owed {
+    pub fn issue(self) -> KeyMessage {
+        let Self { holder: (name, holder_serial), unknown, secrets } = self;
+        let issue = |(node, node_serial, secret)| {
+            let key = ticket_key(&secret, name, holder_serial);
+            Ticket { node, node_serial, secret: secret.id, key }
+        };
+        let tickets = secrets.into_iter().map(issue).collect();
+        KeyMessage::Tickets { unknown, holder_serial, tickets }
+    }
+}
+
+/// One directory for all of a monitor's threads.
+#[derive(Clone, Default)]
+pub(crate) struct SharedDirectory(Arc<Mutex<Directory>>);
+
+impl SharedDirectory {
+    pub fn lock(&self) -> MutexGuard<'_, Directory> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
 impl Holder {
     fn tickets<'a>(
         &self,
         unknown: Vec<NodeId>,
         deposits: impl Iterator<Item = (&'a NodeId, &'a Deposit)>,
-    ) -> KeyMessage {
-        let issue = |(&node, &Deposit { secret, node_serial, .. }): (_, &Deposit)| {
-            let key = ticket_key(&secret, self.name, self.serial);
-            Ticket { node, node_serial, secret: secret.id, key }
-        };
-        let tickets = deposits.map(issue).collect();
-        KeyMessage::Tickets { unknown, holder_serial: self.serial, tickets }
+    ) -> Owed {
+        let secrets = deposits.map(|(&node, it)| (node, it.node_serial, it.secret)).collect();
+        Owed { holder: (self.name, self.serial), unknown, secrets }
     }
 }
 
@@ -88,7 +114,7 @@ impl Directory {
     }
 
     /// Returns any answer.
-    pub fn handle(&mut self, now: Time, from: Peer, message: KeyMessage) -> Option<KeyMessage> {
+    pub fn handle(&mut self, now: Time, from: Peer, message: KeyMessage) -> Option<Owed> {
         let holder = self.holders.get_mut(&from)?;
         match (from, message) {
             (Peer::Node(node), KeyMessage::Deposit { secret, is_new }) => {
@@ -129,7 +155,7 @@ impl Directory {
     }
 
     /// The tickets for the nodes that have started since `peer` was last told.
-    pub fn take_news(&mut self, peer: Peer) -> Option<KeyMessage> {
+    pub fn take_news(&mut self, peer: Peer) -> Option<Owed> {
         let holder = self.holders.get_mut(&peer)?;
         let told = std::mem::replace(&mut holder.told, self.version);
         let news = if holder.is_new { &self.restarts } else { &self.news };
@@ -166,8 +192,10 @@ mod tests {
         directory.handle(Time(0), from, KeyMessage::Deposit { secret, is_new: true });
     }
 
-    fn named(message: Option<KeyMessage>) -> Vec<u32> {
-        let Some(KeyMessage::Tickets { tickets, .. }) = message else { return Vec::new() };
+    fn named(owed: Option<Owed>) -> Vec<u32> {
+        let Some(KeyMessage::Tickets { tickets, .. }) = owed.map(Owed::issue) else {
+            return Vec::new();
+        };
         tickets.iter().map(|ticket| ticket.node.0).collect()
     }
 

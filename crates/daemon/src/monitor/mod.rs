@@ -3,6 +3,7 @@
 mod credential;
 mod disk;
 mod founded;
+mod fronts;
 mod revival;
 mod spare_room;
 
@@ -16,7 +17,7 @@ use ballast_cast::Cast;
 use ballast_map::{MonitorId, Time};
 use ballast_monitor::admin::{self, Answer, Key, MonitorInfo, MonitorState, Request};
 use ballast_monitor::{
-    Config, Finished, Founding, Inventory, Job, Monitor, Restored, Save, Stored, StoredError,
+    Config, Finished, Founding, Inventory, Job, Restored, Save, Sequencer, Stored, StoredError,
 };
 use ballast_runtime::trust::Role;
 use ballast_runtime::{
@@ -26,15 +27,13 @@ use ballast_wire::Machine;
 use tokio::sync::oneshot;
 
 use self::disk::StateFile;
+use self::fronts::Fronts;
 use super::load_keyring;
 use crate::api;
 use crate::config::{MonitorConfig, Monitors, founder_name};
 
 /// How long a leader that was told to stop waits for another to take over.
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(1);
-
-/// How fast one node or gateway is read. It is more than its share of the monitor's work can use.
-const MEMBER_BYTES_PER_SECOND: u64 = 4 << 20;
 
 /// A turn that takes a quarter of the silence that leads to an election is worth a line in the log.
 const LONG_TURN: Duration = Duration::from_millis(100);
@@ -55,18 +54,19 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
         credential::sign_if_useless(&config.credential, &renewed, authority)?;
     }
     let keyring = load_keyring(&config.credential, Role::Monitor)?;
-    let mut reactor = Reactor::new(ReactorConfig {
+    let links = ReactorConfig {
         keyring: keyring.clone(),
         source: Some(config.listen.ip()),
         listen: Some(config.listen),
         lane: 0,
-    })?;
-    reactor.ration(MEMBER_BYTES_PER_SECOND);
+    };
+    let (reactor, front_reactors) = Reactor::with_fronts(links, fronts::count())?;
     let marker_file = MarkerFile::open(&keyring.identity(), &config.state);
     // Opening does not move a monitor's state on, so the marker stays in case this start is cut short.
     let machine = Config { marker: marker_file.read(), ..machine_config(config, &keyring)? };
-    let (monitor, file) = revival::persist(|| recover(config, machine.clone()))
-        .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
+    let (monitor, file) =
+        revival::persist(|| recover(config, machine.clone(), front_reactors.len()))
+            .with_context(|| format!("cannot use the state in {}", config.state.display()))?;
     marker_file.keep(monitor.marker());
     keyring.follow_removals(monitor.removed_nodes());
     keyring.follow(monitor.map())?;
@@ -80,9 +80,11 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
+    let fronts = Fronts::spawn(&monitor, &reactor, front_reactors)?;
     MonitorDaemon {
         unrecorded: Some(Founded::of(&keyring.identity(), &config.credential)),
         monitor,
+        fronts,
         reactor,
         keyring,
         marker_file,
@@ -167,10 +169,14 @@ fn unix_ms_at(time: Time) -> u64 {
 }
 
 /// Damaged state is no worse than none: the monitor catches up before it votes in either case.
-fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, StateFile)> {
+fn recover(
+    config: &MonitorConfig,
+    machine: Config,
+    fronts: usize,
+) -> anyhow::Result<(Sequencer, StateFile)> {
     StateFile::peek(&config.state).map_or(Ok(()), |stored| stored.check_format())?;
     match StateFile::open(&config.state) {
-        Ok((file, stored)) => match Monitor::new(machine.clone(), stored, now()) {
+        Ok((file, stored)) => match Sequencer::new(machine.clone(), stored, fronts, now()) {
             Err(StoredError::Damaged) => {}
             outcome => return Ok((outcome?, file)),
         },
@@ -180,7 +186,7 @@ fn recover(config: &MonitorConfig, machine: Config) -> anyhow::Result<(Monitor, 
     tracing::error!("the state is damaged; starting empty, to catch up from the other monitors");
     StateFile::set_aside(&config.state)?;
     let (file, stored) = StateFile::open(&config.state)?;
-    Ok((Monitor::new(machine, stored, now())?, file))
+    Ok((Sequencer::new(machine, stored, fronts, now())?, file))
 }
 
 /// Runs whatever is sent to the returned end, and gives each outcome to `done`.
@@ -199,7 +205,8 @@ async fn ask(asker: Sender<Question>, key: Key, request: Request) -> Answer {
 }
 
 struct MonitorDaemon {
-    monitor: Monitor,
+    monitor: Sequencer,
+    fronts: Fronts,
     reactor: Reactor,
     keyring: Keyring,
     marker_file: MarkerFile,
@@ -242,6 +249,7 @@ impl MonitorDaemon {
             self.monitor.handle_saved(now);
             self.marker_file.keep(self.monitor.marker());
         }
+        self.fronts.take_in(now, &mut self.monitor);
         while let Some(finished) = self.finished.take() {
             self.monitor.handle_finished(now, finished);
         }
@@ -259,6 +267,7 @@ impl MonitorDaemon {
         if let Some(job) = self.monitor.poll_job(now) {
             self.jobs.send(job).ok().context("the planner's thread has ended")?;
         }
+        self.fronts.dispatch(&mut self.monitor);
         self.reactor.transmit(&mut self.monitor);
         if let Some(founded) = self.unrecorded.take_if(|_| self.monitor.knows_a_leader()) {
             founded.record();
@@ -271,7 +280,11 @@ impl MonitorDaemon {
         }
         self.keyring.follow_removals(self.monitor.removed_nodes());
         if self.monitor.map().epoch != epoch {
+            let revocations = self.keyring.revocations();
             self.keyring.follow(self.monitor.map())?;
+            if self.keyring.revocations() != revocations {
+                self.fronts.wake();
+            }
         }
         let took = ballast_runtime::now() - now;
         if took >= LONG_TURN {

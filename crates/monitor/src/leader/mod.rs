@@ -131,6 +131,11 @@ impl Leader {
         self.clock.1
     }
 
+    /// The time since the last look does not count. The clock still creeps, since it also numbers questions.
+    pub fn stop_clock(&mut self, real_now: Time) {
+        self.clock = (real_now, self.clock.1 + Duration::from_nanos(1));
+    }
+
     pub fn subscribers(&self) -> impl Iterator<Item = Peer> {
         self.publisher.subscribers()
     }

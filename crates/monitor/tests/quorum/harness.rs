@@ -124,7 +124,7 @@ impl Quorum {
 
     /// Kills a monitor and starts it on the same host, where its marker proves its disk.
     pub fn restart(&mut self, id: u64) {
-        let marker = self.seat(id).monitor.as_ref().map(Monitor::marker);
+        let marker = self.seat(id).monitor.as_ref().map(|it| it.marker());
         self.start_with(id, marker);
     }
 
@@ -147,7 +147,7 @@ impl Quorum {
     }
 
     pub fn state_of(&self, id: u64) -> Option<MonitorState> {
-        self.seats[&id].monitor.as_ref().map(Monitor::state)
+        self.seats[&id].monitor.as_ref().map(|it| it.state())
     }
 
     pub fn leader(&self) -> Option<u64> {

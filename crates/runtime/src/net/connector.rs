@@ -66,18 +66,20 @@ pub struct Connector {
 }
 
 impl Connector {
+    /// Returns an end for each of the `reactors`. Any but the first are a monitor's fronts, which get
+    /// the links of the [peers that are theirs](Peer::front).
     pub fn spawn(
         config: ReactorConfig,
         mut listener: Option<TcpListener>,
-        reactor: &Waker,
-    ) -> io::Result<Self> {
+        reactors: &[Waker],
+    ) -> io::Result<Vec<Self>> {
         let poll = Poll::new()?;
         if let Some(listener) = &mut listener {
             poll.registry().register(listener, LISTENER, Interest::READABLE)?;
         }
         let waker = Waker::new(poll.registry(), WAKER)?;
         let (orders, inbox) = waker.mailbox();
-        let (outbox, outcomes) = reactor.mailbox();
+        let (outboxes, outcomes): (_, Vec<_>) = reactors.iter().map(Waker::mailbox).unzip();
         let attempts = Slab::new();
         let worker = Worker {
             config,
@@ -85,13 +87,15 @@ impl Connector {
             listener,
             waker,
             inbox,
-            outbox,
+            outboxes,
             attempts,
             accept_at: None,
             warned: None,
         };
-        let handle = thread::Builder::new().name("connector".into()).spawn(|| worker.run())?;
-        Ok(Self { orders, outcomes, handle: Some(handle) })
+        let mut handle =
+            Some(thread::Builder::new().name("connector".into()).spawn(|| worker.run())?);
+        let end = |outcomes| Self { orders: orders.clone(), outcomes, handle: handle.take() };
+        Ok(outcomes.into_iter().map(end).collect())
     }
 
     pub fn dial(&self, dial: Dial) {
@@ -112,8 +116,10 @@ impl Connector {
 impl Drop for Connector {
     /// Waits, so that the port is free afterwards.
     fn drop(&mut self) {
-        _ = self.orders.send(Order::Stop);
-        _ = self.handle.take().map(thread::JoinHandle::join);
+        if let Some(handle) = self.handle.take() {
+            _ = self.orders.send(Order::Stop);
+            _ = handle.join();
+        }
     }
 }
 
@@ -147,7 +153,7 @@ struct Worker {
     listener: Option<TcpListener>,
     waker: Waker,
     inbox: Mailbox<Order>,
-    outbox: Sender<Outcome>,
+    outboxes: Vec<Sender<Outcome>>,
     attempts: Slab<Attempt>,
     accept_at: Option<Instant>,
     warned: Option<Instant>,
@@ -293,8 +299,13 @@ impl Worker {
             Outcome::Rejected
         };
         if let Some(peer) = wanted {
-            _ = self.outbox.send(outcome(peer));
+            self.report(peer, outcome(peer));
         }
+    }
+
+    fn report(&self, peer: Peer, outcome: Outcome) {
+        let front = peer.front(self.outboxes.len() - 1);
+        _ = self.outboxes[front.map_or(0, |front| front + 1)].send(outcome);
     }
 
     fn handle_timeout(&mut self, key: usize) -> Result<(), HandshakeError> {
@@ -326,7 +337,7 @@ impl Worker {
         {
             self.poll.registry().deregister(&mut handshake.stream)?;
             let link = handshake.into_link(greeting);
-            _ = self.outbox.send(Outcome::Linked(Box::new(link)));
+            self.report(link.peer, Outcome::Linked(Box::new(link)));
         }
         Ok(())
     }

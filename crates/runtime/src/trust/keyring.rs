@@ -180,7 +180,8 @@ impl Keyring {
         lock(&self.0.revoked).clone()
     }
 
-    pub(crate) fn revocations(&self) -> u64 {
+    /// How often the set of revoked certificates has changed.
+    pub fn revocations(&self) -> u64 {
         self.0.revocations.load(Ordering::Acquire)
     }
 

@@ -57,6 +57,13 @@ impl Monitor {
         }
     }
 
+    /// The previous release has no fronts.
+    pub fn hold_front(&mut self, front: usize, until: Time) {
+        if let Self::This(it) = self {
+            it.hold_front(front, until);
+        }
+    }
+
     forward! {
         fn map(self: &Self) -> &Map;
         fn state(self: &Self) -> MonitorState;

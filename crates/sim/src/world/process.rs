@@ -85,6 +85,7 @@ pub(super) enum Input {
     Saved,
     Admin(Key, Request),
     Lag(NodeId, bool),
+    HoldFront(usize, std::time::Duration),
     Leave,
     StopCleanly,
 }
@@ -194,6 +195,9 @@ impl Role {
             }
             (Self::Monitor { machine, .. }, Input::Lag(node, is_lagging)) => {
                 machine.as_mut()?.order_lag(node, is_lagging);
+            }
+            (Self::Monitor { machine, .. }, Input::HoldFront(front, time)) => {
+                machine.as_mut()?.hold_front(front, now + time);
             }
             _ => unreachable!("each input goes to a role that takes it"),
         }
@@ -331,6 +335,12 @@ impl Cluster {
         if let Some(life) = health.hung.take() {
             self.agenda.add(now, Due::Saved { monitor, life });
         }
+    }
+
+    /// Has one of a monitor's fronts do nothing for so long, while its other threads go on.
+    pub fn hold_front(&mut self, monitor: MonitorId, front: usize, time: std::time::Duration) {
+        self.note(format_args!("hold front {front} of monitor {monitor} for {time:?}"));
+        self.give(monitor, Input::HoldFront(front, time));
     }
 
     fn serve_monitor(&mut self, monitor: MonitorId, local: Time) {

@@ -230,7 +230,7 @@ impl Publisher {
             (MapMessage::Whole(pack.bytes.clone()), pack.bytes.size(), 0)
         };
         if let Some(outflow) = outflow.filter(|_| size >= LARGE_NEWS) {
-            outflow.note_sent(now, peer, size);
+            outflow.note_sent(peer, size);
         }
         out.push_back((peer, Message::Map(message)));
         Served::Partly(MESSAGE_COST + copied)

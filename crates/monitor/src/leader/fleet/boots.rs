@@ -161,7 +161,7 @@ impl Boots {
         {
             if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
-                world.outflow.note_sent(world.real_now, node.into(), self.writers_bytes);
+                world.outflow.note_sent(node.into(), self.writers_bytes);
                 self.welcomed.insert(node, world.now);
             }
         }
