@@ -57,6 +57,6 @@ def play(options: argparse.Namespace) -> None:
             sys.exit(f"`{command}` failed")
 
     run(*fleet, "init", folder / "cluster", "--monitors", *addresses[:MONITORS], "--total", options.machines * options.nodes)
-    on_each("start", "--nodes", options.nodes, "--gateways", options.gateways)
+    on_each("start", "--nodes", options.nodes, "--gateways", options.gateways, "--crew", options.crew)
     on_each("play", "--peers", *addresses, "--at", int(time.time()) + LEAD_SECONDS, "--scenes", *options.scenes, *options.rest)
     sys.exit(subprocess.run(list(map(str, [*fleet, "report", *outputs]))).returncode)

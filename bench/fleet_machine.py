@@ -72,6 +72,7 @@ class Machine:
             token = new and self.ballast("token", role, "--uses", len(new)).split()[0]
             for name in new:
                 self.join(token, role, name, [*nodes, *gateways].index(name))
+        (self.work / "crew").write_text(str(options.crew))
         self.launch([*nodes, *gateways])
         phases["launched"] = time.time()
         probes = {self.nbd_uri(it): [f"probe-{it}"] for it in gateways}
@@ -104,11 +105,19 @@ class Machine:
         set_keys(self.work / f"{name}.toml", **keys)
 
     def launch(self, names):
-        for name in names:
-            with open(self.work / f"{name}.log", "a") as log:
-                argv = [self.options.ballast, "daemon", name.partition("-")[0], self.work / f"{name}.toml"]
+        for crew in dict.fromkeys(map(self.crew_of, names)):
+            with open(self.work / f"{crew[0]}.log", "a") as log:
+                argv = [self.options.ballast, "daemon", crew[0].partition("-")[0], *(self.work / f"{it}.toml" for it in crew)]
                 daemon = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-            (self.work / f"{name}.pid").write_text(str(daemon.pid))
+            for name in crew:
+                (self.work / f"{name}.pid").write_text(str(daemon.pid))
+
+    def crew_of(self, name):
+        """The daemons that share its process, and so any signal to it."""
+        stem, _, number = name.rpartition("-")
+        size = int((self.work / "crew").read_text()) if name.startswith("node") else 1
+        first = int(number) // size * size
+        return tuple(it for it in (f"{stem}-{first + place}" for place in range(size)) if (self.work / f"{it}.toml").exists())
 
     def signal(self, names, number):
         for name in names:

@@ -55,7 +55,9 @@ class Scene:
         parts = {"used": self.usage_each_second}
         if machine.index == 0:
             parts.update(polls=self.polls)
-        elif not machine.is_monitor:
+        if machine.is_monitor and self.name == "leader":
+            parts.update(incident=self.lose_leader)
+        if not machine.is_monitor:
             parts.update(load=self.tenants, floors=self.floors)
             if self.kind.incident:
                 parts.update(incident=lambda: self.kind.incident(self))
@@ -191,6 +193,19 @@ class Scene:
             sleep_until(self.onset + 5)
             self.machine.signal(self.nodes[:1], SIGCONT)
 
+    def lose_leader(self):
+        sleep_until(self.onset - 2)
+        own = self.machine.daemons("monitor")
+        monitors = (self.machine.ask("status") or {}).get("monitors", [])
+        if any(it["name"] in own and it["state"] == "leader" for it in monitors):
+            sleep_until(self.onset)
+            self.machine.signal(own, SIGSTOP)
+            sleep_until(self.onset + 5)
+            self.machine.signal(own, SIGKILL)
+            time.sleep(0.1)
+            self.machine.launch(own)
+            return {"lost": own[0]}
+
     def restart(self):
         if not (victims := self.tenth_of_gateways()):
             return None
@@ -260,9 +275,10 @@ SCENES = {
     "starved": Kind("two machines are starved of processor time", Scene.starved, victims=2),
     "stalls": Kind("every disk stalls 0.3% of the time, for 10 to 300 ms, and five are sick", Scene.stalls),
     "stalls-bursts": Kind("the same, and writes come 16 at a time", Scene.stalls, BURSTS),
-    "pause": Kind("one node is paused for 5 s", Scene.pause),
+    "pause": Kind("one node is paused for 5 s, with its crew", Scene.pause),
     "reboot": Kind("20 nodes of one machine are killed, and start again after 2 s", Scene.reboot),
     "silence": Kind("one machine's nodes fall silent, and start again after 6 s", Scene.silence, victims=1),
+    "leader": Kind("the leading monitor falls silent, and starts again after 5 s", lambda _: None),
     "outside": Kind("the last machine is given a fault from outside", lambda _: None, victims=1),
     "come-back": Kind("80 nodes of one machine start again together", Scene.come_back),
     "restart": Kind("a tenth of the gateways are killed and started again", Scene.restart),
