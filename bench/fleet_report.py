@@ -24,7 +24,7 @@ def summarize(folders: list[Path]) -> list[Record]:
     for file in (file for folder in folders for file in folder.glob("[0-9]*.json")):
         by_scene[file.name].append(json.loads(file.read_text()))
     starts = [json.loads(file.read_text()) for folder in folders for file in folder.glob("start.json")]
-    return [summarize_start(starts)] * bool(starts) + [summarize_scene(records) for _, records in sorted(by_scene.items())]
+    return ([summarize_start(starts)] if starts else []) + [summarize_scene(records) for _, records in sorted(by_scene.items())]
 
 
 def summarize_start(machines: list[Record]) -> Record:
