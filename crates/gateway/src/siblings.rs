@@ -5,6 +5,7 @@
 
 use ballast_map::{Epoch, Incarnation, Time};
 use ballast_wire::MapNews;
+use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::{KeptProof, KeptProofs};
 
 use crate::lane::Lane;
@@ -58,7 +59,11 @@ impl Gateway {
     /// which is at `epoch` and must judge its proofs.
     pub fn bequeath(&mut self, epoch: Epoch) -> Option<Legacy> {
         let owes_nothing = self.in_flight.reminders.poll_timeout() == Time::NEVER;
-        (self.is_idle() && owes_nothing && self.map().epoch <= epoch).then(|| Legacy {
+        (self.is_idle() && owes_nothing && self.map().epoch <= epoch).then_some(())?;
+        if let Some(incarnation) = self.lane.session.incarnation().filter(|_| self.can_transfer()) {
+            self.lane.tell_monitor(FromGateway::Ending { incarnation });
+        }
+        Some(Legacy {
             proofs: self.kept_proofs().unwrap_or_default().proofs,
             last_number: self.lane.next_number(),
         })

@@ -214,6 +214,12 @@ pub enum FromGateway {
     },
     /// Its path to this peer has a fault other than a narrow one. It is only shown to operators, from format 10 on.
     BadPath(ballast_map::Peer, crate::PathFault),
+    /// The last word of an idle lane, so that restarted nodes do not wait for it. If that is lost, its
+    /// silence does the same later. It is sent from format 10 on.
+    Ending {
+        /// The life that ends.
+        incarnation: Incarnation,
+    },
 }
 
 /// Where a [`FromGateway::Transfer`] leads.

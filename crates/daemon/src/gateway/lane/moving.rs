@@ -105,7 +105,7 @@ impl Lane {
         let is_free = self.idle_since.is_some_and(|since| now - since >= IDLE_FOR)
             && self.guest_count() == 0
             && matches!(self.stage, Stage::Serving);
-        let legacy = self.gateway.bequeath(epoch).filter(|_| is_free)?;
+        let legacy = is_free.then(|| self.gateway.bequeath(epoch))??;
         self.stage = Stage::Stopping { _stopped: oneshot::channel().0 };
         self.stirred = true;
         Some((legacy, self.snapshot()))

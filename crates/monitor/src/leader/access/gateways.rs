@@ -54,6 +54,8 @@ pub struct Gateways {
     /// The proofs that have come since the last decision, by name and gateway.
     ended_clients: BTreeMap<(String, u32), Origins>,
     ending: BTreeSet<Life>,
+    /// The lanes that have said their last word.
+    gone: BTreeSet<Life>,
     boots: BTreeMap<GatewayId, Boot>,
     /// By token.
     waiting: BTreeMap<(Life, u64), (Time, Waiting)>,
@@ -171,6 +173,11 @@ impl Gateways {
         let reply = match request {
             FromGateway::LacksDescriptors => {
                 self.short.insert(state.name_of(Peer::Gateway(gateway)), world.now);
+                return false;
+            }
+            FromGateway::Ending { incarnation } => {
+                let life = (gateway, incarnation);
+                self.gone.extend(state.is_current(gateway, incarnation).then_some(life));
                 return false;
             }
             FromGateway::AskLastArrival { token, volume } => {
@@ -558,8 +565,9 @@ impl Gateways {
         self.last_arrivals.retain(|volume, _| world.state.catalogue.get(*volume).is_some());
         self.welcomed.retain(|_, at| world.now - *at < RETIRE_AFTER);
         let is_new = |life| self.welcomed.contains_key(&life);
-        let silent =
-            lives.filter(|&life| self.silence(world.now, life) >= RETIRE_AFTER && !is_new(life));
+        let gone = std::mem::take(&mut self.gone);
+        let is_silent = |life| self.silence(world.now, life) >= RETIRE_AFTER && !is_new(life);
+        let silent = lives.filter(|life| gone.contains(life) || is_silent(*life));
         let idle = silent.filter(|(id, life)| {
             let mut volumes = world.state.gateways[id].volumes.iter();
             volumes.all(|volume| world.state.holder(*id, *life, *volume).is_none())

@@ -62,3 +62,46 @@ impl State {
             && !self.gateways[&to].has_detached(id, token)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ballast_map::Format;
+
+    use super::*;
+    use crate::admin::{Key, NewVolume, Order, VolumeOrder};
+    use crate::state::{Command, GatewayCommand, Proposal};
+
+    #[test]
+    fn a_volume_that_was_once_deserted_is_in_use_after_it_has_moved_to_a_younger_lane() {
+        let apply = |state: &mut State, command| {
+            state.apply(Proposal { unix_ms: 0, commands: vec![command] });
+        };
+        let mut state = State::default();
+        state.change_settings(|it| it.format = Format::NEWEST);
+        let new = NewVolume { name: "a".into(), size: 1 << 20, shared: false };
+        apply(&mut state, Command::Order(Key::dated(1, 1), Order::CreateVolumes(vec![new]), None));
+        let [old, young] = [0, 1].map(|lane| {
+            let (gateway, name, nonce) = (GatewayId { number: 0, lane }, "g".into(), lane.into());
+            let (version, machine_boot) = Default::default();
+            apply(&mut state, Command::BootGateway { gateway, nonce, name, version, machine_boot });
+            (gateway, state.map.gateways[&gateway])
+        });
+        let (volume, _) = state.catalogue.find("a").unwrap();
+        let attach =
+            |token| GatewayCommand::Attach { volume, token, resumes: None, attachment: None };
+        let to = Landing { incarnation: young.1, token: 10 };
+        for command in [
+            attach(5000),
+            GatewayCommand::Deserted { volume, token: 5001 },
+            attach(5002),
+            GatewayCommand::Transfer { volume, token: 5003, to },
+        ] {
+            apply(&mut state, Command::Gateway(old.0, old.1, command));
+        }
+        assert!(!state.holder(young.0, young.1, volume).expect("it has moved").is_deserted());
+
+        let delete = Order::Volume { name: "a".into(), order: VolumeOrder::Delete };
+        apply(&mut state, Command::Order(Key::dated(2, 1), delete, None));
+        assert!(state.catalogue.find("a").is_ok(), "it was deleted in use");
+    }
+}
