@@ -30,7 +30,7 @@ the cold start has no others. A further lane begins with a copy of the first's m
 Three things had relied on every lane being there.
 
 - **Proofs.** The first lane answers for those of all lanes that are not running, as a process with fewer lanes already did. A lane that ends leaves its own with the first.
-  It ends only a minute after its last volume, because restarted nodes wait only for lanes that run.
+  It ends only a minute after its last volume, because restarted nodes wait only for lanes that run. Its last word has the leader retire it, or they would wait for it for 15 s more.
 - **A crash.** The old process's lanes hold their volumes until they boot again, or for five seconds. So a new process starts as many as the map shows for it, and asks for that map at once.
 - **Pages.** Each thread's pool was leaked when the thread ended, which no thread used to do. The next thread now gets it.
 
@@ -43,7 +43,7 @@ their loads say nothing, and they even out their numbers of busy volumes.
 The load is processor time. So a lane that is starved by its host does not count as busy, and another thread would not help it either.
 
 `BALLAST_RESTLESS_LANES` moves volumes ten times a second whatever the load. `guests/lanes.rs` uses it beneath NBD, NVMe and vhost guests, with snapshots and reloads.
-`sim/tests/protocol/lanes.rs` races moves with elections, lost answers and dying nodes. **The random seeds make no moves yet,** and nobody else has tried to break this.
+`sim/tests/protocol/lanes.rs` races moves with elections, lost answers and dying nodes. The random seeds from 31,250,000,000 on move volumes among all their faults ([crews](crews.md#in-the-seeds)).
 
 ## Figures
 

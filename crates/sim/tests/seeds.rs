@@ -1,8 +1,8 @@
 //! Random runs. See `docs/internals/simulator.md`.
 
 use ballast_sim::seed::{
-    FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_RESTORE_SEED, FIRST_SHIPPED_SEED,
-    FIRST_SNAPSHOT_SEED, FIRST_VARIED_VM_SEED, FIRST_VM_SEED, run, search,
+    FIRST_CREW_SEED, FIRST_DATAGRAM_SEED, FIRST_RESERVE_SEED, FIRST_RESTORE_SEED,
+    FIRST_SHIPPED_SEED, FIRST_SNAPSHOT_SEED, FIRST_VARIED_VM_SEED, FIRST_VM_SEED, run, search,
 };
 use ballast_sim::world::Trace;
 
@@ -96,6 +96,16 @@ fn seeds_pass_in_which_vms_meet_reloads_second_lanes_and_sharing() {
     for deed in ["Reload", "ChangeLanes", "Succeed", "ShareAndMigrate", "StrandAndShutDown"] {
         assert!(summary.reached.contains_key(&format!("vm {deed}")), "no seed reached {deed}");
     }
+}
+
+#[test]
+fn seeds_pass_in_which_crews_fail_together_and_volumes_change_lanes() {
+    let firsts = [0, FIRST_SNAPSHOT_SEED, FIRST_DATAGRAM_SEED].map(|it| it + FIRST_CREW_SEED);
+    let summary = search(firsts.into_iter().flat_map(|first| first..first + 80), cores(), 10);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(["lanes Moved", "lanes Stayed"].iter().all(|it| summary.reached.contains_key(*it)));
+    let [once, again] = [(); 2].map(|()| run(FIRST_CREW_SEED, Trace::default()));
+    assert_eq!(once, again);
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod padding;
 mod restore;
 mod search;
 mod shipped;
+mod threads;
 mod upgrade;
 mod vms;
 mod workload;
@@ -85,6 +86,10 @@ pub const FIRST_VARIED_VM_SEED: u64 = FIRST_VM_SEED + 1_000_000_000;
 /// In those from here on, each round ends with a restore of the monitors.
 pub const FIRST_RESTORE_SEED: u64 = FIRST_VM_SEED + 10_000_000_000;
 
+/// From here to [`FIRST_VM_SEED`], and as far into each later run of seeds, the nodes of a rack are one
+/// process, and volumes keep changing lanes.
+pub const FIRST_CREW_SEED: u64 = FIRST_VM_SEED / 2;
+
 /// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
 
@@ -100,12 +105,16 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         (FIRST_RESERVE_SEED..FIRST_SHIPPED_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
     let has_vms = upgrade.is_none()
         && (FIRST_VM_SEED..FIRST_RESERVE_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
+    let has_crews = upgrade.is_none()
+        && (FIRST_CREW_SEED..FIRST_VM_SEED).contains(&(seed % FIRST_SNAPSHOT_SEED));
     let mut mix = if upgrade.is_some() {
         Mix { rounds: upgrade::ROUNDS, ..Mix::with_room(&mut dice, Room::Ample) }
     } else if has_vms {
         let mut mix = Mix::with_room(&mut dice, Room::Ample);
         mix.add_vms(&mut dice);
         mix
+    } else if has_crews {
+        threads::draw_mix(&mut dice)
     } else if keeps_room {
         let room = dice.pick(&[Room::Full, Room::Full, Room::Tiny]);
         Mix::with_room(&mut dice, room)
@@ -151,7 +160,14 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if is_varied {
         cluster.add_second_lanes();
     }
+    if has_crews {
+        cluster.add_second_threads();
+        workload.mover = Some(threads::Mover::new(&mix, dice.fork()));
+    }
     for round in 0..mix.rounds {
+        if has_crews {
+            threads::form_crews(&mut cluster);
+        }
         workload.vms = has_vms.then(|| Vms::new(&mut cluster, dice.fork(), round));
         workload.vms.iter_mut().filter(|_| is_varied).for_each(Vms::vary);
         let flood = has_floods.then(|| Flood::new(&mut cluster, &mix, flood_dice.fork(), round));
@@ -170,6 +186,10 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
         upgrade.iter_mut().for_each(|it| it.end_round(&mut cluster, round));
     }
     cluster.history.check();
+    if has_crews {
+        // What follows counts each node that it loses.
+        Vec::from_iter(cluster.nodes()).into_iter().for_each(|it| cluster.form_crew(&[it]));
+    }
     if mix.room != Room::Tiny && dice.chance(0.2) {
         losses::lose_two_nodes(&mut cluster, &mut dice);
     } else if mix.room == Room::Ample && dice.chance(WITH_LAST_COPY) {
@@ -184,6 +204,8 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     let faults = faults.chain(flaws);
     let deeds = workload.archive.done.iter().map(|deed| (format!("deed {deed:?}"), 1));
     let deeds = deeds.chain(vm_deeds.into_iter().map(|deed| (format!("vm {deed}"), 1)));
+    let journeys = workload.mover.iter().flat_map(|it| &it.reached);
+    let deeds = deeds.chain(journeys.map(|(it, count)| (format!("lanes {it}"), *count)));
     let steps = upgrade.iter().flat_map(|it| &it.reached).map(|it| (format!("upgrade {it}"), 1));
     report(&cluster, faults.chain(deeds).chain(steps).chain(lags).chain(floods).chain(moves))
 }

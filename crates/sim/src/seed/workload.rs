@@ -13,6 +13,7 @@ use ballast_monitor::admin::{NewVolume, Order, VolumeOrder};
 
 use self::snapshots::Archive;
 pub(super) use self::snapshots::Deed;
+use super::threads::Mover;
 use super::vms::Vms;
 use super::{Mix, Room};
 use crate::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent, RequestNumber};
@@ -65,6 +66,8 @@ pub(super) struct Workload {
     pub archive: Archive,
     /// Those of this round, in a seed that has any.
     pub vms: Option<Vms>,
+    /// In a seed whose gateways have two threads.
+    pub mover: Option<Mover>,
     /// The one that this round will end with, in a seed that has restores.
     pub backup: Option<super::restore::Backup>,
     /// So the nodes may hold volumes and layers that no monitor knows of.
@@ -84,7 +87,8 @@ impl Shape {
 
 impl Workload {
     pub fn new(cluster: &mut Cluster, mix: &Mix, dice: Dice) -> Self {
-        let (volumes, made, tasks, archive, vms, backup, has_been_restored) = Default::default();
+        let (volumes, made, tasks, archive, vms, mover, backup, has_been_restored) =
+            Default::default();
         let mut workload = Self {
             mix: mix.clone(),
             dice,
@@ -93,6 +97,7 @@ impl Workload {
             tasks,
             archive,
             vms,
+            mover,
             backup,
             has_been_restored,
         };
@@ -113,12 +118,17 @@ impl Workload {
     }
 
     pub fn next_due(&self) -> Time {
-        self.tasks.next_due().min(self.vms.as_ref().map_or(Time::NEVER, Vms::next_due))
+        let moves = self.mover.as_ref().map_or(Time::NEVER, Mover::next_due);
+        self.tasks.next_due().min(moves).min(self.vms.as_ref().map_or(Time::NEVER, Vms::next_due))
     }
 
     pub fn act(&mut self, cluster: &mut Cluster) {
         self.hear_archive(cluster);
         self.vms.iter_mut().for_each(|vms| vms.act(cluster));
+        if let Some(mover) = &mut self.mover {
+            let guests = self.volumes.iter().flat_map(|volume| &volume.guests);
+            mover.act(cluster, guests.map(|it| it.connection));
+        }
         while let Some((_, task)) = self.tasks.pop(cluster.now()) {
             match task {
                 Task::Burst => {
@@ -303,12 +313,16 @@ impl Workload {
             0.3
         };
         let id = gateway(self.dice.below(self.mix.spec.gateways as usize).exact::<u32>());
-        let there = guests.iter().filter(|it| cluster.gateway_of(it.connection) == id).count();
+        let there = guests
+            .iter()
+            .filter(|it| cluster.gateway_of(it.connection).number == id.number)
+            .count();
         if self.dice.chance(eagerness)
             && guests.len() < MAX_CONNECTIONS
             && there < 2
             && cluster.is_running(id)
             && !self.archive.is_rolling_back(name)
+            && let Some(id) = cluster.lane_for(id, name)
         {
             guests.push(Guest { connection: cluster.reconnect(id, name), outstanding: 0 });
         }

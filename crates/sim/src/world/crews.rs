@@ -1,16 +1,32 @@
 //! Nodes that share a process: one turn waits for another's, and they start, pause and die together.
 
-use ballast_map::{NodeId, Peer};
+use ballast_map::{GatewayId, NodeId, Peer};
 
 use super::Cluster;
+use super::clock::Clock;
 
 impl Cluster {
     /// From now on these nodes are one process. Each still counts only its own processor time.
     pub fn form_crew(&mut self, nodes: &[NodeId]) {
-        for node in nodes {
-            let mates = nodes.iter().filter(|it| *it != node);
-            self.process(*node).mates = mates.map(|it| Peer::Node(*it)).collect();
+        self.share_process(&Vec::from_iter(nodes.iter().map(|it| Peer::Node(*it))));
+    }
+
+    pub(super) fn share_process(&mut self, peers: &[Peer]) {
+        for peer in peers {
+            self.process(*peer).mates = peers.iter().copied().filter(|it| it != peer).collect();
         }
+    }
+
+    /// Whether the gateway has a second lane in the same process.
+    pub(super) fn is_threaded(&self, lane: GatewayId) -> bool {
+        !self.processes[lane.into()].mates.is_empty()
+    }
+
+    /// A volume takes its times along as it changes lanes, so those of one process must have one clock.
+    pub(super) fn clock_of_other_lane(&self, peer: Peer) -> Option<Clock> {
+        let mate =
+            self.processes[peer].mates.first().filter(|_| matches!(peer, Peer::Gateway(_)))?;
+        self.is_up(*mate).then(|| self.processes[*mate].clock)
     }
 
     /// The peer, and whichever others share its process.

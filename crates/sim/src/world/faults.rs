@@ -51,10 +51,12 @@ impl Cluster {
         let store = if let Peer::Node(id) = peer { Some(self.recover(id)) } else { None };
         let monitors = self.spec.monitors.max(self.monitors().count().exact::<u32>());
         let program = self.program_of(peer);
+        let shared_clock = self.clock_of_other_lane(peer);
         let (spec, dice) = (&self.spec, &mut self.dice);
         let process = &mut self.processes[peer];
         let local = Time(0) + dice.up_to(seconds(1000)) * dice.below(2).exact::<u32>();
-        (process.clock, process.powered) = (Clock::new(self.now, local), true);
+        (process.clock, process.powered) =
+            (shared_clock.unwrap_or(Clock::new(self.now, local)), true);
         let marker = process.marker;
         match (&mut process.role, peer, store) {
             (Role::Node { machine, .. }, Peer::Node(id), Some(store)) => {
@@ -80,7 +82,10 @@ impl Cluster {
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
                 let config = Spec::gateway_config(id, monitors, dice);
                 let config = ballast_gateway::Config { proofs: process.proofs.clone(), ..config };
-                *machine = Some(Box::new(Gateway::new(config)));
+                let machine = machine.insert(Box::new(Gateway::new(config)));
+                if !process.mates.is_empty() {
+                    machine.number_clients_as(id.lane, 2);
+                }
             }
             _ => unreachable!("a process has the role of its peer"),
         }
@@ -113,7 +118,7 @@ impl Cluster {
         self.crew_of(peer).into_iter().for_each(|it| self.kill_one(it));
     }
 
-    fn kill_one(&mut self, peer: Peer) {
+    pub(super) fn kill_one(&mut self, peer: Peer) {
         if self.is_up(peer) {
             self.trace.note(self.now, format_args!("kill {peer}"));
             self.process(peer).keep_proofs();
@@ -184,8 +189,10 @@ impl Cluster {
     pub fn drift(&mut self, peer: impl Into<Peer>, parts: i32) {
         let (peer, now) = (peer.into(), self.now);
         self.trace.note(now, format_args!("the clock of {peer} gains {parts} parts in a million"));
-        self.process(peer).clock.drift(now, parts);
-        self.wake(peer, now);
+        for peer in self.crew_of(peer) {
+            self.process(peer).clock.drift(now, parts);
+            self.wake(peer, now);
+        }
     }
 
     /// Until it restarts, the monitor's wall clock is this far ahead.

@@ -55,6 +55,7 @@ pub(super) struct Guests {
     by_volume: BTreeMap<Arc<str>, Vec<Connection>>,
     waiting: BTreeSet<RequestNumber>,
     pub lost: LostGuests,
+    pub journey: Option<super::lanes::Journey>,
 }
 
 impl Guest {
@@ -146,7 +147,9 @@ impl Cluster {
     /// The guest hangs up, without waiting for its answers. The gateway must be running.
     pub fn hang_up(&mut self, connection: Connection) {
         let Guest { gateway, client, .. } = self.guests.all[connection.0];
-        if self.guests.live.get(&(gateway, client)) == Some(&connection) {
+        if self.guests.live.get(&(gateway, client)) == Some(&connection)
+            && !self.put_off(connection, Self::hang_up)
+        {
             self.call(gateway, |machine, now| machine.leave(now, client));
             self.end_connection(connection, ConnectionState::Closed);
         }
@@ -157,6 +160,7 @@ impl Cluster {
         let guest = &self.guests.all[connection.0];
         guest.state == ConnectionState::Open
             && self.is_running(guest.gateway)
+            && !self.is_travelling(connection)
             && self.gateway(guest.gateway).is_some_and(|machine| machine.has_room(guest.client))
     }
 
@@ -222,6 +226,7 @@ impl Cluster {
 
     pub(super) fn drop_guests(&mut self, id: GatewayId) {
         self.direct.drop_all(id);
+        self.abandon_journey(id);
         let own = self.guests.live.range((id, ClientId(0))..=(id, ClientId(u64::MAX)));
         for connection in own.map(|(_, connection)| *connection).collect::<Vec<_>>() {
             self.lose_connection(connection);

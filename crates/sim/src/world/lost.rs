@@ -19,7 +19,7 @@ use crate::check::{Intent, Request};
 #[derive(Default)]
 pub(super) struct LostGuests {
     /// The last that each gateway has lost of each volume, while it lives.
-    alive: BTreeMap<(GatewayId, Arc<str>), Connection>,
+    alive: BTreeMap<(u32, Arc<str>), Connection>,
     /// The connections of those that have come back, each with the one that it had.
     returns: BTreeMap<Connection, Connection>,
     /// The proofs that some have ended, each with the new guest that waits for it.
@@ -37,7 +37,7 @@ impl Cluster {
     /// As [`Cluster::connect`], but it is the guest that the gateway has lost, if one is still alive.
     /// The run fails if that is let in after the volume has been written elsewhere.
     pub fn reconnect(&mut self, gateway: GatewayId, volume: &str) -> Connection {
-        let Some(old) = self.guests.lost.alive.remove(&(gateway, volume.into())) else {
+        let Some(old) = self.guests.lost.alive.remove(&(gateway.number, volume.into())) else {
             return self.connect(gateway, volume);
         };
         let connection = self.connect_from(gateway, volume, self.guests.all[old.0].origin);
@@ -48,7 +48,9 @@ impl Cluster {
     /// The connection fails, and its guest lives on. The gateway must be running.
     pub fn break_off(&mut self, connection: Connection) {
         let Guest { gateway, client, ref state, .. } = self.guests.all[connection.0];
-        if matches!(state, ConnectionState::Opening | ConnectionState::Open) {
+        if matches!(state, ConnectionState::Opening | ConnectionState::Open)
+            && !self.put_off(connection, Self::break_off)
+        {
             self.call(gateway, |machine, now| machine.close(now, client));
             self.lose_connection(connection);
         }
@@ -67,7 +69,7 @@ impl Cluster {
     pub(super) fn lose_connection(&mut self, connection: Connection) {
         let Guest { gateway, volume, token, state, .. } = &self.guests.all[connection.0];
         if token.is_none() && *state == ConnectionState::Open {
-            self.guests.lost.alive.insert((*gateway, volume.clone()), connection);
+            self.guests.lost.alive.insert((gateway.number, volume.clone()), connection);
         }
         self.end_connection(connection, ConnectionState::Closed);
     }
@@ -79,7 +81,7 @@ impl Cluster {
         let is_news = |request: &&Request| {
             let writer = &all[request.connection.0];
             (request.intent != Intent::Read && writer.volume == old.volume)
-                && (writer.gateway != old.gateway && writer.asked > old.opened)
+                && (writer.gateway.number != old.gateway.number && writer.asked > old.opened)
                 && request.done().is_some_and(|done| done < all[connection.0].asked)
         };
         if let Some(write) = self.history.requests().iter().find(is_news) {
@@ -107,11 +109,11 @@ impl Cluster {
             let refusal = ConnectionState::Refused(AttachError::Barred(lost));
             return self.end_connection(connection, refusal);
         }
-        self.guests.lost.alive.remove(&(gateway, volume.clone()));
+        self.guests.lost.alive.remove(&(gateway.number, volume.clone()));
         let is_ended = |it: &Connection| {
             let guest = &self.guests.all[it.0];
             self.guests.lost.returns.contains_key(it)
-                && (guest.gateway, &guest.volume) == (gateway, &volume)
+                && (guest.gateway.number, &guest.volume) == (gateway.number, &volume)
         };
         let ended: Vec<_> = self.live_connections().filter(is_ended).collect();
         ended.into_iter().for_each(|it| self.hang_up(it));

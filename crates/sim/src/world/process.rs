@@ -301,7 +301,7 @@ impl Cluster {
         {
             let reason = node.rejection().map_or("it has handed over".into(), |it| it.to_string());
             self.trace.note(self.now, format_args!("{peer} exits: {reason}"));
-            self.kill(peer);
+            self.kill_one(peer);
         }
     }
 

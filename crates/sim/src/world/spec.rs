@@ -197,7 +197,11 @@ pub(super) fn peer_at(address: SocketAddr) -> Peer {
     let SocketAddr::V4(address) = address else { panic!("{address} is nobody's") };
     let [_, role, high, low] = address.ip().octets();
     let number = u16::from_be_bytes([high, low]).into();
-    if role == 2 { NodeId(number).into() } else { gateway(number).into() }
+    if role == 2 {
+        NodeId(number).into()
+    } else {
+        GatewayId { number, lane: u8::from(role == 4) }.into()
+    }
 }
 
 pub(super) fn address_of(peer: Peer) -> SocketAddr {

@@ -144,6 +144,17 @@ fn a_volume_stays_if_the_other_lane_has_been_ended_meanwhile() {
 }
 
 #[test]
+fn a_lane_that_ends_is_awaited_no_longer() {
+    let mut s = with_two_lanes(Script::exclusive());
+    assert_eq!([change_lanes(&mut s), change_lanes(&mut s)], [SECOND, gateway(0)]);
+    s.run_for(seconds(1));
+    assert!(s.end_second_lane(SECOND));
+    assert!(s.run_until(seconds(2), |it| !it.map().gateways.contains_key(&SECOND)));
+    s.write(block(0, 0));
+    s.end();
+}
+
+#[test]
 fn moves_race_with_snapshots_elections_lost_answers_and_dying_nodes() {
     let (mut moves, mut refusals) = (0, 0);
     for seed in 0..24 {
