@@ -75,10 +75,12 @@ class Machine:
         (self.work / "crew").write_text(str(options.crew))
         self.launch([*nodes, *gateways])
         phases["launched"] = time.time()
-        probes = {self.nbd_uri(it): [f"probe-{it}"] for it in gateways}
-        wait_for("the cluster's founding", lambda: self.create("probe", [it for (it,) in probes.values()], "8M"), options.patience)
-        with guests(probes, options.patience) as arrivals:
-            return phases | ({} if arrivals.missing else {"read through every gateway": time.time()})
+        prefix = f"{self.host}-main-{options.size}"
+        volumes = [f"{prefix}-{it}" for it in range(options.open * len(gateways))]
+        wait_for("the cluster's founding", lambda: self.create(prefix, volumes, options.size), options.patience)
+        phases["volumes made"] = time.time()
+        with guests({self.nbd_uri(it): volumes[place :: len(gateways)] for place, it in enumerate(gateways)}, options.patience) as arrivals:
+            return phases | {"refusals": arrivals.refusals} | ({} if arrivals.missing else {"every guest has read": time.time()})
 
     def create(self, kind, names, size):
         """Makes these volumes, unless it has before. Returns whether they are there."""

@@ -29,8 +29,9 @@ def summarize(folders: list[Path]) -> list[Record]:
 
 def summarize_start(machines: list[Record]) -> Record:
     began, storage = min(it["began"] for it in machines), [it for it in machines if "launched" in it]
+    refusals = sum(it.pop("refusals") for it in storage)
     phases = {phase: spread(it.get(phase, float("inf")) - began for it in storage) for phase in max(storage, key=len, default={})}
-    return {"scene": "start", "machines": len(storage), "seconds until": phases}
+    return {"scene": "start", "machines": len(storage), "opens refused": refusals, "seconds until": phases}
 
 
 def latencies(windows: list[Record]) -> Record:
