@@ -14,6 +14,7 @@ use ballast_runtime::Keyring;
 use ballast_runtime::trust::{Authority, Credential, Identity, KEY_HOLDER, Role};
 use serde::{Deserialize, Serialize};
 
+/// Its path.
 pub struct ClusterDir(PathBuf);
 
 #[derive(Serialize, Deserialize)]
@@ -26,31 +27,32 @@ struct ClientConfig {
 }
 
 impl ClusterDir {
+    /// It reads nothing yet.
     pub fn new(path: &Path) -> Self {
         Self(path.to_owned())
     }
 
-    pub fn credential_path(&self, name: &str) -> PathBuf {
+    pub(crate) fn credential_path(&self, name: &str) -> PathBuf {
         self.0.join("credentials").join(format!("{name}.pem"))
     }
 
-    pub fn client_path(&self) -> PathBuf {
+    pub(crate) fn client_path(&self) -> PathBuf {
         self.0.join("client.toml")
     }
 
-    pub fn authority_path(&self) -> PathBuf {
+    pub(crate) fn authority_path(&self) -> PathBuf {
         self.credential_path("authority")
     }
 
     /// Waits for any other command that is changing the directory's keys or monitors, and keeps the
     /// next one out until this is dropped.
-    pub fn lock(&self) -> anyhow::Result<File> {
+    pub(crate) fn lock(&self) -> anyhow::Result<File> {
         let locked = File::open(&self.0).and_then(|dir| dir.lock().map(|()| dir));
         locked.with_context(|| format!("cannot lock {}", self.0.display()))
     }
 
     /// Fails if a new cluster's files could replace a key here, or be mixed with one.
-    pub fn check_has_no_keys(&self) -> anyhow::Result<()> {
+    pub(crate) fn check_has_no_keys(&self) -> anyhow::Result<()> {
         for folder in ["credentials", "monitors"].map(|name| self.0.join(name)) {
             if folder.is_dir() && fs::read_dir(&folder)?.next().is_some() {
                 bail!(
@@ -65,7 +67,7 @@ impl ClusterDir {
     }
 
     /// Loads the cluster's authority, or makes a new cluster's, and the first admin credential.
-    pub fn authority(&self) -> anyhow::Result<Authority> {
+    pub(crate) fn authority(&self) -> anyhow::Result<Authority> {
         if !self.authority_path().exists() {
             self.check_has_no_keys()?;
             let authority = Authority::generate(ClusterId(rand::random()))?;
@@ -77,7 +79,7 @@ impl ClusterDir {
     }
 
     /// Leaves a credential that is already there, which may have been renewed.
-    pub fn provide_credential(
+    pub(crate) fn provide_credential(
         &self,
         authority: &Authority,
         role: Role,
@@ -103,30 +105,31 @@ impl ClusterDir {
         files::replace(&self.client_path(), &toml::to_string(config)?)
     }
 
-    pub fn monitors(&self) -> anyhow::Result<Monitors> {
+    pub(crate) fn monitors(&self) -> anyhow::Result<Monitors> {
         Ok(self.config()?.monitors)
     }
 
-    pub fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
+    pub(crate) fn set_monitors(&self, monitors: Monitors) -> anyhow::Result<()> {
         self.save(&ClientConfig { founding: false, monitors })
     }
 
     /// The first command that reaches these monitors has them found the cluster.
-    pub fn set_founders(&self, monitors: Monitors) -> anyhow::Result<()> {
+    pub(crate) fn set_founders(&self, monitors: Monitors) -> anyhow::Result<()> {
         self.save(&ClientConfig { founding: true, monitors })
     }
 
-    pub fn admin(&self) -> anyhow::Result<Credential> {
+    pub(crate) fn admin(&self) -> anyhow::Result<Credential> {
         self.monitors()?;
         Ok(Credential::load(self.credential_path("admin"))?)
     }
 
     /// A client whose credential is signed here, and is on no record. Its key never leaves this process,
     /// so it need not end, which would depend on the clock.
-    pub fn key_holder(&self, authority: &Authority) -> anyhow::Result<Client> {
+    pub(crate) fn key_holder(&self, authority: &Authority) -> anyhow::Result<Client> {
         self.client(authority.issue(Role::Admin, KEY_HOLDER, FIRST_ADMIN, Duration::MAX)?)
     }
 
+    /// A client of the admin API, which shows this credential.
     pub fn client(&self, credential: Credential) -> anyhow::Result<Client> {
         let ClientConfig { founding, monitors } = self.config()?;
         let client =

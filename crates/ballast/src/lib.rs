@@ -9,8 +9,9 @@
 
 mod backup;
 pub mod cli;
-mod cluster_dir;
+pub mod cluster_dir;
 mod deploy;
 mod local;
+pub mod nvme_host;
 pub mod output;
 mod route;

@@ -15,6 +15,7 @@ mod hosts;
 mod libvirt;
 mod litter;
 mod manual;
+mod map;
 mod moment;
 mod monitor;
 mod node;

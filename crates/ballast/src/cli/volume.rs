@@ -19,6 +19,7 @@ use ballast_wire::share::MAX_WEIGHT;
 use super::Options;
 use super::attach::{Attach, detach, holders};
 use super::forced::{NeedsClosed, detach_and};
+use super::map::Mapping;
 use super::output::{confirm, fields, names_or, table};
 use super::snapshot::{Export, Gateway, Import, SnapshotName};
 use super::{several, wait};
@@ -94,6 +95,24 @@ pub enum Volume {
         /// As it was given to `attach`, or a domain's UUID
         #[arg(long, value_name = "TEXT")]
         holder: String,
+    },
+    /// Make a volume a block device of this machine, and print its path
+    ///
+    /// It attaches the volume to this machine, and connects over NVMe to this machine's gateway. It needs root.
+    Map {
+        #[command(flatten)]
+        mapping: Mapping,
+        /// End every other holder's attachment, even if it is in use
+        #[arg(long)]
+        force: bool,
+    },
+    /// Take that device away, and end its attachment
+    Unmap {
+        #[command(flatten)]
+        mapping: Mapping,
+        /// Even if it is mounted or cut off. Whatever is unwritten is lost
+        #[arg(long)]
+        force: bool,
     },
     /// Say that the attachments which a restore of the monitors has suspended are still right
     ///
@@ -271,6 +290,8 @@ impl Volume {
             Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
             Self::Attach(attach) => attach.run(options, &client),
             Self::Detach { name, holder } => detach(options, &client, &name, &holder),
+            Self::Map { mapping, force } => mapping.map(options, &client, force),
+            Self::Unmap { mapping, force } => mapping.unmap(options, &client, force),
             Self::Confirm { names, holder } => {
                 let confirm = VolumeOrder::Confirm(holder);
                 several::each(&names, "confirmed", |name| {
