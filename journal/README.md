@@ -114,6 +114,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [hosts](hosts.md) | whole hosts: joining, maintenance and renewal | |
 | | [upgrades](upgrades.md) | one format, and a gateway that keeps its guests | in part, [format-8](format-8.md) |
 | | [format-8](format-8.md) | opening all that release 0.2 stored | |
+| | [kubernetes](kubernetes.md) | codes for errors, formatting all at once, and a node that was given up | |
 | | [cinder-records](cinder-records.md) | which host Cinder means | |
 | | [format-9](format-9.md) | freezing what release 0.3 does with a command | in part, [format-10](format-10.md) |
 | | [format-10](format-10.md) | taking formats 7 and 8 out of the living code | |

@@ -11,7 +11,7 @@ use crate::{LIMIT, command, eventually, sh};
 
 /// Made by `scripts/fetch-guest`.
 pub const GUEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/guest");
-const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/init.sh");
+const INIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../ballast/tests/guests/init.sh");
 /// Not a multiple of 256 KiB. With one, QEMU 7.2 misses some of an emulated processor's writes
 /// during a migration, and the guest crashes afterwards, whatever its disk is.
 pub const MEMORY_KIB: u64 = 262152;
@@ -69,11 +69,15 @@ pub struct Machine {
 
 impl Machine {
     pub fn start(cluster: &Cluster, name: &str, devices: &str) -> Self {
+        Self::start_with_memory(cluster, name, MEMORY_KIB, devices)
+    }
+
+    pub fn start_with_memory(cluster: &Cluster, name: &str, kib: u64, devices: &str) -> Self {
         initrd(cluster);
         let qemu = format!(
             "rm -f {name}.console; QEMU_MODULE_DIR={GUEST}/qemu exec setpriv --pdeathsig KILL {GUEST}/qemu/qemu-system-x86_64 \
-             -L {GUEST}/qemu -nodefaults -display none -accel {EMULATOR} -smp 2 -m {MEMORY_KIB}K \
-             -object memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on -machine memory-backend=memory \
+             -L {GUEST}/qemu -nodefaults -display none -accel {EMULATOR} -smp 2 -m {kib}K \
+             -object memory-backend-memfd,id=memory,size={kib}K,share=on -machine memory-backend=memory \
              -kernel {GUEST}/kernel -initrd initrd -append 'console=ttyS0 quiet no_timer_check' \
              -serial unix:{name}.console,server=on -monitor unix:{name}.monitor,server=on,wait=off {devices}"
         );
