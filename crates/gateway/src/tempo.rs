@@ -124,6 +124,12 @@ impl BatchTimer {
         }
     }
 
+    /// What recent commands have taken, with each counted as no more than [`MAX_COUNTED_WAIT`].
+    pub fn usual_latency(&self) -> Duration {
+        let Answers { latency, unqueued, .. } = self.recent;
+        UNQUEUED.mul_f64(latency.div_duration_f64(unqueued.max(UNQUEUED)))
+    }
+
     /// What the next request tells its node.
     pub fn haste(&self) -> Haste {
         if self.lockstep >= LOCKSTEP {

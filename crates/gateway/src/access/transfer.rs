@@ -5,6 +5,7 @@
 //! grant waits for its map, so no read asks an interval older than one in which the first lane wrote.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ballast_map::{Incarnation, Time, VolumeId};
 use ballast_wire::control::{FromGateway, Grant, Landing};
@@ -120,6 +121,11 @@ impl Gateway {
     /// Whether the leader answers promptly. A volume's guests wait for it while they change lanes.
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.lane.session.is_prompt(now) && self.lane.feed.term().is_some()
+    }
+
+    /// About how long a volume takes to come to rest, once its guests are held back.
+    pub fn usual_latency(&self) -> Duration {
+        self.lane.batch_timer.usual_latency()
     }
 
     /// The id of the attached volume with this name.

@@ -23,6 +23,8 @@ const REVIEW: Duration = Duration::from_secs(1);
 const CALM_FOR: Duration = Duration::from_secs(10);
 /// How long a volume's guests wait for its slowest request, at first and after many failures.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
+/// They wait for so many times what the lane's commands usually take, if that is longer.
+const LATENCIES: u32 = 4;
 /// After a failure they are served for so many times as long.
 const REST: u32 = 50;
 const BOOT_LIMIT: Duration = Duration::from_secs(1);
@@ -96,10 +98,12 @@ impl Mover {
         let (Some(source), Some(target)) = (all.get(from), all.get(to)) else { return };
         for volume in volumes {
             let pause = self.stuck.remove(&volume).map_or(PAUSES.0, |(_, pause)| pause);
+            let latency = source.ask(|lane, _| lane.gateway.usual_latency()).await;
+            let limit = (LATENCIES * latency.unwrap_or_default()).clamp(pause, PAUSES.1);
             let began = Instant::now();
             // A reload waits for it, as for a client that is coming in.
             let ((), pass) = self.lanes.gate.admit(async {}).await;
-            if pass.covering(self.transfer(&volume, source, target, pause)).await.is_some() {
+            if pass.covering(self.transfer(&volume, source, target, limit)).await.is_some() {
                 tracing::info!(volume, from, to, took = ?began.elapsed(), "a volume has changed lanes");
             } else {
                 self.stuck.insert(volume, (began + REST * pause, PAUSES.1.min(2 * pause)));
