@@ -73,6 +73,10 @@ impl Poller {
         other.register(&mut SourceFd(&self.poll.as_raw_fd()), token, Interest::READABLE)
     }
 
+    pub fn stop_reporting_to(&self, other: &Registry) -> io::Result<()> {
+        other.deregister(&mut SourceFd(&self.poll.as_raw_fd()))
+    }
+
     /// Returns the time, by which every event has been passed on.
     pub fn wait(
         &mut self,

@@ -1,8 +1,9 @@
 //! Joins a machine to its peers, its timers and other threads.
 
+use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ballast_map::{NodeId, Peer, Time};
@@ -65,6 +66,7 @@ pub struct Reactor {
     poll_policy: PollPolicy,
     /// Its place in a crew, which then sleeps for it.
     berth: Option<Berth>,
+    disk: Cell<Option<RawFd>>,
     /// The crew has seen that its own epoll has events.
     is_called: bool,
 }
@@ -150,6 +152,7 @@ impl Reactor {
             address,
             poll_policy: PollPolicy::AsAsked,
             berth: None,
+            disk: Cell::default(),
             is_called: true,
         })
     }
@@ -203,20 +206,28 @@ impl Reactor {
         self.poller.registry().deregister(&mut SourceFd(&fd.as_raw_fd()))
     }
 
-    /// Ends the wait whenever a disk's descriptor becomes readable.
+    /// Ends the wait whenever a disk's descriptor becomes readable. It must stay open for as long as the
+    /// reactor is used, which must not have joined a crew yet.
     pub(crate) fn wake_on(&self, fd: &impl AsRawFd) -> io::Result<()> {
-        let (registry, token) = match &self.berth {
-            Some(berth) => (&berth.registry, berth.token(Source::Disk)),
-            None => (self.poller.registry(), DISK),
-        };
-        registry.register(&mut SourceFd(&fd.as_raw_fd()), token, Interest::READABLE)
+        self.disk.set(Some(fd.as_raw_fd()));
+        self.poller.registry().register(&mut SourceFd(&fd.as_raw_fd()), DISK, Interest::READABLE)
     }
 
-    /// From now on the `crew` sleeps for it, and [`Reactor::take_input`] stands for [`Reactor::wait`].
-    /// It must have no disk yet.
+    /// From now on the `crew` sleeps for it, in place of any other, and [`Reactor::take_input`] stands for
+    /// [`Reactor::wait`]. After an error the reactor is useless.
     pub fn join(&mut self, crew: &Crew, place: usize) -> io::Result<()> {
-        let berth = crew.berth(place)?;
-        self.port.iter_mut().try_for_each(|port| port.join(self.poller.registry(), &berth))?;
+        let (berth, last) = (crew.berth(place)?, self.berth.take());
+        let from = last.as_ref().map_or(self.poller.registry(), |it| &it.registry);
+        self.port.iter_mut().try_for_each(|port| port.join(from, &berth))?;
+        if let Some(disk) = &self.disk.get() {
+            from.deregister(&mut SourceFd(disk))?;
+            berth.registry.register(
+                &mut SourceFd(disk),
+                berth.token(Source::Disk),
+                Interest::READABLE,
+            )?;
+        }
+        last.iter().try_for_each(|it| self.poller.stop_reporting_to(&it.registry))?;
         self.poller.report_to(&berth.registry, berth.token(Source::Rest))?;
         self.berth = Some(berth);
         Ok(())

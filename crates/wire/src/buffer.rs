@@ -8,6 +8,7 @@
 //! So each thread keeps a pool of pages. It reuses first the page that came free last, which is
 //! likely to be still in the processor's cache.
 
+use std::cell::Cell;
 use std::sync::{Mutex, MutexGuard};
 
 use ballast_map::BLOCK_SIZE;
@@ -32,18 +33,18 @@ struct Pool {
 /// that have ended, and go to the next.
 static UNUSED: Mutex<Vec<&'static Mutex<Pool>>> = Mutex::new(Vec::new());
 
-struct OwnPool(&'static Mutex<Pool>);
+struct OwnPool(Cell<&'static Mutex<Pool>>);
 
 thread_local! {
-    static POOL: OwnPool = OwnPool(lock(&UNUSED).pop().unwrap_or_else(|| {
+    static POOL: OwnPool = OwnPool(Cell::new(lock(&UNUSED).pop().unwrap_or_else(|| {
         Box::leak(Box::new(Mutex::new(Pool { free: Vec::new(), bytes: 0, max_bytes: DEFAULT_POOL_BYTES })))
-    }));
+    })));
 }
 
 impl Drop for OwnPool {
     fn drop(&mut self) {
-        lock(self.0).max_bytes = DEFAULT_POOL_BYTES;
-        lock(&UNUSED).push(self.0);
+        lock(self.0.get()).max_bytes = DEFAULT_POOL_BYTES;
+        lock(&UNUSED).push(self.0.get());
     }
 }
 
@@ -53,7 +54,23 @@ fn lock<T>(pool: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// Lets this thread's pool grow to `bytes`. Beyond that, single blocks are not aligned.
 pub fn set_pool_limit(bytes: usize) {
-    POOL.with(|pool| lock(pool.0).max_bytes = bytes);
+    POOL.with(|pool| lock(pool.0.get()).max_bytes = bytes);
+}
+
+/// A pool for several threads, between which those who hold its pages move. With one each, every pool would grow to the most
+/// that its thread has ever held.
+pub struct SharedPool(&'static Mutex<Pool>);
+
+impl SharedPool {
+    /// That thread must last as long as the process.
+    pub fn of_this_thread() -> Self {
+        Self(POOL.with(|pool| pool.0.get()))
+    }
+
+    /// So must this one.
+    pub fn adopt(self) {
+        POOL.with(|pool| drop(OwnPool(pool.0.replace(self.0).into())));
+    }
 }
 
 /// One aligned block of memory, which goes back to its pool when it is dropped.
@@ -65,7 +82,7 @@ pub struct Page {
 impl Page {
     /// Returns nothing if the pool is used up. The page still holds its last user's bytes.
     pub fn take() -> Option<Self> {
-        let pool = POOL.with(|pool| pool.0);
+        let pool = POOL.with(|pool| pool.0.get());
         let mut locked = lock(pool);
         if locked.free.is_empty() && locked.bytes < locked.max_bytes {
             locked.free.extend(vec![Aligned([0; BLOCK_SIZE]); SLAB_PAGES].leak());

@@ -110,7 +110,7 @@ fn a_node_that_crashes_its_crew_does_so_only_once() {
     use_every_chunk(&cluster, 3);
 }
 
-/// Nodes that `join` has dealt into crews, with each process started as its unit would be.
+/// Nodes that `join` has dealt into crews, with each process started as its unit would be. They keep changing threads.
 struct Joined {
     processes: BTreeMap<&'static str, Background>,
     cluster: Cluster,
@@ -141,6 +141,9 @@ impl Joined {
         let log = File::options().append(true).create(true).open(self.file(name, "log")).unwrap();
         let mut command = Command::new(PROGRAM);
         command.args(["daemon", "node"]).arg(self.file(name, "toml")).stderr(log);
+        command
+            .env("BALLAST_RESTLESS_CREWS", "1")
+            .env("BALLAST_LOG", "info,ballast_daemon::node::shift=debug");
         command.env("BALLAST_RENEWED_CREDENTIAL", self.file(name, "state").join("credential.pem"));
         self.processes.insert(name, Background::start(&mut command));
     }
@@ -209,6 +212,9 @@ fn a_disk_comes_and_goes_without_disturbing_its_crew() {
         assert_eq!(renewed.identity().name, name);
     }
     assert_eq!(crew.logged("crew-1", "store opened"), 5);
+    eventually("a round of the threads", || {
+        (crew.logged("crew-1", "from=2 to=0") > 0).then_some(())
+    });
     use_every_chunk(&crew.cluster, 3);
 }
 

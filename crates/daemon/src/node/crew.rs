@@ -1,29 +1,23 @@
-//! Several nodes of one host on one thread, which so sleeps and wakes less often for each request.
+//! Several nodes of one host in one process, whose [thread](super::shift) so sleeps and wakes less often for each request.
 //!
 //! They share nothing else. Each has its own credential, address, disk and log. Nothing that can block is
-//! done on this thread, so a disk that is slow to open, hangs or fails stops only its own node. A node
+//! done on that thread, so a disk that is slow to open, hangs or fails stops only its own node. A node
 //! on its own is a crew of one.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Once;
 use std::{mem, thread};
 
 use anyhow::ensure;
-use ballast_map::Time;
-use ballast_runtime::{Crew, Mailbox, Sender, StopSignal, now};
-use ballast_wire::Tempo;
+use ballast_runtime::{Mailbox, Sender, StopSignal};
 
 use super::apart::Apart;
 use super::lodge::{self, Lodger};
+use super::shift::{Hand, Shift};
 use super::voice::Voice;
 use super::{NodeDaemon, Opened, Opening};
 use crate::config::NodeConfig;
-
-/// How often each node is told how much processor time it has used.
-const CPU_READING: Duration = Duration::from_millis(5);
-/// After so long in others' turns, a node's timers must not blame a peer whose answer has come meanwhile.
-const STALE: Duration = Duration::from_millis(1);
 
 /// A node that is to be run.
 pub struct Recruit {
@@ -31,20 +25,6 @@ pub struct Recruit {
     /// The file that `config` was read from.
     pub path: PathBuf,
     pub voice: Voice,
-}
-
-struct Hand {
-    daemon: NodeDaemon,
-    voice: Voice,
-    lodger: Option<Lodger>,
-    journal_bytes: usize,
-    /// When its next turn is due.
-    due: Time,
-    tempo: Tempo,
-    /// How long its turns have taken since the last reading.
-    turns: Duration,
-    /// Its part of the thread's processor time, in all.
-    worked: Duration,
 }
 
 pub enum News {
@@ -56,22 +36,22 @@ pub enum News {
     Lodger(Voice, Box<Opened>, Lodger),
     /// Some lodger is to stop.
     Farewell,
+    Ended(Box<Hand>, anyhow::Result<()>),
 }
 
+/// Sees to the nodes' beginnings and ends, on the first thread.
 struct Foreman {
-    crew: Crew,
-    /// By their places. A call that was meant for one which has ended does its successor no harm.
-    hands: Vec<Option<Hand>>,
+    shift: Shift,
     opening: usize,
+    running: usize,
+    /// That of all that are running.
+    journal_bytes: usize,
     apart: BTreeMap<usize, Apart>,
     news: (Sender<News>, Mailbox<News>),
     /// Until a node serves, it has nothing to hand over, and the signal may end the process.
     stop: Option<StopSignal>,
-    is_stopping: bool,
     /// It waits for lodgers, even while it has none.
     is_lodge: bool,
-    /// When the thread's processor time is next read, and what it was last.
-    reading: (Time, Duration),
     failure: Option<anyhow::Error>,
 }
 
@@ -87,7 +67,8 @@ pub fn run(mut recruits: Vec<Recruit>, force: bool) -> anyhow::Result<()> {
         // With nobody to keep waiting, it is opened here, where its memory will be used again.
         let opening = Opening::new(config, mem::take(path), force);
         let Some(opened) = super::open(config, opening)? else { return Ok(()) };
-        foreman.seat(voice.clone(), opened)?;
+        let hand = foreman.hire(voice.clone(), opened)?;
+        foreman.shift.take(hand);
     } else {
         Voice::blame_crashes();
         recruits.into_iter().try_for_each(|it| foreman.enlist(it, force))?;
@@ -106,27 +87,22 @@ pub fn run_lodge(path: &Path) -> anyhow::Result<()> {
 
 impl Foreman {
     fn new() -> anyhow::Result<Self> {
-        let crew = Crew::new()?;
-        let (hands, opening, apart, stop, is_stopping, is_lodge, reading, failure) =
-            Default::default();
-        let news = crew.mailbox();
-        Ok(Self {
-            crew,
-            hands,
-            opening,
-            apart,
-            news,
-            stop,
-            is_stopping,
-            is_lodge,
-            reading,
-            failure,
-        })
+        let (shift, sender, mailbox) = Shift::first()?;
+        let (opening, running, journal_bytes, apart, stop, is_lodge, failure) = Default::default();
+        let news = (sender, mailbox);
+        Ok(Self { shift, opening, running, journal_bytes, apart, news, stop, is_lodge, failure })
     }
 
     fn run(mut self) -> anyhow::Result<()> {
         while self.is_needed() {
-            self.work()?;
+            self.shift.work()?;
+            while let Some(news) = self.news.1.take() {
+                self.handle_news(news);
+            }
+            if !self.is_stopping() && self.stop.as_ref().is_some_and(StopSignal::is_raised) {
+                self.apart.values().for_each(Apart::stop);
+                self.shift.roster().stop();
+            }
         }
         self.failure.map_or(Ok(()), Err)
     }
@@ -150,100 +126,32 @@ impl Foreman {
     }
 
     fn catch_stop(&mut self) -> anyhow::Result<StopSignal> {
-        let stop = self.stop.take().map_or_else(|| StopSignal::install(self.crew.waker()), Ok)?;
+        let stop = self.stop.take().map_or_else(|| StopSignal::install(self.shift.waker()), Ok)?;
         Ok(self.stop.insert(stop).clone())
     }
 
-    fn seat(&mut self, voice: Voice, mut opened: Opened) -> anyhow::Result<&mut Hand> {
-        if self.hands.is_empty() {
-            ballast_runtime::tune_heap()?;
-        }
-        // Nearly all the blocks that a node holds are in its journal too.
+    fn hire(&mut self, voice: Voice, opened: Opened) -> anyhow::Result<Box<Hand>> {
+        static TUNE: Once = Once::new();
+        let mut tuned = Ok(());
+        TUNE.call_once(|| tuned = ballast_runtime::tune_heap());
+        tuned?;
         let journal_bytes = usize::try_from(opened.sizes.journal_bytes)?;
-        let others: usize = self.hands.iter().flatten().map(|it| it.journal_bytes).sum();
-        ballast_wire::buffer::set_pool_limit(others + journal_bytes);
-        let place = self.hands.iter().position(Option::is_none).unwrap_or(self.hands.len());
-        self.hands.resize_with(self.hands.len().max(place + 1), || None);
-        opened.reactor.join(&self.crew, place)?;
         let daemon = voice.speak(|| NodeDaemon::new(opened))?;
         self.catch_stop()?;
-        let ((lodger, due, turns, worked), tempo) = (Default::default(), Tempo::Prompt);
-        let hand = Hand { daemon, voice, lodger, journal_bytes, due, tempo, turns, worked };
-        Ok(self.hands[place].insert(hand))
+        self.running += 1;
+        self.journal_bytes += journal_bytes;
+        // Nearly all the blocks that a node holds are in its journal too.
+        ballast_wire::buffer::set_pool_limit(self.journal_bytes);
+        Ok(Box::new(Hand::new(daemon, voice, journal_bytes)))
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.shift.roster().is_stopping()
     }
 
     fn is_needed(&self) -> bool {
-        let is_awaiting = (self.opening > 0 || self.is_lodge) && !self.is_stopping;
-        is_awaiting || !self.apart.is_empty() || self.hands.iter().any(Option::is_some)
-    }
-
-    /// Sleeps once, and gives a turn to each node that needs one.
-    fn work(&mut self) -> anyhow::Result<()> {
-        let hands = || self.hands.iter().flatten();
-        let deadline = hands().map(|it| it.due).min().unwrap_or(Time::NEVER);
-        let tempo = hands().map(|it| it.tempo).reduce(Crew::join_tempos).unwrap_or(Tempo::Prompt);
-        let mut woke = self.wait(deadline, tempo)?;
-        let mut began = woke;
-        for place in 0..self.hands.len() {
-            if began - woke > STALE {
-                woke = self.wait(Time(0), Tempo::Prompt)?;
-                began = woke;
-            }
-            let Some(hand) = self.hands[place].as_mut().filter(|it| it.due <= woke) else {
-                continue;
-            };
-            let ending = hand.voice.speak(|| hand.daemon.turn(began));
-            (hand.due, hand.tempo) = hand.daemon.due();
-            let ended = now();
-            hand.turns += ended - mem::replace(&mut began, ended);
-            if let Some(outcome) = ending.map(|is_over| is_over.then_some(())).transpose() {
-                self.dismiss(place, outcome);
-            }
-        }
-        if began >= self.reading.0 {
-            self.share_out_time(began);
-        }
-        while let Some(news) = self.news.1.take() {
-            self.handle_news(news);
-        }
-        if !self.is_stopping && self.stop.as_ref().is_some_and(StopSignal::is_raised) {
-            self.is_stopping = true;
-            self.apart.values().for_each(Apart::stop);
-            self.hand_over();
-        }
-        Ok(())
-    }
-
-    /// Has each node that is to stop begin to.
-    fn hand_over(&mut self) {
-        for hand in self.hands.iter_mut().flatten() {
-            if self.is_stopping || hand.lodger.as_ref().is_some_and(|it| it.farewell.is_said()) {
-                hand.voice.speak(|| hand.daemon.hand_over(now()));
-                hand.due = Time(0);
-            }
-        }
-    }
-
-    fn wait(&mut self, deadline: Time, tempo: Tempo) -> std::io::Result<Time> {
-        self.crew.wait(deadline, tempo, |place, call| {
-            if let Some(hand) = &mut self.hands[place] {
-                hand.daemon.reactor.handle_call(&call);
-                hand.due = Time(0);
-            }
-        })
-    }
-
-    /// A busy node is excused its delays, so each is charged only for its own turns. To read the thread's
-    /// clock in each would take a system call.
-    fn share_out_time(&mut self, now: Time) {
-        let worked = self.crew.working_time();
-        let (_, before) = mem::replace(&mut self.reading, (now + CPU_READING, worked));
-        let all: Duration = self.hands.iter().flatten().map(|it| it.turns).sum();
-        for hand in self.hands.iter_mut().flatten().filter(|it| !it.turns.is_zero()) {
-            let share = mem::take(&mut hand.turns).div_duration_f64(all);
-            hand.worked += worked.saturating_sub(before).mul_f64(share);
-            hand.daemon.node.handle_cpu_time(hand.worked);
-        }
+        let is_awaiting = (self.opening > 0 || self.is_lodge) && !self.is_stopping();
+        is_awaiting || !self.apart.is_empty() || self.running > 0
     }
 
     fn handle_news(&mut self, news: News) {
@@ -251,8 +159,8 @@ impl Foreman {
             News::Opened(voice, opened) => {
                 self.opening -= 1;
                 let outcome = match opened {
-                    Ok(Some(opened)) if !self.is_stopping => {
-                        self.seat(voice.clone(), *opened).map(drop)
+                    Ok(Some(opened)) if !self.is_stopping() => {
+                        self.hire(voice.clone(), *opened).map(|hand| self.shift.take(hand))
                     }
                     other => other.map(drop),
                 };
@@ -263,22 +171,24 @@ impl Foreman {
                 self.note_outcome(&voice, outcome);
             }
             // Even one that is no longer wanted, since only that puts its marker back.
-            News::Lodger(voice, opened, lodger) => {
-                match self.seat(voice, *opened) {
-                    Ok(hand) => hand.lodger = Some(lodger),
-                    Err(error) => _ = lodger.back.send((None, Err(error))),
+            News::Lodger(voice, opened, lodger) => match self.hire(voice, *opened) {
+                Ok(mut hand) => {
+                    hand.lodger = Some(lodger);
+                    self.shift.take(hand);
                 }
-                self.hand_over();
-            }
-            News::Farewell => self.hand_over(),
+                Err(error) => _ = lodger.back.send((None, Err(error))),
+            },
+            News::Farewell => self.shift.roster().hand_over(),
+            News::Ended(hand, outcome) => self.dismiss(*hand, outcome),
         }
     }
 
-    fn dismiss(&mut self, place: usize, outcome: anyhow::Result<()>) {
-        let Hand { daemon, voice, lodger, .. } =
-            self.hands[place].take().expect("it has just had a turn");
+    fn dismiss(&mut self, hand: Hand, outcome: anyhow::Result<()>) {
+        let Hand { daemon, voice, lodger, journal_bytes, .. } = hand;
+        self.running -= 1;
+        self.journal_bytes -= journal_bytes;
         if let Some(lodger) = lodger {
-            if !self.is_stopping || lodger.farewell.is_said() {
+            if !self.is_stopping() || lodger.farewell.is_said() {
                 _ = lodger.back.send((Some(daemon), outcome));
             } else {
                 // To close a disk may block, and the process is about to end.

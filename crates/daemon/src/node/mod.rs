@@ -1,6 +1,7 @@
 //! The node daemon: claims a disk, and runs a node on it.
 
 mod apart;
+mod balance;
 mod claim;
 mod crew;
 mod inventory;
@@ -8,6 +9,7 @@ mod lodge;
 mod permission;
 mod removal;
 mod revival;
+mod shift;
 mod signature;
 mod stand_in;
 mod voice;
