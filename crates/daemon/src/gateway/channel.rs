@@ -315,6 +315,10 @@ impl Channel {
 
     /// Reads more into the input.
     pub fn receive(&mut self) -> io::Result<usize> {
+        if self.input.is_empty() {
+            // Or small requests would wander through the whole buffer, and find none of it in the cache.
+            _ = self.input.try_reclaim(self.input.capacity() + 1);
+        }
         // The protocol has made room for the whole of a payload that is arriving.
         if self.arriving.is_none() && self.input.capacity() - self.input.len() < MIN_READ {
             self.input.reserve(INPUT_BYTES);
