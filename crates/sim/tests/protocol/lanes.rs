@@ -144,6 +144,15 @@ fn a_volume_stays_if_the_other_lane_has_been_ended_meanwhile() {
 }
 
 #[test]
+#[should_panic = "known issue lanes-1"]
+fn a_volume_that_is_between_lanes_goes_on_without_the_monitors() {
+    let mut s = with_two_lanes(Script::exclusive());
+    let change = begin(&mut s);
+    Vec::from_iter(s.monitors()).into_iter().for_each(|monitor| s.kill(monitor));
+    assert!(pursue(&mut s, change, 5000).is_ok(), "known issue lanes-1: no lane serves it");
+}
+
+#[test]
 fn a_lane_that_ends_is_awaited_no_longer() {
     let mut s = with_two_lanes(Script::exclusive());
     assert_eq!([change_lanes(&mut s), change_lanes(&mut s)], [SECOND, gateway(0)]);
