@@ -31,6 +31,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [monitor-restart](monitor-restart.md) | a monitor that may have forgotten | |
 | | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
 | | [restore](restore.md) | restoring them from a backup | |
+| | [own-backups](own-backups.md) | the monitors back themselves up, as often as a restore needs | |
 | | [restore-gaps](restore-gaps.md) | what a restore makes of the rights that it cannot know | |
 | | [salvage-ranking](salvage-ranking.md) | choosing among old copies | |
 | | [vouching](vouching.md) | giving nothing out until nodes have confirmed their history | |

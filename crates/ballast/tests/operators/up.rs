@@ -201,6 +201,8 @@ fn only_its_owner_can_read_a_monitors_state() {
     let local = Local::new();
     let (_up, processes) = local.up(SMALL);
     for file in fs::read_dir(processes[0].state.as_ref().unwrap()).unwrap().flatten() {
-        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0, "{file:?}");
+        // A backup's draft may have been renamed meanwhile.
+        let Ok(found) = file.metadata() else { continue };
+        assert_eq!(found.permissions().mode() & 0o077, 0, "{file:?}");
     }
 }

@@ -39,6 +39,6 @@ fn unix_ms() -> u64 {
 }
 
 /// A key for a request that nobody else will repeat.
-fn new_key() -> ballast_monitor::admin::Key {
+pub(crate) fn new_key() -> ballast_monitor::admin::Key {
     ballast_monitor::admin::Key::dated(unix_ms(), rand::random())
 }

@@ -1,5 +1,6 @@
 //! The monitor daemon: runs a monitor on real links and a state directory, beside the admin API.
 
+mod backups;
 mod credential;
 mod disk;
 mod founded;
@@ -77,6 +78,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
     let saves = file.spawn(done)?;
     let (done, finished) = reactor.mailbox();
     let jobs = spawn_worker(done)?;
+    let backups = backups::Backups::new(&config.state, asker.clone());
     let ask = move |key, request| Box::pin(ask(asker.clone(), key, request)) as _;
     api::serve(config, keyring.clone(), Box::new(ask))?;
     let askers = HashMap::new();
@@ -95,6 +97,7 @@ pub fn run(config: &MonitorConfig, path: PathBuf) -> anyhow::Result<()> {
         questions,
         configurations,
         askers,
+        backups,
     }
     .serve()
 }
@@ -219,6 +222,7 @@ struct MonitorDaemon {
     questions: Mailbox<Question>,
     configurations: Mailbox<Monitors>,
     askers: HashMap<Key, oneshot::Sender<Answer>>,
+    backups: backups::Backups,
 }
 
 impl MonitorDaemon {
@@ -286,6 +290,7 @@ impl MonitorDaemon {
                 self.fronts.wake();
             }
         }
+        self.backups.advance(now, self.monitor.map())?;
         let took = ballast_runtime::now() - now;
         if took >= LONG_TURN {
             tracing::warn!(ms = took.as_millis(), "a long turn has kept everyone waiting");
