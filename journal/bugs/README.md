@@ -74,7 +74,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [keeper-2](keeper-2-qemu-7-2-loses-its-socket.md) | QEMU 7.2 loses track of its socket if a stopped guest's keeper is killed | **open** | `such_a_guest_needs_no_help_when_its_keeper_is_killed_again` | No gateway can mend this fault of QEMU 7.2. |
 | [store-2, node-1, node-2, store-R1](store-2-full-tails.md) | full tails made groups wait for each other for ever | **partly** | `two_survivors_whose_tails_are_full_become_each_other_s_second_copies` | What is left has been reproduced. No fix has been tried. |
 | [trust-2, node-12](trust-2-request-ids-had-no-bound.md) | request ids had no bound, and could fail every disk | **partly** | `a_hundred_lanes_can_write_to_one_of_many_groups_on_the_smallest_disks` | The ids are bounded. Nothing was tried for a full group. |
-| [recall-1](recall-1-small-disks-forget-at-a-restart.md) | if every disk is small, restarts can have a new backup refused | **open** | `it_still_speaks_for_the_latest_after_one_deletion_while_its_node_was_stopped` | Nothing has been tried. |
+| [recall-1](recall-1-small-disks-forget-at-a-restart.md) | if every disk was small, restarts could have a new backup refused | **partly** | `it_still_speaks_for_the_latest_after_one_deletion_while_its_node_was_stopped` | The map lists its last 1,024 deletions in order. A restore still makes such a disk forget. |
 | [stalls-1](stalls-1-one-party-can-change-many-groups.md) | one party's word of a stall can change many groups | **open** | `a_gateway_that_lies_about_its_waits_moves_only_a_few_primaries` | The fix that brought it stays, since the old bug stopped writes. |
 | [own-2, recent-2](own-2-a-gateways-evidence.md) | a gateway's evidence stopped only that gateway | **partly** | `the_loss_is_noticed_though_the_gateway_has_forgotten_too` | Gateways keep proofs, and leave them with the monitors. No fix is possible if the gateway's host ends with the members. |
 | [own-6](own-6-room-without-the-monitors.md) | the same with the monitors down or far away, or after a power cut | **partly** | `and_though_the_primary_has_restarted_too` | Room is withdrawn without the monitors, unless the primary has restarted too. |

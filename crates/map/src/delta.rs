@@ -145,7 +145,7 @@ impl Map {
             Change::Pool(pool, change) => self.change_pool(*pool, change),
             Change::Caution(change) => self.cautions.change(self.epoch, change.clone()),
             Change::DeleteVolume(volume) => {
-                self.deleted.insert(*volume);
+                self.note_deleted(*volume);
                 self.frozen.remove(volume);
                 self.bearers.remove(volume);
             }

@@ -8,6 +8,8 @@ use crate::{Format, Map};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapTen {
     pub(crate) pools: crate::Pools,
+    /// See [`Map::deleted_since`].
+    pub(crate) last_deleted: std::collections::VecDeque<crate::VolumeId>,
 }
 
 impl Map {

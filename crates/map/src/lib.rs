@@ -43,7 +43,7 @@ pub use rewrites::{
     Hold, ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing,
 };
 pub use table::Tables;
-pub use tally::{LEAP, Recall, Tally};
+pub use tally::{LEAP, ORDERED_DELETIONS, Recall, Tally};
 pub use time::Time;
 pub use version::{Format, Release, UnknownFormat, Version};
 pub use volume_set::{Run, Runs, VolumeSet};

@@ -2,11 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Map;
+use crate::{Map, VolumeId, VolumeSet};
 
 /// A restored cluster skips so many epochs, past any that the lost monitors gave out. At a thousand a
 /// second they would have needed five centuries.
 pub const LEAP: u64 = 1 << 44;
+
+/// How many of its latest deletions a map lists in order.
+pub const ORDERED_DELETIONS: usize = 1024;
 
 /// Rises with each deletion, and with each restore. Unlike an epoch, it rises with nothing else.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,12 +34,35 @@ impl Map {
         let deleted = self.deleted.runs().map(|run| run.end() - run.start() + 1).sum();
         Tally { leaps: self.settings.restores, deleted }
     }
+
+    /// The volume or snapshot is gone.
+    pub fn note_deleted(&mut self, volume: VolumeId) {
+        if self.has_format_10() && !self.deleted.contains(volume) {
+            let last = &mut self.ten.last_deleted;
+            last.drain(..last.len().saturating_sub(ORDERED_DELETIONS - 1));
+            last.push_back(volume);
+        }
+        self.deleted.insert(volume);
+    }
+
+    /// Just what has been deleted since an earlier map, if that is little and no restore lies between.
+    pub fn deleted_since(&self, earlier: Tally) -> Option<VolumeSet> {
+        let last = &self.ten.last_deleted;
+        let kept = last.len().checked_sub(self.tally().since(earlier)?)?;
+        Some(last.range(kept..).copied().collect())
+    }
 }
 
 impl Tally {
     /// How many restores it has followed.
     pub fn restores(self) -> u64 {
         self.leaps
+    }
+
+    /// How many deletions have followed an `earlier` one. Nothing if a restore has too.
+    pub fn since(self, earlier: Self) -> Option<usize> {
+        let count = self.deleted.checked_sub(earlier.deleted)?;
+        count.try_into().ok().filter(|_| self.leaps == earlier.leaps)
     }
 
     /// Whether a backup that has come so far and these disks know, between them, of every deletion

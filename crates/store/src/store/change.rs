@@ -72,6 +72,10 @@ impl Store {
 
     /// The same for all that have ever gone, which makes up for any that a checkpoint had no room for.
     pub fn keep_all_deletions(&mut self, map: &Map) {
+        // Otherwise all that it has forgotten would count as the latest, and crowd those out.
+        if let Some(news) = map.deleted_since(self.deletions().1.until) {
+            self.keep_deletions(&news, map);
+        }
         self.keep_deletions(&map.deleted, map);
         if let Some(note) = self.core.state.deletions.completion() {
             self.record(Record::Deletions(note));

@@ -1,6 +1,6 @@
 //! What a node notes about damage outlives a crash, whether the journal or a checkpoint holds it.
 
-use ballast_map::{ChunkKey, Epoch, Map, Span, Tally, VolumeId, VolumeSet, mix};
+use ballast_map::{ChunkKey, Epoch, Format, Map, Span, Tally, VolumeId, VolumeSet, mix};
 use ballast_store::{Config, NotInPlace, Want};
 use ballast_wire::client::Pass;
 use ballast_wire::old_disks::{Gaps, Restart};
@@ -206,7 +206,7 @@ fn no_power_cut_leaves_a_disk_that_lacks_some_and_does_not_say_so() {
 /// Deletes so many numbers, none of them beside another.
 fn delete(map: &mut Map, step: u64, count: u64) -> VolumeSet {
     let news: VolumeSet = (0..count).map(|it| VolumeId((step + 1) << 32 | it << 16)).collect();
-    map.deleted.extend(news.runs());
+    news.runs().flatten().for_each(|it| map.note_deleted(VolumeId(it)));
     news
 }
 
@@ -214,8 +214,9 @@ fn delete(map: &mut Map, step: u64, count: u64) -> VolumeSet {
 #[test]
 fn it_never_claims_a_deletion_that_it_has_lost() {
     let mut has_forgotten = false;
-    for seed in 0..6 {
+    for (seed, format) in (0..6).flat_map(|it| [(it, Format::NINE), (it, Format::TEN)]) {
         let (mut rig, mut map, mut steps) = (Rig::tiny(), Map::default(), Vec::new());
+        map.settings.format = format;
         let mut is_told = true;
         for step in 0..60 {
             let roll = |what: u64, sides: u64| mix(seed << 32 | step << 8 | what) % sides;
@@ -257,11 +258,11 @@ fn it_never_claims_a_deletion_that_it_has_lost() {
     assert!(has_forgotten);
 }
 
-/// If every disk does this, as in a rolling upgrade, a backup from just before it is refused.
+/// Otherwise a rolling restart would have a backup from just before it refused.
 #[test]
-#[should_panic = "known issue recall-1"]
 fn it_still_speaks_for_the_latest_after_one_deletion_while_its_node_was_stopped() {
     let (mut rig, mut map) = (Rig::tiny(), map_without(&scattered(2)));
+    map.settings.format = Format::TEN;
     rig.store.keep_all_deletions(&map);
     let (backup, mut is_enough) = (map.tally(), Vec::new());
     for step in 0..2 {
@@ -275,6 +276,5 @@ fn it_still_speaks_for_the_latest_after_one_deletion_while_its_node_was_stopped(
         rig = rig.after_power_cut(step);
         is_enough.push(backup.is_completed_by([rig.store.deletions().1].into_iter()));
     }
-    assert!(is_enough[0]);
-    assert!(is_enough[1], "known issue recall-1");
+    assert_eq!(is_enough, [true; 2]);
 }
