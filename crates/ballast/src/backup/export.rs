@@ -38,7 +38,9 @@ pub fn export(
     };
     bar.set_length(extents.iter().map(|extent| extent.length).sum());
     let to = Some(snapshot.name.clone());
-    let section = Section { from: from.map(|it| it.name.clone()), base, to, size };
+    let all: Vec<SnapshotSummary> = client.get(&["snapshots", &snapshot.volume])?;
+    let unix_ms = all.iter().find(|it| it.name == snapshot.name).map(|it| it.unix_ms);
+    let section = Section { from: from.map(|it| it.name.clone()), base, to, size, unix_ms };
     let mut writer = Writer::begin(output, &section).context(UNWRITABLE)?;
 
     let mut bytes = 0;

@@ -235,6 +235,12 @@ impl Import<'_> {
             );
             let name = name.filter(|_| next.is_none()).or(section.to.as_deref());
             match (&next, name) {
+                (None, Some(name))
+                    if let Some(unix_ms) = section.unix_ms
+                        && self.route.client.status()?.format >= ballast_map::Format::TEN.0 =>
+                {
+                    self.close(&ImportStep::FinishDated { snapshot: name.into(), unix_ms })?
+                }
                 (None, _) => self.close(&ImportStep::Finish(name.map(String::from)))?,
                 (Some(_), Some(name)) => self.order(&ImportStep::Snapshot(name.into()))?,
                 (Some(_), None) => {}

@@ -46,6 +46,9 @@ struct Section {
     to: Option<String>,
     /// Of the volume, afterwards.
     size: u64,
+    /// When that snapshot was taken. The streams of Ceph and of release 0.4 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -214,6 +214,21 @@ fn a_backup_is_restored_in_another_cluster_and_a_bad_stream_changes_nothing() {
 }
 
 #[test]
+fn an_imported_snapshot_has_the_time_of_its_original() {
+    let cluster = &start();
+    two_snapshots(cluster);
+    run(cluster, "snapshot export disk@1 whole");
+    run(cluster, "snapshot export disk@2 increment --from disk@1");
+    run(cluster, "snapshot import whole copy");
+    run(cluster, "snapshot import increment copy");
+    let times = |volume| {
+        let all: Vec<Value> = cluster.json(&format!("snapshot list {volume}")).unwrap();
+        Vec::from_iter(all.iter().map(|it| it["unix_ms"].as_u64().unwrap()))
+    };
+    assert_eq!(times("copy"), times("disk"));
+}
+
+#[test]
 fn of_two_imports_that_begin_together_only_one_has_the_volume() {
     let cluster = start();
     two_snapshots(&cluster);

@@ -220,7 +220,8 @@ impl Order {
                 step:
                     ImportStep::Snapshot(name)
                     | ImportStep::Finish(Some(name))
-                    | ImportStep::Date { snapshot: name, .. },
+                    | ImportStep::Date { snapshot: name, .. }
+                    | ImportStep::FinishDated { snapshot: name, .. },
                 ..
             } => check_length(volume).and(check_length(name)),
             Self::Import { volume, .. } => check_length(volume),

@@ -394,7 +394,10 @@ impl Order {
             self,
             Self::CreateSnapshots(_)
                 | Self::Backup(_)
-                | Self::Import { step: ImportStep::Date { .. }, .. }
+                | Self::Import {
+                    step: ImportStep::Date { .. } | ImportStep::FinishDated { .. },
+                    ..
+                }
         )
     }
 
@@ -438,6 +441,13 @@ pub enum ImportStep {
     /// Gives a snapshot that the import has taken the time of its original. Only from format 10 on.
     Date {
         /// Its name.
+        snapshot: String,
+        /// In milliseconds since 1970.
+        unix_ms: u64,
+    },
+    /// Both `Finish` and `Date`, as one step. Only from format 10 on.
+    FinishDated {
+        /// The last snapshot's name.
         snapshot: String,
         /// In milliseconds since 1970.
         unix_ms: u64,

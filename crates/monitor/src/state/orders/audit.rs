@@ -229,7 +229,9 @@ fn describe_import(volume: &str, step: &ImportStep) -> String {
         ImportStep::Create { .. } | ImportStep::Begin { .. } => "import begun".into(),
         ImportStep::Resize(size) => format!("volume resized to {size} bytes"),
         ImportStep::Snapshot(name) => format!("{volume}@{name} imported"),
-        ImportStep::Finish(Some(name)) => format!("import finished, as {volume}@{name}"),
+        ImportStep::Finish(Some(name)) | ImportStep::FinishDated { snapshot: name, .. } => {
+            format!("import finished, as {volume}@{name}")
+        }
         ImportStep::Finish(None) => "import finished".into(),
         ImportStep::Date { snapshot, .. } => {
             format!("{volume}@{snapshot} given its original's time")

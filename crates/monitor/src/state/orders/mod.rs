@@ -51,6 +51,10 @@ impl State {
             ) => self
                 .check_obstacles(order)
                 .and_then(|()| self.begin_snapshot(key, volume, name))
+                .and_then(|()| match given {
+                    Order::Import { step, .. } => self.date_import(volume, step),
+                    _ => Ok(()),
+                })
                 .and_then(|()| self.obey(order.clone())),
             order => order.and_then(|order| self.obey(order)),
         };

@@ -108,6 +108,10 @@ impl State {
             }
             (ImportStep::Resize(size), _) => change(VolumeOrder::Resize(*size)),
             (ImportStep::Snapshot(name), _) => snapshot(name, SnapshotOrder::Create),
+            (ImportStep::FinishDated { snapshot, .. }, _) => {
+                let step = ImportStep::Finish(Some(snapshot.clone()));
+                Order::Import { volume: volume.clone(), token: *token, step }
+            }
             (ImportStep::Undo, None) => change(VolumeOrder::Delete),
             (ImportStep::Undo, Some(base)) => {
                 let found = self.snapshots_of(id).find(|(id, ..)| *id == base);
@@ -158,19 +162,23 @@ impl State {
                 self.note_size(id);
                 self.pass_on_grant(id);
             }
-            ImportStep::Date { ref snapshot, unix_ms } => {
-                let (owner, id, _) = self.find_snapshot(&name, snapshot)?;
-                // No later than now, so that every program can show it.
-                let unix_ms = unix_ms.min(self.step.unix_ms);
-                self.forest
-                    .tree_mut(owner)
-                    .snapshots
-                    .entry(id)
-                    .and_modify(|it| it.unix_ms = unix_ms);
-            }
-            ImportStep::Snapshot(_) | ImportStep::Undo => {
+            ImportStep::Date { .. } => self.date_import(&name, step)?,
+            ImportStep::Snapshot(_) | ImportStep::FinishDated { .. } | ImportStep::Undo => {
                 unreachable!("it has been resolved")
             }
+        }
+        Ok(())
+    }
+
+    /// Gives the snapshot the time that `step` names, if it names one.
+    pub(crate) fn date_import(&mut self, volume: &str, step: &ImportStep) -> Result<(), Error> {
+        if let ImportStep::Date { snapshot, unix_ms }
+        | ImportStep::FinishDated { snapshot, unix_ms } = step
+        {
+            let (owner, id, _) = self.find_snapshot(volume, snapshot)?;
+            // No later than now, so that every program can show it.
+            let unix_ms = self.step.unix_ms.min(*unix_ms);
+            self.forest.tree_mut(owner).snapshots.entry(id).and_modify(|it| it.unix_ms = unix_ms);
         }
         Ok(())
     }
