@@ -41,4 +41,3 @@ So the change added about six lines for each that it removed, tests and pages in
 | X8 | Confirm reads from the gateway's own machine, and give nodes a lease. | Reads that avoid a slow disk, and open volumes with no monitor. |
 | k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
 | core5-1 to core5-3 | Have a read wait for the parent, and let the returning copy vote. | |
-| k-64 | Fail the command, and say that it was carried out. | The orders that start a node after a power cut, whose commands must still print their tokens and credentials. |

@@ -17,6 +17,8 @@ A rollback that only one node had heard of was half undone by a restore without 
 **One domain was enough for a detach or a revocation,** if no other answered within a second. An operator who is told that a VM is shut out acts on it, so those commands now fail, and say that the order has been carried out.
 `no_right_is_said_to_have_ended_while_only_one_domain_has_heard_of_that` tests it.
 
-**What is left.** While no node is up, orders about nodes, monitors, settings and new credentials are confirmed without a receipt, since they may be needed to start one.
-Only the monitors can know of such an order, so nothing can show it once they have all gone back. `monitors_cannot_go_back_unnoticed_past_a_setting_…` is expected to fail.
-One domain is enough for a deletion, which may be what the others need on a full file system. While every disk fails its writes, as on a full file system, a deletion is confirmed once a node has it in memory.
+**Settings, drains, weights, maintenance and sidelining were confirmed with no node up,** and a detach or a revocation was once a node with a failed disk had it in memory. They now fail in the same way, after five seconds, and are still carried out.
+`a_setting_or_a_drain_is_not_confirmed_with_no_node_up` tests that. It takes the place of a test that was expected to fail, since no node can prove an order that none has heard.
+
+**What is left.** Orders that it may take to start a node are confirmed without a receipt, because their commands must print a token or a credential, or go on to a next step in a script. They are those about monitors and credentials, `trust-disks on`, removals, salvages and `declare-lost`.
+One domain is enough for a deletion, which may be what the others need on a full file system, and while every disk fails its writes a node's memory is. To undo one of these loses no data.

@@ -159,8 +159,8 @@ fn questions_that_wait_for_stalled_groups_are_all_answered_and_keep_no_order_out
             scope
                 .spawn(|| refused(&mut cluster.command("volume usage vm"), "see `ballast status`"));
         }
-        // With no node up, only an order that is not about volumes can be confirmed.
-        cluster.run("config set rebuild-after 7m").unwrap();
+        // With no node up, only an order that it may take to start one can be confirmed.
+        cluster.run("config set trust-disks on").unwrap();
     });
 }
 

@@ -53,6 +53,14 @@ impl Cluster {
         self.ask(Request::Order(order)).expect("the order is obeyed")
     }
 
+    /// Gives an order that too few nodes can hear of, and a second in which it is not confirmed.
+    pub fn order_unconfirmed(&mut self, order: Order) {
+        let leader = self.leader().expect("there is a leader");
+        let key = self.send_admin(leader, Request::Order(order));
+        self.run_for(std::time::Duration::from_secs(1));
+        assert!(self.answer(key).is_none(), "it has been answered");
+    }
+
     /// Every monitor has gone back, so their next maps may differ from the earlier ones of those epochs.
     pub fn expect_another_history(&mut self) {
         self.ledger.forget_epochs();

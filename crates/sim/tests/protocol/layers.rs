@@ -175,7 +175,8 @@ fn a_snapshot_is_not_taken_while_an_ended_holder_could_still_write_to_it() {
 fn nor_does_a_new_interval_shut_it_out_before_the_members_have_entered_that() {
     snapshot_behind_an_ended_holder(|s| {
         let (primary, interval) = (s.group().primary(), s.group().interval);
-        s.order_node(primary, NodeOrder::Sideline);
+        let name = ballast_sim::world::name_of(primary);
+        s.order_unconfirmed(Order::Node { name, order: NodeOrder::Sideline });
         s.until("a new interval", |it| it.map().groups[0].interval > interval);
     });
 }

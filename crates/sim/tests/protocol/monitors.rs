@@ -186,7 +186,8 @@ fn even_if_only_one_node_has_heard_and_the_gateway_passes_nothing_on() {
         cluster.cut(Route::between(leader, node), Cut::Drops);
     }
     cluster.cut(Route::out_of(gateway(0)).only("Steps"), Cut::Drops);
-    cluster.order_node(NodeId(1), NodeOrder::Sideline);
+    let name = ballast_sim::world::name_of(NodeId(1));
+    cluster.order_unconfirmed(Order::Node { name, order: NodeOrder::Sideline });
     cluster.create_unconfirmed("new");
     let guest = cluster.open(gateway(0), "new");
     cluster.monitors().collect::<Vec<_>>().into_iter().for_each(|id| cluster.kill(id));

@@ -2,7 +2,7 @@
 
 use ballast_map::{Epoch, MonitorId};
 use ballast_monitor::admin::{
-    Error, NewVolume, NodeOrder, Order, Query, Request, Setting, SnapshotOrder, VolumeOrder,
+    Error, NewVolume, NodeOrder, Order, Query, Reply, Request, Setting, SnapshotOrder, VolumeOrder,
 };
 use ballast_sim::world::{Image, gateway, name_of, seconds};
 
@@ -115,7 +115,7 @@ fn old_monitors_give_nothing_out_though_nodes_of_two_domains_are_blank_or_as_old
         s.create_volume("later", 1 << 30, false);
         others.into_iter().for_each(|node| s.power_off(node));
         start_monitors_on(&mut s, &old);
-        s.order(Order::Set(Setting::RebuildAfter(seconds(1))));
+        s.order_unconfirmed(Order::Set(Setting::RebuildAfter(seconds(1))));
         for node in [one, other] {
             if are_blank {
                 s.replace_disk(node, None);
@@ -179,15 +179,17 @@ fn no_right_is_said_to_have_ended_while_only_one_domain_has_heard_of_that() {
 }
 
 #[test]
-#[should_panic = "known issue k-64"]
-fn monitors_cannot_go_back_unnoticed_past_a_setting_that_was_confirmed_with_no_node_up() {
+fn a_setting_or_a_drain_is_not_confirmed_with_no_node_up() {
     let mut s = Script::exclusive();
     power_off_nodes(&mut s);
     s.run_for(seconds(10));
-    let old = image_monitors(&mut s);
-    s.order(Order::Set(Setting::RebuildAfter(seconds(77))));
-    start_monitors_on(&mut s, &old);
+    let drain = Order::Node { name: name_of(s.cast[0]), order: NodeOrder::Drain };
+    for order in [Order::Set(Setting::RebuildAfter(seconds(77))), drain] {
+        let error = s.ask(Request::Order(order)).expect_err("it is confirmed");
+        assert!(error.to_string().contains("carried out, but no node has heard"), "{error}");
+    }
     s.cast.into_iter().for_each(|node| s.start(node));
     s.run_for(seconds(10));
-    assert!(s.ask(Request::Query(Query::Volumes)).is_err(), "known issue k-64");
+    let Ok(Reply::Settings(settings)) = s.ask(Request::Query(Query::Settings)) else { panic!() };
+    assert_eq!(settings.rebuild_after, seconds(77));
 }

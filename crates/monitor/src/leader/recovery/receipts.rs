@@ -10,7 +10,7 @@ use std::time::Duration;
 use ballast_map::{Epoch, NodeId, Time};
 use ballast_wire::control::ToNode;
 
-use crate::admin::{Error, Key, Order, SnapshotOrder, VolumeOrder};
+use crate::admin::{Error, Key, NodeOrder, Order, Setting, SnapshotOrder, VolumeOrder};
 use crate::leader::{Leader, World};
 use crate::state::{Command, HistoryCommand, State};
 
@@ -35,7 +35,7 @@ const HEARD_BY_ONE: &str = "the order has been carried out, but only one failure
 #[derive(Clone, Copy, PartialEq)]
 enum WithoutNodes {
     Refused,
-    /// It takes a right away, which must not wait. Its giver relies on that, so it is not called done.
+    /// It must not wait, but its giver relies on it, so it is not called done.
     Unconfirmed,
     /// It is a deletion, which nodes on a full file system may need to start. To undo it loses no data.
     ConfirmedByOne,
@@ -52,7 +52,15 @@ impl WithoutNodes {
             Order::NameMonitor { .. } | Order::MoveMonitor { .. } => return None,
             Order::Volume { order: VolumeOrder::Delete | VolumeOrder::Vacate, .. }
             | Order::Snapshot { order: SnapshotOrder::Delete, .. } => Self::ConfirmedByOne,
+            Order::Set(Setting::TrustDisks(true))
+            | Order::Node {
+                order: NodeOrder::Remove | NodeOrder::DeclareLost | NodeOrder::Salvage,
+                ..
+            } => Self::Confirmed,
             Order::Volume { order: VolumeOrder::Detach(_), .. }
+            | Order::Set(_)
+            | Order::Node { .. }
+            | Order::Hosts { .. }
             | Order::Revoke { .. }
             | Order::RevokeHolder { .. }
             | Order::RevokeAs { .. }
@@ -146,7 +154,7 @@ impl Leader {
         let suffices = match without_nodes {
             WithoutNodes::Confirmed => true,
             // Every disk has failed, as on a full file system, so a node's memory is all that there is.
-            WithoutNodes::Unconfirmed | WithoutNodes::ConfirmedByOne if wanted == 0 => {
+            WithoutNodes::ConfirmedByOne if wanted == 0 => {
                 count > 0 || self.volumes.layers.is_known(state, epoch)
             }
             WithoutNodes::ConfirmedByOne => count > 0,
