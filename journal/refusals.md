@@ -38,6 +38,5 @@ So the change added about six lines for each that it removed, tests and pages in
 | bug | the refusal to try | what it must not break |
 | --- | --- | --- |
 | mends18-2b, and the rest of fronts2-4, fronts2-5 and fronts5-5 | Refuse a bare writer on loopback whose process is hidden, with `ballast up` allowing it. | Scripts that run fio as another user. |
-| X8 | Confirm reads from the gateway's own machine, and give nodes a lease. | Reads that avoid a slow disk, and open volumes with no monitor. |
 | k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
 | core5-1 to core5-3 | Have a read wait for the parent, and let the returning copy vote. | |

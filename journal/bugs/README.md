@@ -87,7 +87,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [core2-4](core2-4-joined-gaps-stopped-a-sound-group.md) | once a gateway was unheard, later power cuts had sound disks called old | **partly** | `so_it_does_however_long_a_lane_is_unheard` | A log of fixed size must join gaps or forget one, which can lose a write. |
 | [tools2-6](tools2-6-a-restore-awaits-the-backups-gateways.md) | after a restore, `status` blamed a power cut for a wait | **partly** | `a_restore_waits_for_no_gateway_that_has_closed_the_volume_since_the_backup` | `status` names the cause. The wait stays, since a backup cannot know that the gateway has left. |
 | [tools4-4](tools4-4-reinstate-revived-a-superseded-certificate.md) | after a restore, `credential reinstate` revived a superseded certificate | **partly** | `a_gateway_that_was_revoked_since_the_backup_can_be_reinstated` | It is refused now, which leaves tools4-4b: that member needs a new credential. |
-| [X8](X8-a-slow-clock-outlasts-a-lease.md) | a slow clock outlasts a lease | **open** | `a_gateway_that_has_lost_its_volume_reads_nothing_however_slow_its_clock` | Only a confirmation of every read prevents it. |
+| [X8](X8-a-slow-clock-outlasts-a-lease.md) | a slow clock outlasts a lease | **partly** | `a_frozen_machine_reads_nothing_from_its_own_node` | A node on the gateway's own machine has its reads confirmed. A lease for nodes would delay every takeover. |
 | [k-85](k-85-a-twin-takes-over.md) | a twin that is left running takes a silent node's place | **open** | `nor_during_a_longer_pause` | Nothing has been tried. |
 | [k-88](k-88-mended-pages-are-not-counted.md) | a scrub does not count the pages of checksums that it mends | **open** | `a_scrub_counts_a_page_of_checksums_that_it_mends` | Nothing has been tried. |
 | [own-11](own-11-a-cold-start-crawled.md) | a cold start of 1,500 nodes crawled, or never ended | **partly** | `crowded_fleet.py` | A cold start now ends, though slowly. That fleet has not been run on this release. |

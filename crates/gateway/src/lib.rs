@@ -66,6 +66,8 @@ pub struct Config {
     pub monitors: BTreeMap<MonitorId, SocketAddr>,
     /// Differs after each start of its machine, if that can be known.
     pub machine_boot: Option<u64>,
+    /// The address that it sends from. A node that has the same is on its machine.
+    pub address: Option<std::net::IpAddr>,
     /// Drawn at random at each start.
     pub nonce: u64,
     /// What the last process on this host has kept, from all of its lanes.
@@ -94,7 +96,7 @@ impl Gateway {
     pub fn new(config: Config) -> Self {
         let lane = Lane::new(
             MapFeed::new(config.monitors),
-            Session::new(config.name, config.machine_boot, config.nonce),
+            Session::new(config.name, config.machine_boot, config.address, config.nonce),
         );
         Self::of(lane, InFlight::new(config.proofs, config.lanes), config.nonce)
     }

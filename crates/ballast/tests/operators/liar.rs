@@ -71,6 +71,7 @@ fn nodes_refuse_a_gateway_that_asks_for_a_volume_it_was_not_granted() {
         Reactor::new(ReactorConfig { keyring, source: None, listen: None, lane: 0 }).unwrap();
     let gateway = Gateway::new(ballast_gateway::Config {
         machine_boot: None,
+        address: None,
         name: "gateway-1".into(),
         monitors,
         nonce: 1,

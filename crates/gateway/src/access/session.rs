@@ -6,9 +6,10 @@
 //! Renewals also time the leader. One that is late is not helped by hearing everything twice, so the
 //! lane repeats itself only as often as answers come.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
-use ballast_map::{Incarnation, Time, Version};
+use ballast_map::{Incarnation, Map, NodeId, Time, Version};
 use ballast_wire::ChecksumKey;
 use ballast_wire::control::FromGateway;
 
@@ -24,6 +25,7 @@ const RENEWALS_PER_LEASE: u32 = 6;
 pub struct Session {
     name: String,
     machine_boot: Option<u64>,
+    address: Option<IpAddr>,
     nonce: u64,
     incarnation: Option<Incarnation>,
     replaces: Option<Incarnation>,
@@ -38,11 +40,17 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(name: String, machine_boot: Option<u64>, nonce: u64) -> Self {
+    pub fn new(
+        name: String,
+        machine_boot: Option<u64>,
+        address: Option<IpAddr>,
+        nonce: u64,
+    ) -> Self {
         let (incarnation, replaces, checksum_key) = Default::default();
         Self {
             name,
             machine_boot,
+            address,
             nonce,
             incarnation,
             replaces,
@@ -57,7 +65,7 @@ impl Session {
 
     /// For a further lane of the same process.
     pub fn sibling(&self, nonce: u64) -> Self {
-        Self::new(self.name.clone(), self.machine_boot, nonce)
+        Self::new(self.name.clone(), self.machine_boot, self.address, nonce)
     }
 
     /// Whether the leader answers as soon as it is asked.
@@ -79,6 +87,12 @@ impl Session {
 
     pub fn holds_lease(&self, now: Time) -> bool {
         now < self.lease_ends
+    }
+
+    /// A machine that is frozen stops its clocks too. It wakes with a lease that has seemingly not run out,
+    /// and with nodes that have missed the same news. So the lease counts only for other machines' nodes.
+    pub fn shares_machine_with(&self, map: &Map, node: NodeId) -> bool {
+        map.nodes.get(&node).is_some_and(|it| Some(it.address.ip()) == self.address)
     }
 
     /// Returns whether it begins a life.
@@ -118,6 +132,7 @@ impl Session {
         *self = Self::new(
             std::mem::take(&mut self.name),
             self.machine_boot,
+            self.address,
             self.nonce.wrapping_add(1),
         );
     }

@@ -72,6 +72,7 @@ impl Rig {
         let monitors = BTreeMap::from([(MONITOR, address)]);
         let mut gateway = Gateway::new(Config {
             machine_boot: None,
+            address: None,
             name: "gateway".into(),
             monitors,
             nonce,

@@ -80,7 +80,7 @@ impl Cluster {
                 *machine = Some(Monitor::new(program, config, stored.clone(), local));
             }
             (Role::Gateway { machine }, Peer::Gateway(id), _) => {
-                let config = Spec::gateway_config(id, monitors, dice);
+                let config = spec.gateway_config(id, monitors, dice);
                 let config = ballast_gateway::Config { proofs: process.proofs.clone(), ..config };
                 let machine = machine.insert(Box::new(Gateway::new(config)));
                 if !process.mates.is_empty() {

@@ -50,6 +50,8 @@ pub struct Spec {
     /// Gateways and nodes run the real transport, with datagrams up to this long. Without it the
     /// network carries whole messages, and can mistreat them in ways that the transport would hide.
     pub datagrams: Option<usize>,
+    /// The node on whose machine the first gateway runs.
+    pub first_gateway_on: Option<NodeId>,
 }
 
 /// How a process is scheduled.
@@ -82,6 +84,7 @@ impl Default for Spec {
             link: Latency::around(micros(50)),
             cpu: Cpu { wake: Latency::around(micros(20)), each_input: micros(2) },
             datagrams: None,
+            first_gateway_on: None,
         }
     }
 }
@@ -127,6 +130,7 @@ impl Spec {
     }
 
     pub(super) fn gateway_config(
+        &self,
         id: GatewayId,
         monitors: u32,
         dice: &mut Dice,
@@ -134,6 +138,10 @@ impl Spec {
         let monitors = monitor_addresses(monitors);
         ballast_gateway::Config {
             machine_boot: None,
+            address: self
+                .first_gateway_on
+                .filter(|_| id.number == 0)
+                .map(|it| address_of(it.into()).ip()),
             name: name_of(id),
             monitors,
             nonce: dice.any(),

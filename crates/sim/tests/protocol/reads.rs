@@ -137,3 +137,40 @@ fn a_gateway_that_has_lost_its_volume_reads_nothing_however_slow_its_clock() {
     s.run_for(seconds(15));
     assert!(s.history.request(read).done().is_none(), "known issue X8: it has read the old block");
 }
+
+/// Its clocks all but stop. When it wakes, its network is still away.
+#[test]
+fn a_frozen_machine_reads_nothing_from_its_own_node() {
+    for member in &Script::exclusive().cast[..3] {
+        let mut s = Script::beside(*member);
+        let (old, machine) = (s.guest, [Peer::from(gateway(0)), (*member).into()]);
+        s.write(block(0, 0));
+        s.run_for(seconds(1));
+        machine.into_iter().for_each(|it| s.drift(it, -900_000));
+        let others: Vec<_> = s.peers().filter(|peer| !machine.contains(peer)).collect();
+        s.partition(&machine, &others);
+        s.guest = s.open(gateway(1), VOLUME);
+        s.write(block(0, 0));
+        let read = s.attempt(old, Intent::Read, block(0, 0));
+        s.run_for(seconds(15));
+        assert!(s.history.request(read).done().is_none(), "it has read the old block");
+    }
+}
+
+#[test]
+fn a_read_goes_to_another_machine_rather_than_wait_for_a_confirmation() {
+    let cast = Script::exclusive().cast;
+    let members = &cast[..3];
+    for (at, near) in members.iter().enumerate() {
+        let mut s = Script::beside(*near);
+        s.write(block(0, 0));
+        s.run_for(seconds(1));
+        // No member can confirm another's answer.
+        for other in members.iter().filter(|it| *it != near) {
+            s.partition(&[Peer::from(*near)], &[Peer::from(*other)]);
+        }
+        let guest = s.guest;
+        let read = s.attempt(guest, Intent::Read, block(0, 0));
+        assert!(s.is_answered(read), "beside member {at}");
+    }
+}

@@ -71,6 +71,11 @@ impl Script {
         Self::of(false, Spec { seed: 1, ..Spec::default() })
     }
 
+    /// Gateway 0 runs on this node's machine.
+    pub fn beside(node: NodeId) -> Self {
+        Self::of(false, Spec { first_gateway_on: Some(node), ..Spec::default() })
+    }
+
     pub fn on(date: Duration) -> Self {
         Self::of(false, Spec { date, ..Spec::default() })
     }

@@ -73,6 +73,7 @@ impl Roster {
             name: kit.keyring.identity().name.clone(),
             monitors: kit.config.monitors.clone(),
             machine_boot: *origin::BOOT,
+            address: kit.config.address,
             nonce: rand::random(),
             proofs: proofs.unwrap_or_default(),
             lanes: 1,

@@ -148,7 +148,7 @@ impl InFlight {
             piece.asked.clear();
         }
         let node =
-            if piece.is_read() { self.steering.choose(now, map, piece) } else { group.primary() };
+            if piece.is_read() { self.steering.choose(now, lane, piece) } else { group.primary() };
         piece.asked.retain(|(asked, _)| *asked != node && group.acting.contains(asked));
         piece.asked.push((node, now));
         piece.alarm = None;
@@ -162,7 +162,8 @@ impl InFlight {
         let level = piece.path.as_ref().map(Path::level);
         // Nobody else can have written it since the grant's map.
         let is_ours = grant.exclusive || level.is_some_and(|level| level.snapshot.is_some());
-        let confirm = !(is_ours && lane.session.holds_lease(now));
+        let confirm = !(is_ours && lane.session.holds_lease(now))
+            || piece.is_read() && lane.session.shares_machine_with(map, node);
         lane.counters.confirmed_reads += u64::from(confirm && piece.is_read());
         let (acknowledged, settled) = self.groups.progress(piece.key);
         let since = self.groups.settled_since(piece.key, number);

@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, Group, Map, NodeId, Time};
+use ballast_map::{ChunkKey, Group, NodeId, Time};
 use rustc_hash::FxHashMap;
 
+use crate::lane::Lane;
 use crate::path::divide;
 use crate::path::piece::Piece;
 
@@ -58,8 +59,10 @@ pub fn usual_member(group: &Group, key: ChunkKey) -> NodeId {
 
 impl Steering {
     /// Members that have not been asked come first, then the one that was asked longest ago. One that
-    /// lags is still a member only where it cannot be dropped.
-    pub fn choose(&self, now: Time, map: &Map, piece: &Piece) -> NodeId {
+    /// lags is still a member only where it cannot be dropped. One on this machine must have its answer
+    /// confirmed by the others, so it can be no faster than they are.
+    pub fn choose(&self, now: Time, lane: &Lane, piece: &Piece) -> NodeId {
+        let map = lane.feed.map();
         let acting = &piece.group(map).acting;
         let usual = match &piece.path {
             // Every clone wants the same few chunks of its parent, so the members share each of those.
@@ -75,7 +78,8 @@ impl Steering {
         };
         let rank = |&node: &NodeId| {
             let cost = if node == usual { cost(node) } else { cost(node) * TOLERANCE };
-            (piece.sent_to(node), map.is_lagging(node), cost, node != usual)
+            let is_near = lane.session.shares_machine_with(map, node);
+            (piece.sent_to(node), map.is_lagging(node), is_near, cost, node != usual)
         };
         acting.iter().copied().min_by_key(rank).expect("an acting set is never empty")
     }
