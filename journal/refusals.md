@@ -26,7 +26,8 @@ So two guests still need the setting: one whose gateway's machine reboots, and o
 A gateway in a PID namespace of its own cannot read its clients' arguments, and before Linux 6.9 cannot even tell them apart. They get the same rule and the same setting.
 A vhost front end is refused instead, since it may have been told its disk's features before the volume opens.
 
-A TCP port on loopback is left out. The packaged gateway sees no other user's process there, so the rule would refuse `qemu-img` and fio, which scripts rely on. A joined gateway has no such port unless an operator adds one.
+An NBD port on loopback was left out at first, since the packaged gateway sees no other user's process there, and scripts run `qemu-img` and fio. But a joined gateway has no such port unless an operator adds one, and that left four bugs open.
+So the rule covers it too, with a setting of its own, `trust-loopback`. `ballast up` sets that for its trials, and still trusts no other machine. An NVMe host on loopback is known by its name.
 
 ## What it did not remove
 
@@ -37,6 +38,5 @@ So the change added about six lines for each that it removed, tests and pages in
 
 | bug | the refusal to try | what it must not break |
 | --- | --- | --- |
-| mends18-2b, and the rest of fronts2-4, fronts2-5 and fronts5-5 | Refuse a bare writer on loopback whose process is hidden, with `ballast up` allowing it. | Scripts that run fio as another user. |
 | k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
 | core5-1 to core5-3 | Have a read wait for the parent, and let the returning copy vote. | |

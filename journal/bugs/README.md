@@ -57,8 +57,8 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [vouching-1](vouching-1-blank-or-old-nodes-vouched.md) | blank or old nodes vouched for monitors that had gone back | **partly** | `old_monitors_give_nothing_out_though_two_nodes_have_been_stopped_since_that_very_state` | What is left cannot be told from a reboot. |
 | [k-81](k-81-a-restore-ends-a-forgotten-attachment.md) | a restore ends an attachment that the backup and the nodes have both missed | **partly** | `a-restore-cuts-a-running-vm-off.py` | The monitors back themselves up long before that. It is left for an older backup. |
 | [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md) | two domains could write one device of the host | **partly** | `leads/two-domains-write-through-one-device-of-the-host.py` | A start is refused. No hook runs when a device is plugged in. |
-| [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md) | two domains wrote one private volume that was plugged into both | **partly** | `leads/two-qemus-write-one-private-volume.py` | It is left only on a TCP port on loopback, where a refusal killed three of fio's four jobs. |
-| [fronts2-5](fronts2-5-a-container-hid-its-clients.md) | a gateway in a container let a replaced VM write | **partly** | `leads/a-gateway-in-a-container-lets-a-replaced-vm-write.py` | It is left only on a TCP port on loopback. |
+| [fronts2-4](fronts2-4-a-volume-was-plugged-into-two-domains.md) | two domains wrote one private volume that was plugged into both | **partly** | `leads/two-qemus-write-one-private-volume.py` | It is left only under `trust-loopback` or `trust-bare-names`. |
+| [fronts2-5](fronts2-5-a-container-hid-its-clients.md) | a gateway in a container let a replaced VM write | **partly** | `leads/a-gateway-in-a-container-lets-a-replaced-vm-write.py` | It is left only under `trust-loopback` or `trust-bare-names`. |
 | [fronts2-6](fronts2-6-a-bitmap-froze-a-migration.md) | a domain cannot migrate if QEMU itself writes on the target | **partly** | `leads/a-bitmap-freezes-a-migration.py` | The guest goes on at its source. To let the write through would give the target the volume too soon. |
 | [k-75](k-75-writes-were-held-after-a-keepers-death.md) | a domain's writes were held after its keeper had been killed | **partly** | `a_domain_whose_keeper_was_killed_writes_unaided_though_its_volume_has_been_changed` | The wait remains where a source could outlive its migration. |
 | [record-3b](record-3b-an-owed-write-without-its-trail.md) | a vhost guest's owed write can still take effect twice | **partly** | `nor_if_its_guest_migrates_while_its_gateway_is_dead` | The keeper holds a migration. What is left takes a second fault. |
@@ -68,7 +68,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [mends15-1](mends15-1-sharers-that-fail-over-replace-each-other.md) | sharers that fail over replace each other | **open** | `leads/sharers-that-fail-over-replace-each-other.py` | A fix would let a replaced client write. |
 | [mends15-4](mends15-4-a-lost-backup-still-stops-a-migrated-sharer.md) | a lost reader still stopped a migrated sharer | **partly** | `a_replaced_reader_stops_no_migration_of_an_instance_that_its_gateway_cannot_name` | mends15-4b is left, where a gateway cannot see processes. Nothing was tried for it. |
 | [fronts3-9](fronts3-9-a-neighbours-migration-shuts-an-idle-sharer-out.md) | a neighbour's migration shut an idle sharer out | **partly** | `a_confirmed_target_does_not_replace_its_sources_neighbour` | fronts3-9b is left, and nothing was tried for it. |
-| [mends18-2](mends18-2-a-forgotten-sharer-was-never-held.md) | a replaced sharer that a restore forgot was never held | **partly** | `a_forgotten_instance_is_held_though_its_gateway_cannot_name_it` | mends18-2b is left, where a gateway cannot see processes. Nothing was tried for it. |
+| [mends18-2](mends18-2-a-forgotten-sharer-was-never-held.md) | a replaced sharer that a restore forgot was never held | mended | `nor_does_it_let_one_write_a_bare_name_on_a_port_unless_it_trusts_loopback` | mends18-2b is left only under a setting. |
 | [mends18-4](mends18-4-a-restore-keeps-an-earlier-sharer-held.md) | after a restore, an earlier sharer cannot be confirmed | **open** | `leads/a-restore-keeps-an-earlier-sharer-from-being-confirmed.py` | Nothing has been tried. |
 | [guests-8b](guests-8b-a-proxy-hides-a-death.md) | a proxy hides a client's death | **partly** | `record/late-write-through-a-tunnel.py` | `behind-proxy` and attachments prevent it. No default can. |
 | [pages-2](pages-2-a-stalled-migration-stalls-reads.md) | a migration that stalls holds up its guest's reads | **open** | `or_stalls` | Its page has the attempts. The wait keeps pages from going stale. |
@@ -130,7 +130,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [a restore's seed](ci-restore-a-simulated-map-outlived-a-restore.md) | a simulated map outlived a restore of the monitors | mended | none by name | |
 | [tools3-4](tools3-4-a-removed-nodes-inventory.md) | a restore did not say that an inventory was of a removed node | mended | `the_inventory_of_a_node_that_the_backup_has_removed_is_refused_by_name` | |
 | [mends17-3](mends17-3-a-replaced-vms-image-is-restored-onto-a.md) | a replaced VM's image was restored onto a token | mended | `a_save_on_a_token_counts_only_while_that_may_write` | |
-| [fronts5-5](fronts5-5-a-former-owner-writes-beside-the-next.md) | a former owner wrote beside the next | **partly** | `leads/a-former-owner-writes-beside-the-next.py` | It is left only if both use a TCP port on loopback. |
+| [fronts5-5](fronts5-5-a-former-owner-writes-beside-the-next.md) | a former owner wrote beside the next | **partly** | `leads/a-former-owner-writes-beside-the-next.py` | It is left only under `trust-loopback` or `trust-bare-names`. |
 | [fronts5-1](fronts5-1-a-second-domain-took-a-plugged-volume-by-migrating.md) | a second domain took a plugged volume by migrating | mended | `of_two_domains_with_one_plugged_volume_only_the_first_takes_it_along` | |
 | [fronts4-1](fronts4-1-an-old-image-on-a-shared-token.md) | an old image was restored onto a shared token, or beneath an overlay | mended | `only_the_latest_of_a_readers_images_fits` | |
 | [fronts4-3](fronts4-3-the-hook-read-from-libvirts-pipes.md) | the hook read from libvirt's pipes, and could spoil another domain's saved image | mended | `a_descriptor_that_turns_into_a_pipe_is_not_read` | |

@@ -12,4 +12,4 @@
 
 **In a container** the gateway cannot see those arguments. So in format 10 such a client of its Unix sockets [does not write a bare name](../refusals.md#clients-that-cannot-be-seen). The second script shows that with `container`.
 
-**What is left.** On a TCP port on loopback, two processes that cannot be seen are like two jobs of fio, and P29 promises to serve those. [A default that closed such connections](../replaced-clients.md#clients-on-tcp) was built, and killed three of four jobs.
+**What is left** takes `trust-loopback`. On a TCP port on loopback, two processes that cannot be seen are like two jobs of fio. [A default that closed such connections](../replaced-clients.md#clients-on-tcp) was built, and killed three of four jobs.

@@ -15,3 +15,5 @@
 **What is left** is mends18-2b. A gateway that cannot see the old instance's process cannot say which domain it is, so it is not held.
 With the old gateway in a PID namespace of its own, the script above lost the successor's block in its one run on d91fd54d. So did its control, in which that gateway returns before the successor starts.
 `a_forgotten_instance_is_held_though_its_gateway_cannot_name_it` is expected to fail. It plays only the monitors, with a gateway that reports its client and names no domain.
+
+**That now takes a setting.** A client whose process is hidden [only reads a bare name](../refusals.md#clients-that-cannot-be-seen), on a port as on a Unix socket. The test above shows what the setting gives up.

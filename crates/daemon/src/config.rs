@@ -308,6 +308,12 @@ pub struct GatewayConfig {
     // on only if something else makes sure that an old client has ended. See journal/refusals.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_bare_names: bool,
+    /// Lets an NBD client on loopback write a bare name, though the gateway cannot see its process.
+    // Off by default, though `up` sets it. Gain: another user's fio or `qemu-img` needs no attachment;
+    // nothing is faster. It is off because two such VMs look like one, and can both write a private
+    // volume. Turn it on where no VM uses the port. See journal/refusals.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_loopback: bool,
     /// The directory in which vhost-user-blk sockets appear.
     // Off if left out, though `join` and `up` set it. Gain: a read at depth 1 took 169 µs at the
     // median, against 307 over NBD's Unix socket; at depth they are alike. What a VM saves in

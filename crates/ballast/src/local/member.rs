@@ -273,6 +273,7 @@ impl Member<'_> {
             nvme_insecure: false,
             behind_proxy: false,
             trust_bare_names: false,
+            trust_loopback: true,
             vhost: self.socket("vhost"),
             vhost_memory_slots: false,
             lanes: self.plan.lanes,

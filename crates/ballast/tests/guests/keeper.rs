@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process};
 use crate::machine::{AWAIT_REQUEST, Machine, runs_after};
 use crate::needs;
 use crate::qemu::vhost_device;
-use crate::raw::Raw;
+use crate::raw::{self, Raw};
 use crate::reload::configure;
 use crate::restart::{READ, await_log, boot, restart_while_paused};
 use crate::vhost::export;
@@ -369,4 +369,31 @@ fn by_default_it_gives_no_bare_name_to_a_front_end_whose_process_it_cannot_see()
     tell(&socket, message::GET_CONFIG, &[0, 8, 0, 0, 0].map(u32::to_ne_bytes).concat(), None);
     assert!(socket.read_exact(&mut [0]).is_err());
     await_log(&cluster, "trust-bare-names");
+}
+
+#[test]
+fn nor_does_it_let_one_write_a_bare_name_on_a_port_unless_it_trusts_loopback() {
+    if !has_namespaces() {
+        return needs::skip("it needs a namespace of processes");
+    }
+    let cluster = options().start().unwrap();
+    let uri = cluster.create_volume("disk", MIB).unwrap();
+    let write = |uri: &str| eventually("the gateway", || Raw::open(uri).ok()).write(0, b"new");
+    let config = crate::config_of(&cluster, "gateway-0");
+    let trusting = fs::read_to_string(&config).unwrap();
+    fs::write(&config, trusting.replace("trust-loopback = true", "")).unwrap();
+    cluster.restart("gateway-0").unwrap();
+    assert_eq!(write(&uri), 0, "this process can be seen");
+
+    restart_through(&cluster, IN_A_CONTAINER);
+    let [hidden, attached] =
+        ["hidden", "attached"].map(|it| cluster.create_volume(it, MIB).unwrap());
+    assert_eq!(write(&hidden), raw::EPERM);
+    await_log(&cluster, "trust-loopback = true");
+    let export = cluster.run("volume attach attached --holder vm").unwrap();
+    assert_eq!(write(&attached.replace("attached", export.trim())), 0);
+
+    fs::write(&config, trusting).unwrap();
+    restart_through(&cluster, IN_A_CONTAINER);
+    assert_eq!(write(&cluster.create_volume("trusted", MIB).unwrap()), 0);
 }

@@ -124,7 +124,7 @@ impl Lanes {
         Ok(Self {
             identity: keyring.identity().clone(),
             gate: Gate::default(),
-            bare_names: BareNames::open(config.trust_bare_names, keyring, path),
+            bare_names: BareNames::open(config, keyring, path),
             ledgers: Ledgers::new(&keyring.identity(), path, config.vhost.as_deref()),
             keyring: keyring.clone(),
             vhost: config.vhost.clone(),
