@@ -5,7 +5,7 @@ A model that wrote none of it read the changes from 524804dc to dcb49e2c for los
 
 ## Leads, the worst first
 
-The first four have since been mended, and all but the first have a test. The rest are open.
+The first four have since been mended, and each has a test. The rest are open.
 
 ### 1. A writer that ends a pause by itself hides its writes from a holder beside it
 

@@ -405,6 +405,21 @@ fn and_a_client_on_the_same_machine_as_its_successor() {
     bare.assert_holds(0, b"new");
 }
 
+/// This is what the setting gives up.
+#[test]
+#[should_panic = "known issue k-61"]
+fn but_not_under_trust_bare_names() {
+    let cluster = with_volume();
+    cluster.trust_bare_names().unwrap();
+    let from_afar = || Raw::open_from_afar(&cluster.uri(0, "disk"));
+    let _old = from_afar().unwrap();
+    restart(&cluster, Cluster::kill);
+    let mut successor = from_afar().unwrap();
+    assert_eq!(successor.write(0, b"new"), 0);
+    restart(&cluster, Cluster::kill);
+    assert!(from_afar().is_err(), "known issue k-61: the old client is served");
+}
+
 #[test]
 fn from_another_machine_a_bare_name_is_read_only_on_nbd_and_nvme_until_the_gateway_trusts_it() {
     let cluster = start();

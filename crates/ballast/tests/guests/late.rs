@@ -322,6 +322,23 @@ fn nor_on_that_of_a_successor_on_another_gateway() {
     proxy.assert_holds(0, b"new");
 }
 
+/// This is what the setting gives up.
+#[test]
+#[should_panic = "known issue X48"]
+fn even_under_trust_bare_names() {
+    let cluster = Options { gateways: 2, ..options() }.start().unwrap();
+    cluster.trust_bare_names().unwrap();
+    cluster.run("volume create disk --size 1M --shared").unwrap();
+    let mut proxy = Raw::open_from_afar(&cluster.uri(0, "disk")).unwrap();
+    assert_eq!(Raw::open(&cluster.uri(1, "disk")).unwrap().write(0, b"new"), 0);
+    proxy.send(&[&header(raw::WRITE, 0, 0, 3), &b"old"[..]].concat());
+    let is_refused = proxy.receive(16).is_err();
+    if !is_refused {
+        proxy.assert_holds(0, b"old");
+    }
+    assert!(is_refused, "known issue X48: the late write has landed");
+}
+
 #[test]
 fn nor_one_that_is_still_under_way_when_the_successors_arrives() {
     let cluster = start();

@@ -211,6 +211,24 @@ fn a_host_that_is_allowed_again_brings_no_old_controller_back() {
     write(&mut new, 0, &noise(1, 4096)).unwrap();
 }
 
+/// This is what an operator vouches for with that command.
+#[test]
+#[should_panic = "known issue X61"]
+fn even_once_its_guests_are_forgotten() {
+    let cluster = start();
+    let host = export(&cluster, MIB);
+    let (old, _queue) = host.open().unwrap();
+    cluster.run(&format!("nvme disallow disk {HOST}")).unwrap();
+    assert_closed(old);
+    let allow = format!("nvme allow disk {HOST}");
+    eventually("the host to be forgotten", || {
+        cluster.run("volume forget-guests disk").and_then(|_| cluster.run(&allow)).ok()
+    });
+    let (_admin, mut new) = eventually("the volume", || host.open().ok());
+    write(&mut new, 0, &noise(1, 4096)).unwrap();
+    assert!(host.open().is_err(), "known issue X61: the old controller is served");
+}
+
 #[test]
 fn a_host_that_falls_silent_lets_go_of_its_volume() {
     let cluster = start();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{CHUNK_SIZE, Peer, Time, mix};
 use ballast_monitor::admin::{
-    Answer, Error, Key, NewSnapshot, Order, Query, Reply, Request, VolumeOrder,
+    Answer, AttachMode, Error, Key, NewSnapshot, Order, Query, Reply, Request, VolumeOrder,
 };
 use ballast_sim::check::{Intent, RequestNumber};
 use ballast_sim::world::{
@@ -386,4 +386,39 @@ fn a_sharer_does_not_resume_above_one_that_has_not_heard_of_the_snapshot() {
 #[test]
 fn nor_does_it_once_the_leader_has_given_the_snapshot_up() {
     sharers_write_in_turn(|_| {});
+}
+
+/// The target has not heard of the new layer, so it would read from beneath it once the guest had moved.
+#[test]
+fn nor_does_a_writer_beside_a_migrations_target() {
+    let mut guest = Guest::new(0, 0);
+    guest.cluster.create_volume("moving", CHUNK_SIZE, false);
+    let mut open = |at, holder: &str, mode| {
+        let order = VolumeOrder::Attach { holder: holder.into(), mode };
+        let answer =
+            guest.cluster.ask(Request::Order(Order::Volume { name: "moving".into(), order }));
+        let Ok(Reply::Attached { export }) = answer else { panic!("{answer:?}") };
+        guest.cluster.open(gateway(at), &export)
+    };
+    let source = open(0, "source", AttachMode::Plain);
+    let target = open(1, "target", AttachMode::Migrating);
+    guest.disks = vec![source];
+    guest.write(0);
+    guest.cluster.cut(Route::towards(gateway(1)).only("Changed"), Cut::Drops);
+    let leader = guest.cluster.leader().unwrap();
+    guest.cluster.send_admin(leader, snapshots(&["moving@s"]));
+    guest.cluster.run_for(millis(50));
+    guest.all_monitors(Cluster::kill);
+    guest.send(0);
+    guest.cluster.run_for(seconds(3));
+    assert!(guest.cluster.perform(target, Intent::Read, block(0, 0)).done().is_some());
+    guest.cluster.history.check();
+    assert!(guest.is_waiting(), "the snapshot has paused no write");
+
+    guest.all_monitors(Cluster::start);
+    guest.cluster.mend_all();
+    guest.cluster.run_for(seconds(10));
+    assert!(!guest.is_waiting());
+    guest.cluster.perform(target, Intent::Read, block(0, 0));
+    guest.cluster.history.check();
 }

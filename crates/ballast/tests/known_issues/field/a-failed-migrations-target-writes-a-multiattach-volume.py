@@ -3,13 +3,13 @@
 
 That write should wait, since the source is still attached. With `control`, the volume has no multiattach.
 With `several`, it has another instance. That comes during the migration with `later`, and is on the target's host with `beside`.
-Whichever comes to that host second should be refused."""
+Whichever comes to that host second should be refused. With `trusting`, `ballast_trust_migrations` gives that up."""
 
 import sys
 import uuid
 from pathlib import Path
 
-from openstack import attach, connect, create, holders, make_type
+from openstack import attach, connect, create, holders, make_type, trust_migrations
 from rig import CONTROL, verdict
 
 
@@ -21,6 +21,8 @@ def attach_unless_beside(*arguments):
             raise
 
 
+if "trusting" in sys.argv:
+    trust_migrations()
 instance, volume = str(uuid.uuid4()), create(make_type("disks", multiattach=not CONTROL))
 neighbours_host = 1 if "beside" in sys.argv else 2
 if "several" in sys.argv and "later" not in sys.argv:

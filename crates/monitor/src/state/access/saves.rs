@@ -352,3 +352,17 @@ impl State {
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+const FORMAT: ballast_map::Format = ballast_map::Format::OLDEST;
+
+/// The same tests once more, after `upgrade finish`.
+#[cfg(test)]
+#[path = "saves"]
+#[expect(clippy::duplicate_mod)]
+mod in_the_newest_format {
+    use super::*;
+
+    mod tests;
+
+    const FORMAT: ballast_map::Format = ballast_map::Format::NEWEST;
+}

@@ -439,6 +439,33 @@ mod tests {
     mod salvage;
     mod sharers;
 
+    const FORMAT: Format = Format::OLDEST;
+
+    /// The same tests once more, after `upgrade finish`.
+    #[path = "."]
+    #[expect(clippy::duplicate_mod)]
+    mod in_the_newest_format {
+        use super::*;
+
+        mod attachments;
+        mod deletions;
+        mod doubts;
+        mod forks;
+        mod originals;
+        mod rights;
+        mod salvage;
+        mod sharers;
+
+        const FORMAT: Format = Format::NEWEST;
+
+        fn cluster() -> State {
+            let mut state = super::cluster();
+            give(&mut state, [Order::RaiseFormat { format: FORMAT, without: Vec::new() }]);
+            assert!(state.has_format_10());
+            state
+        }
+    }
+
     /// A founded cluster of three nodes, with the volumes `a` and `b` of 1 MiB.
     fn cluster() -> State {
         let mut state = State::default();

@@ -32,6 +32,7 @@ struct History {
 impl History {
     fn new(shared: bool) -> Self {
         let mut history = Self::default();
+        history.state.raise_format(FORMAT);
         let new = NewVolume { name: "a".into(), size: 1 << 20, shared };
         history.order(Order::CreateVolumes(vec![new]));
         for number in 0..3 {

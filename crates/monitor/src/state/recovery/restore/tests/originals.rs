@@ -11,7 +11,7 @@ fn a_flattening_that_is_made_again_keeps_the_parent_whatever_the_backup_knows() 
     let mut backups = vec![state.clone()];
     // As one of format 8 comes to a restore.
     Arc::make_mut(&mut backups[0].map).settings.format = Format(8);
-    let upgrade = Order::RaiseFormat { format: Format::NINE, without: Vec::new() };
+    let upgrade = Order::RaiseFormat { format: FORMAT, without: Vec::new() };
     for order in [upgrade, change("vm", VolumeOrder::Flatten)] {
         give(&mut state, [order]);
         backups.push(state.clone());

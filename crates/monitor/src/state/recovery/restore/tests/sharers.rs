@@ -28,7 +28,6 @@ impl Hosts {
     /// The domain runs on the first. Its process on each gateway has that gateway's number.
     fn new() -> Self {
         let mut hosts = Self(cluster());
-        hosts.0.change_settings(|it| it.format = Format::TEN);
         hosts.order(VolumeOrder::Share(true));
         (0..4).for_each(|it| hosts.boot(it));
         hosts.begin(0, Start);
@@ -45,6 +44,14 @@ impl Hosts {
 
     fn confirm(&mut self) {
         self.order(VolumeOrder::Confirm(Some(DOMAIN.into())));
+    }
+
+    /// Format 9 has freed the latest of those that are `held` by itself.
+    fn confirm_in_format_10(&mut self, held: &[u32]) {
+        if FORMAT >= Format::TEN {
+            assert_eq!(self.held(), held);
+            self.confirm();
+        }
     }
 
     fn volume(&self) -> &crate::state::Volume {
@@ -132,8 +139,7 @@ fn a_departure_frees_no_target_that_may_have_come_from_a_stranded_one() {
     assert!(hosts.begin(1, Arrive) && hosts.begin(2, Arrive));
     assert!(!hosts.begin(3, Arrive));
     hosts.end(0, DEPART);
-    assert_eq!(hosts.held(), [1, 2]);
-    hosts.confirm();
+    hosts.confirm_in_format_10(&[1, 2]);
     assert_eq!(hosts.held(), [1]);
     assert!(hosts.begin(3, Arrive));
     hosts.end(1, DEPART);
@@ -218,8 +224,7 @@ fn stranded_targets_hinder_a_migration_until_they_are_destroyed_or_forgotten() {
     assert!(hosts.begin(3, Arrive));
     hosts.end(0, DEPART);
     hosts.connect(1);
-    assert_eq!(hosts.held(), [1, 2, 3]);
-    hosts.confirm();
+    hosts.confirm_in_format_10(&[1, 2, 3]);
     assert_eq!(hosts.held(), [1, 2]);
 }
 
@@ -439,8 +444,8 @@ fn a_late_departure_frees_no_target_of_the_next_migration() {
     hosts.boot(0);
     assert!(hosts.begin(2, Arrive));
     hosts.end(0, DEPART);
-    assert_eq!(hosts.held(), [1, 2]);
-    hosts.confirm();
+    // Until `upgrade finish` that is mends22-4.
+    hosts.confirm_in_format_10(&[1, 2]);
     assert_eq!(hosts.held(), [1]);
 }
 
@@ -483,7 +488,7 @@ fn a_departure_frees_no_target_of_an_idle_instance_that_a_restore_forgot() {
         has_arrived && !hosts.held().contains(&3)
     };
     assert!(!is_freed(false));
-    assert!(!is_freed(true));
+    assert_eq!(is_freed(true), FORMAT < Format::TEN, "until `upgrade finish` that is mends24-1");
 }
 
 #[test]
@@ -518,6 +523,7 @@ fn the_departure_of_an_instance_that_a_restore_forgot_frees_nothing_once_it_has_
         assert!(!has_successor || hosts.begin(0, Start));
         assert!(hosts.begin(3, Arrive));
         hosts.end(1, DEPART);
-        assert_eq!(hosts.held(), Vec::from_iter(has_successor.then_some(3)));
+        let is_held = has_successor && FORMAT >= Format::TEN;
+        assert_eq!(hosts.held(), Vec::from_iter(is_held.then_some(3)));
     }
 }
