@@ -39,4 +39,4 @@ So the change added about six lines for each that it removed, tests and pages in
 | bug | the refusal to try | what it must not break |
 | --- | --- | --- |
 | k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
-| core5-1 to core5-3 | Have a read wait for the parent, and let the returning copy vote. | |
+| core5-1 | Let the returning copy vote. No fault that we know of makes two sound copies disagree. | A stale copy that equals the wrong one must not outvote the right one. |

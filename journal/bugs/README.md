@@ -31,7 +31,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [core4-4](core4-4-elections-put-a-rebuild-off.md) | changes of leader put a rebuild off for ever | mended | `the_wait_for_a_rebuild_goes_on_through_elections_and_begins_again_after_a_return` | From format 10 on. |
 | [tools5-3](tools5-3-restored-monitors-have-only-revoked-credentials.md) | restored monitors had only revoked credentials | mended | `rescue/restored-monitors-have-only-revoked-credentials.py` | |
 | [core5-1](core5-1-a-catch-up-leaves-a-dispute-unsettled.md) | a member that has to catch up never settles a dispute | **open** | `rescue/a-catch-up-leaves-a-dispute-unsettled.py` | Nothing has been tried. |
-| [core5-2, core5-3](core5-2-a-read-fails-before-the-kept-parent-is-asked.md) | a read fails though the kept parent has its block | **open** | `rescue/a-read-fails-before-the-kept-parent-is-asked.py` | Nothing has been tried. |
+| [core5-2, core5-3](core5-2-a-read-fails-before-the-kept-parent-is-asked.md) | a read failed though the kept parent had its block | mended | `a_read_waits_until_the_kept_parent_has_been_asked` | |
 | [core5-4](core5-4-a-merge-passes-twice-the-baseline.md) | a merge takes bystanders' p99 past twice its baseline | **open** | `busy/a-merge-passes-twice-the-baseline.py` | Nothing has been tried. |
 | [mends18-1](mends18-1-a-held-sharers-image-was-restored.md) | a held sharer's image was restored | **partly** | `leads/a-held-sharers-image-is-restored.py` | mends18-1b is left, and nothing was tried for it. |
 | [mends20-1, mends20-2](mends20-1-a-sharers-target-waited-for-ever.md) | a sharer's target waited for ever under Cinder | **partly** | `field/a-leftover-record-stalls-a-sharers-next-move.py` | A live move is refused with its cause. Nothing was tried for a cold one. |

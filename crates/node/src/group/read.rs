@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{ChunkKey, NodeId, Span, Time};
+use ballast_map::{ChunkKey, NodeId, Rewrite, Span, Time};
 use ballast_store::Want;
 use ballast_wire::client::{Outcome, Read, Refusal};
 use ballast_wire::layers::{Absent, Stack};
@@ -223,11 +223,15 @@ pub(super) fn finish(
         blocks = replica.work.damage.withhold_disputed(key, blocks);
         replica.mend(cx, key, &blocks);
     }
+    let damage = &mut replica.work.damage;
+    let is_lost = damage.is_any_lost(key, &blocks)
+        && !(cx.map().rewrites.iter().any(|it| it == Rewrite::Flattened(key.volume))
+            && damage.await_originals(cx.now, key, &blocks));
     let outcome = match absent {
-        _ if replica.work.damage.are_hopeless_in_every_layer(key, &blocks) => {
+        _ if is_lost && damage.are_hopeless_in_every_layer(key, &blocks) => {
             Outcome::Hopeless(blocks)
         }
-        _ if replica.work.damage.is_any_lost(key, &blocks) => Outcome::Lost(blocks),
+        _ if is_lost => Outcome::Lost(blocks),
         Some(absent) => Outcome::Layered { blocks, absent },
         None => Outcome::Read(blocks),
     };

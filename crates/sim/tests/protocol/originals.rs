@@ -15,6 +15,11 @@ const CLONE: VolumeId = VolumeId(3);
 /// One node of four is down, and the others have room for the clone or its parent, but not for both.
 /// Unless the monitors have recorded what that node holds, they begin a rebuild that cannot end.
 fn with_a_kept_parent(is_rebuild_refused: bool) -> Cluster {
+    with_its_data_in(0, is_rebuild_refused)
+}
+
+/// The parent has written this one block of each chunk.
+fn with_its_data_in(place: u64, is_rebuild_refused: bool) -> Cluster {
     let mut cluster =
         Cluster::serving(Spec { max_copies_per_node: 32, ..Spec::as_shipped(4, 128 << 20) });
     cluster.order(Order::Set(Setting::RebuildAfter(seconds(3600))));
@@ -23,7 +28,7 @@ fn with_a_kept_parent(is_rebuild_refused: bool) -> Cluster {
     cluster.create_volume("image", chunks * CHUNK_SIZE, false);
     let guest = cluster.open(gateway(0), "image");
     for chunk in 0..chunks {
-        assert!(cluster.perform(guest, Intent::Write, block(chunk, 0)).done().is_some());
+        assert!(cluster.perform(guest, Intent::Write, block(chunk, place)).done().is_some());
     }
     cluster.hang_up(guest);
     for order in [SnapshotOrder::Create, SnapshotOrder::Clone(vec!["vm".into()])] {
@@ -74,4 +79,49 @@ fn it_is_named_meanwhile_and_mends_what_rots_on_the_clone_s_two_copies() {
     cluster.start(ABSENT);
     cluster.run_for(seconds(120));
     assert!(cluster.perform(guest, Intent::Read, block(chunk, 0)).done().is_some());
+}
+
+/// So many blocks before it in its chunk are lost for good.
+fn a_read_waits_for_the_kept_parent_beside(others: u64) {
+    const PLACE: u64 = 400;
+    let mut cluster = with_its_data_in(PLACE, true);
+    let guest = cluster.open(gateway(0), "vm");
+    let bytes = |chunk| fill(Stamp(chunk + 1), block(chunk, PLACE));
+    let is_rescuable = |chunk: &u64| {
+        let id = cluster.map().group_of(ChunkKey::at(CLONE, chunk * CHUNK_SIZE));
+        cluster.map().group(id).unwrap().home.contains(&ABSENT)
+            && !cluster.disk(ABSENT).contents.find(&bytes(*chunk)).is_empty()
+    };
+    let chunk = (0..16).find(is_rescuable).expect("the absent node has most of the parent");
+    let mut rotten = vec![bytes(chunk)];
+    for at in 0..others {
+        let stamp = cluster.perform(guest, Intent::Write, block(chunk, at)).stamp().unwrap();
+        rotten.push(fill(stamp, block(chunk, at)));
+    }
+    // The absent node then cannot resume the log, which has those blocks too.
+    for _ in 0..100 {
+        cluster.perform(guest, Intent::Write, block(chunk, 512).start..block(chunk, 767).end);
+    }
+    cluster.run_for(seconds(5));
+    for node in (0..3).map(NodeId) {
+        let disk = cluster.tamper(node);
+        let places = Vec::from_iter(rotten.iter().flat_map(|it| disk.find(it)));
+        places.into_iter().for_each(|at| disk.flip_bit(at, 0));
+    }
+    let read = cluster.submit(guest, Intent::Read, block(chunk, PLACE));
+    cluster.run_for(seconds(3));
+    cluster.start(ABSENT);
+    cluster.run_for(seconds(60));
+    let read = cluster.history.request(read);
+    assert!(read.done().is_some() && read.seen[0] == Stamp(chunk + 1), "{read:?}");
+}
+
+#[test]
+fn a_read_waits_until_the_kept_parent_has_been_asked() {
+    a_read_waits_for_the_kept_parent_beside(0);
+}
+
+#[test]
+fn even_among_more_lost_blocks_than_a_heartbeat_names() {
+    a_read_waits_for_the_kept_parent_beside(300);
 }

@@ -18,6 +18,8 @@ const OUTAGE: Duration = Duration::from_secs(1);
 /// And for this long afterwards, before the group counts as clean without the block.
 const PROBATION: Duration = Duration::from_secs(30);
 const PAUSE_ON_PROBATION: Duration = Duration::from_secs(5);
+/// How long a read waits for the monitors to have a flattened clone's lost block sent from its parent.
+const AWAIT_ORIGINAL: Duration = Duration::from_secs(5);
 /// The pause between tries doubles from the first of these to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -36,6 +38,9 @@ struct Damaged {
     blocks: BlockSet,
     /// Those of them that have been given up.
     lost: BlockSet,
+    /// Those of which the last read has asked, all that reads have waited for, and when the last of those began.
+    asked: BlockSet,
+    awaited: (BlockSet, Time),
     /// Those that verify, but of which another member has other bytes that verify too.
     disputed: BlockSet,
     /// How many mends have heard from every holder in vain, and when the first and the last of them ended.
@@ -224,6 +229,19 @@ impl Damage {
         blocks.is_damaged() && BlockSet::damaged_in(blocks).runs(1).any(is_lost)
     }
 
+    /// A read of a flattened clone has met these `blocks`. Says whether it should wait for its lost ones.
+    pub fn await_originals(&mut self, now: Time, key: ChunkKey, blocks: &Blocks) -> bool {
+        let mut must_wait = false;
+        for (_, chunk) in self.chunks.range_mut(key.in_layer(0)..=key.in_layer(u32::MAX)) {
+            chunk.asked = chunk.lost.and(BlockSet::damaged_in(blocks));
+            if !chunk.asked.without(chunk.awaited.0).is_empty() {
+                chunk.awaited = (chunk.awaited.0.with(chunk.asked), now);
+            }
+            must_wait |= !chunk.asked.is_empty() && now - chunk.awaited.1 < AWAIT_ORIGINAL;
+        }
+        must_wait
+    }
+
     /// Whether the block is damaged in some layer of the chunk, and has been given up in all such.
     pub fn is_lost_in_every_layer(&self, key: ChunkKey, block: u16) -> bool {
         let layers = self.chunks.range(key.in_layer(0)..=key.in_layer(u32::MAX)).map(|it| it.1);
@@ -231,10 +249,13 @@ impl Damage {
         damaged.peek().is_some() && damaged.all(|chunk| chunk.lost.contains(block))
     }
 
-    /// Chunk by chunk.
+    /// Chunk by chunk. Those that a read waits for come first, since the monitors hear only of some.
     pub fn lost(&self) -> impl Iterator<Item = impl Iterator<Item = (ChunkKey, u16)>> {
         let chunks = self.chunks.iter();
-        chunks.map(|(key, chunk)| chunk.lost.runs(1).map(|run| (*key, run.first)))
+        chunks.map(|(key, Damaged { lost, asked, .. })| {
+            let all = lost.and(*asked).runs(1).chain(lost.without(*asked).runs(1));
+            all.map(|run| (*key, run.first))
+        })
     }
 
     pub(super) fn lost_of(&self, key: ChunkKey) -> BlockSet {
@@ -249,6 +270,7 @@ impl Damage {
         let Some(chunk) = self.chunks.get_mut(&key) else { return };
         (chunk.blocks, chunk.lost) = (chunk.blocks.without(sound), chunk.lost.without(sound));
         chunk.disputed = chunk.disputed.without(sound);
+        chunk.awaited.0 = chunk.awaited.0.without(sound);
         if chunk.blocks.is_empty() {
             self.chunks.remove(&key);
         }
