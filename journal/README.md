@@ -32,6 +32,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
 | | [restore](restore.md) | restoring them from a backup | |
 | | [own-backups](own-backups.md) | the monitors back themselves up, as often as a restore needs | |
+| | [encrypted-drives](encrypted-drives.md) | LUKS2 beneath the store, with a label that says whose drive it is | |
 | | [restore-gaps](restore-gaps.md) | what a restore makes of the rights that it cannot know | |
 | | [salvage-ranking](salvage-ranking.md) | choosing among old copies | |
 | | [vouching](vouching.md) | giving nothing out until nodes have confirmed their history | |

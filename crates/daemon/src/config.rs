@@ -146,6 +146,8 @@ pub struct NodeConfig {
     // neither that nor its cost was measured. No reason for the default is recorded. Set it
     // wherever Prometheus runs. See journal/operating.md, "Metrics beyond loopback".
     pub metrics: Option<SocketAddr>,
+    /// Set by `join --encrypt`. The node unlocks this drive before it opens `disk`.
+    pub encryption: Option<crate::luks::Encryption>,
     /// The monitors to ask at start. After that, the map names them.
     #[serde(deserialize_with = "at_least_one")]
     pub monitors: Monitors,

@@ -36,7 +36,12 @@ fn entries(directory: PathBuf) -> Vec<PathBuf> {
 pub fn describe(path: &Path) -> Drive {
     let number = device_number(path).or_else(|| Some(path.metadata().ok()?.dev()));
     let drive = number.map(|number| describe_device(&in_sysfs(number))).unwrap_or_default();
-    let path = fs::canonicalize(path).unwrap_or(path.to_owned());
+    // The kernel's own name for a mapping says nothing, but ours says that the drive is encrypted.
+    let name = number.and_then(|number| attribute(&in_sysfs(number), "dm/name"));
+    let mapping =
+        name.map(|name| format!("/dev/mapper/{name}")).filter(|it| crate::luks::is_mapping(it));
+    let path =
+        mapping.map_or_else(|| fs::canonicalize(path).unwrap_or(path.to_owned()), PathBuf::from);
     Drive { path: path.display().to_string(), ..drive }
 }
 
@@ -93,6 +98,13 @@ fn identify(device: &Path) -> Option<String> {
 /// Whether the device at `path` is a Ballast volume that has been attached to this machine, or lies on one.
 pub fn is_volume(path: &Path) -> bool {
     device_number(path).is_some() && describe(path).model == VOLUME_MODEL
+}
+
+/// Whether the device at `upper` is built directly on the one at `lower`.
+pub fn lies_on(upper: &Path, lower: &Path) -> bool {
+    let place = |path| fs::canonicalize(in_sysfs(device_number(path)?)).ok();
+    let beneath = place(upper).map(|it| entries(it.join("slaves"))).unwrap_or_default();
+    beneath.iter().flat_map(fs::canonicalize).any(|it| Some(it) == place(lower))
 }
 
 /// Whether any process has the block device at `path` open. QEMU takes no lock that would show it.

@@ -14,6 +14,7 @@ pub mod files;
 pub mod gateway;
 pub mod http;
 mod logging;
+pub mod luks;
 mod metrics;
 mod monitor;
 mod monitors_file;

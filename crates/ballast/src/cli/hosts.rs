@@ -184,6 +184,7 @@ fn branch(name: String, nodes: &[&NodeStatus]) -> [String; 7] {
 fn leaf(it: &NodeStatus) -> [String; 7] {
     let known = |text: &String| if text.is_empty() { "-".into() } else { text.clone() };
     let [path, model, serial] = [&it.drive.path, &it.drive.model, &it.drive.serial].map(known);
+    let path = if ballast_daemon::luks::is_mapping(&path) { path + ", encrypted" } else { path };
     let (used, size) = (show_size(it.used_bytes), show_size(it.capacity_bytes));
     [format!("    {}", it.name), node::state(it), used, size, path, model, serial]
 }

@@ -73,6 +73,16 @@ pub enum Node {
     },
     /// Print what a stopped node's disk holds, for `ballast monitor restore`
     Inventory { config: PathBuf },
+    /// Destroy the key of a removed node's encrypted drive, so that nobody can ever read it
+    Erase {
+        drive: PathBuf,
+        /// From `ballast token node`, to ask whether the node has been removed
+        #[arg(long, env = "BALLAST_TOKEN", hide_env_values = true)]
+        token: crate::deploy::Token,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
     /// Succeed only if stopping these nodes, hosts or racks leaves every group taking writes
     OkToStop(Places),
 }
@@ -158,6 +168,12 @@ impl Node {
             Self::Inventory { config } => {
                 let inventory = ballast_daemon::inventory(&ballast_daemon::load(&config)?)?;
                 options.show(&inventory, |it| serde_json::json!(it).to_string())
+            }
+            Self::Erase { drive, token, yes } => {
+                let owner = crate::deploy::retired_owner(&token, &drive)?;
+                confirm(yes, "No key will ever open this drive again.", "erase")?;
+                owner.destroy_key(&drive)?;
+                options.done(format!("The key of {} is destroyed.", drive.display()))
             }
             Self::OkToStop(places) => ok_to_stop(options, &places.names),
         }

@@ -15,12 +15,14 @@ use anyhow::{Context, anyhow, bail, ensure};
 use ballast_daemon::api::Application;
 use ballast_daemon::config::{self, GatewayConfig, LogConfig, NodeConfig, Ports};
 use ballast_daemon::files::{self, SYSTEM_DIR};
+use ballast_daemon::luks::{Encryption, Owner};
 use ballast_daemon::{MayFormat, drive};
 use ballast_map::{FailureDomain, NodeId};
 use ballast_monitor::admin;
 use ballast_runtime::trust::{Credential, KeyRequest, Role};
 use ballast_store::device::Device;
 
+use super::encrypt::{self, EncryptArgs};
 use super::{Token, application, certify, crews, open_if_removed, read_through};
 use crate::output::note;
 
@@ -74,6 +76,8 @@ pub struct JoinArgs {
     /// A node's rack; required if racks are the cluster's failure domains
     #[arg(long)]
     rack: Option<String>,
+    #[command(flatten)]
+    encryption: EncryptArgs,
     /// The names that a dry run has counted on so far, each with a use of the token.
     #[arg(skip)]
     trials: Mutex<Vec<String>>,
@@ -131,6 +135,7 @@ impl JoinArgs {
             let verdict = match self.node_on(&disk) {
                 Some(name) if self.is_removed(&name)? => Err(anyhow!("{name} has been removed")),
                 Some(_) => Ok(()),
+                None if self.resumes_encryption(&disk) => Ok(()),
                 None if drive::is_open(&disk) => Err(anyhow!("{} is in use", disk.display())),
                 None => self.name_for(Some(&disk)).and_then(|it| self.open(&disk, &it)).map(drop),
             };
@@ -143,7 +148,12 @@ impl JoinArgs {
     }
 
     fn read_through(&self, disks: &[PathBuf]) -> Vec<anyhow::Result<PathBuf>> {
-        let is_new = |disk: &Path| !self.force && !self.trust_ends && self.node_on(disk).is_none();
+        let is_new = |disk: &Path| {
+            !self.force
+                && !self.trust_ends
+                && self.node_on(disk).is_none()
+                && !self.resumes_encryption(disk)
+        };
         read_through(disks, is_new, "--trust-ends")
     }
 
@@ -161,12 +171,18 @@ impl JoinArgs {
             let is_same = self.begun(&name).is_some() && (known.is_some() || disk.is_none());
             ensure!(is_same, "{} already exists, for another disk or cluster", config.display());
             ensure!(
+                self.encryption.source()?.is_none()
+                    || config::load::<NodeConfig>(&config)?.encryption.is_some(),
+                "{name} has joined without encryption. Drain it, remove it, and join it with --force"
+            );
+            ensure!(
                 !self.is_revoked(&name),
                 "{name} has joined, and has been revoked. A token cannot take it back: \
                  run `ballast credential reinstate {name}` as an admin"
             );
         } else {
             if is_removed && !self.dry_run {
+                self.node(&name).map_or(Ok(()), |node| self.owner(node).lock())?;
                 self.forget(&name)?;
             }
             self.enrol(role, &name, disk)?;
@@ -190,7 +206,10 @@ impl JoinArgs {
             "{} exists, and is not a credential of {name} for this cluster; choose another name",
             pem.display()
         );
-        if let Some(path) = path.filter(|_| self.force)
+        let source = self.encryption.source()?;
+        let key = source.as_ref().zip(path).map(|(it, path)| encrypt::prepare(it, name, path));
+        let (key, resumes) = (key.transpose()?, path.is_some_and(|it| self.resumes_encryption(it)));
+        if let Some(path) = path.filter(|_| self.force && !resumes)
             && let Some(mut disk) =
                 open_if_removed(path, self.token.cluster, |it| self.ask_if_removed(it))?
         {
@@ -199,23 +218,32 @@ impl JoinArgs {
             }
             ballast_daemon::erase(&mut disk)?;
         }
-        let disk = path.map(|path| self.open(path, name)).transpose()?;
+        let disk = path.filter(|_| !resumes).map(|path| self.open(path, name)).transpose()?;
         if self.dry_run {
             let has_credential = self.begun(name).is_some() && !self.is_removed(name)?;
             return if has_credential { Ok(()) } else { self.try_to_apply(role, name) };
         }
         let credential = self.begun(name).map_or_else(|| self.apply(role, name), Ok)?;
         _ = fs::remove_file(self.file(name, "join-key"));
-        let Some((mut disk, path)) = disk.zip(path) else {
+        let Some(path) = path else {
             let config = toml::to_string(&self.gateway_config(name, ports))?;
             return files::replace(&self.file(name, "toml"), config);
         };
         let node = NodeId(credential.identity().number.try_into()?);
+        let (mut disk, place) = if let Some(key) = key {
+            drop(disk);
+            self.link(name, "luks", path)?;
+            (encrypt::open(self.owner(node), path, key, self.force)?, self.owner(node).mapping())
+        } else {
+            (disk.expect("only an encrypted drive is not open yet"), path.to_owned())
+        };
         let sizes = ballast_store::Config::for_disk(disk.size());
         let format = MayFormat::by_order(self.force);
         ballast_daemon::claim(&mut disk, self.token.cluster, node, &sizes, &format)?;
-        self.link(name, path)?;
-        let config = self.node_config(name, path, ports)?;
+        self.link(name, "disk", &place)?;
+        let device = format!("{name}.luks").into();
+        let encryption = source.map(|key| Encryption { device, key });
+        let config = NodeConfig { encryption, ..self.node_config(name, &place, ports)? };
         let is_usual = self.is_for_systemd() && !path.is_file();
         let size =
             self.crew.map(usize::from).unwrap_or(if is_usual { crews::USUAL_SIZE } else { 1 });
@@ -258,8 +286,8 @@ impl JoinArgs {
     }
 
     /// The kernel's name for a drive may be another's after a reboot.
-    fn link(&self, name: &str, disk: &Path) -> anyhow::Result<()> {
-        let (given, link) = (path::absolute(disk)?, path::absolute(self.file(name, "disk"))?);
+    fn link(&self, name: &str, extension: &str, disk: &Path) -> anyhow::Result<()> {
+        let (given, link) = (path::absolute(disk)?, path::absolute(self.file(name, extension))?);
         if given == link {
             return Ok(());
         }
@@ -273,6 +301,17 @@ impl JoinArgs {
     fn open(&self, disk: &Path, name: &str) -> anyhow::Result<ballast_runtime::Disk> {
         let (cluster, format) = (self.token.cluster, MayFormat::by_order(self.force));
         ballast_daemon::open_vetted(disk, self.sparse, cluster, self.node(name), &format)
+    }
+
+    fn owner(&self, node: NodeId) -> Owner {
+        Owner { cluster: self.token.cluster, node }
+    }
+
+    /// Whether a join like this one has encrypted the drive, and was then interrupted.
+    fn resumes_encryption(&self, disk: &Path) -> bool {
+        let node = self.name_for(Some(disk)).ok().and_then(|name| self.node(&name));
+        matches!(self.encryption.source(), Ok(Some(_)))
+            && node.is_some_and(|node| Owner::at(disk).is_ok_and(|it| it == Some(self.owner(node))))
     }
 
     /// The number of the node that has joined under this name, or has begun to.
@@ -333,7 +372,8 @@ impl JoinArgs {
     fn node_on(&self, disk: &Path) -> Option<String> {
         let disk = fs::canonicalize(disk).ok()?;
         let has_it = |path: &PathBuf| {
-            let own = config::load::<NodeConfig>(path).map(|it| self.config_dir.join(it.disk));
+            let drive = |it: NodeConfig| it.encryption.map_or(it.disk, |it| it.device);
+            let own = config::load(path).map(|it| self.config_dir.join(drive(it)));
             own.is_ok_and(|own| fs::canonicalize(own).is_ok_and(|own| own == disk))
         };
         Some(self.configs().find(has_it)?.file_stem()?.display().to_string())
@@ -420,6 +460,7 @@ impl JoinArgs {
             disk: format!("{name}.disk").into(),
             drive: drive::identity(disk),
             any_zeroed_drive: false,
+            encryption: None,
             sparse: self.sparse,
             never_poll: false,
             never_segment: false,

@@ -3,12 +3,14 @@
 mod authority;
 mod crews;
 mod daemons;
+mod encrypt;
 mod join;
 mod monitors;
 mod token;
 
 pub use authority::{Step, replace_authority};
 pub use daemons::Daemon;
+pub use encrypt::retired_owner;
 pub use join::{JoinArgs, join};
 pub use monitors::{InitArgs, NewMonitor, add_monitor, init};
 pub use token::{Token, TokenCommand};

@@ -246,6 +246,7 @@ impl Member<'_> {
             disk: self.disk(),
             drive: self.drive(),
             // A script may put a new device behind the same name, and then only runs the node again.
+            encryption: None,
             any_zeroed_drive: true,
             sparse: self.plan.sparse,
             never_poll: self.plan.never_poll,

@@ -11,6 +11,7 @@ mod clients;
 #[path = "../common/mod.rs"]
 mod common;
 mod containers;
+mod encrypted;
 mod forgotten;
 mod full;
 mod hypervisor;

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use ballast_cast::Cast;
-use ballast_map::{ClusterId, DiskId, NodeId, VolumeSet};
+use ballast_map::{BLOCK_SIZE, ClusterId, DiskId, NodeId, VolumeSet};
 use ballast_runtime::Disk;
 use ballast_store::device::Device;
 use ballast_store::{Config, Contents, Label, OpenError, Recovered, Store};
@@ -16,6 +16,7 @@ use ballast_wire::Mark;
 
 use super::signature;
 use crate::drive;
+use crate::luks::Owner;
 
 /// So much at each end of a disk is where it says what it holds.
 const END_BYTES: usize = 1 << 20;
@@ -166,8 +167,13 @@ pub fn check_size(size: u64) -> anyhow::Result<()> {
 pub fn owner(disk: &mut Disk, cluster: ClusterId) -> Option<NodeId> {
     match Store::inspect(disk) {
         Ok(Contents::Store(label)) if label.cluster == cluster => Some(label.node),
-        _ => None,
+        _ => locked_for(disk).filter(|it| it.cluster == cluster).map(|it| it.node),
     }
+}
+
+/// Whose encrypted drive this is.
+fn locked_for(disk: &mut Disk) -> Option<Owner> {
+    Owner::find(|offset| disk.read(offset, BLOCK_SIZE).ok())
 }
 
 /// Reads the whole disk, unless it finds something first. What cannot be read may be anything.
@@ -219,7 +225,15 @@ fn vet(
     node: Option<NodeId>,
     format: &MayFormat,
 ) -> anyhow::Result<bool> {
+    let lock = locked_for(disk);
+    if let Some(Owner { node: number, .. }) = lock.filter(|it| it.cluster == cluster) {
+        bail!(
+            "it is the encrypted drive of node number {number} in this cluster. Only after `ballast \
+             node remove` can `join --force` erase it"
+        );
+    }
     let data = match Store::inspect(disk) {
+        _ if lock.is_some() => "another cluster's encrypted data",
         Ok(Contents::Blank) => match format {
             MayFormat::NotThisDrive(drive) => bail!(
                 "it looks blank, but it is not the drive that this node was given. If it is to \
@@ -271,5 +285,27 @@ mod tests {
         assert!(claim(false).unwrap_err().to_string().contains("--force"));
         claim(true).unwrap();
         claim(false).unwrap();
+    }
+
+    #[test]
+    fn a_locked_drive_is_known_by_either_header_and_is_not_formatted_even_by_force() {
+        let (file, config) = (tempfile::NamedTempFile::new().unwrap(), Config::tiny());
+        file.as_file().set_len(32 << 20).unwrap();
+        let key = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&key, [7; 32]).unwrap();
+        let key = crate::luks::KeySource::File(key.path().into()).fetch("node").unwrap();
+        Owner { cluster: ClusterId(1), node: NodeId(2) }.format(file.path(), &key).unwrap();
+        let mut disk = Disk::open(file.path(), true).unwrap();
+        for _ in 0..2 {
+            for (cluster, force, words) in
+                [(1, true, "of node number 2"), (9, false, "another cluster's")]
+            {
+                let format = MayFormat::by_order(force);
+                let claim = claim(&mut disk, ClusterId(cluster), NodeId(2), &config, &format);
+                assert!(claim.err().unwrap().to_string().contains(words));
+            }
+            assert_eq!(owner(&mut disk, ClusterId(1)), Some(NodeId(2)));
+            disk.write(0, &[0; BLOCK_SIZE]).unwrap();
+        }
     }
 }

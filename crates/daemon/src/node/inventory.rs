@@ -17,6 +17,7 @@ use crate::load_keyring;
 pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
     let identity = load_keyring(&config.credential, Role::Node)?.identity();
     let (cluster, node) = (identity.cluster, NodeId(identity.number.try_into()?));
+    super::unlock(config, &identity)?;
     let mut disk = open_vetted(&config.disk, false, cluster, Some(node), &MayFormat::Blank)?;
     ensure!(Store::inspect(&mut disk)? != Contents::Blank, "{} is blank", config.disk.display());
     let sizes = ballast_store::Config::for_disk(disk.size());

@@ -24,7 +24,7 @@ use anyhow::{Context, bail, ensure};
 use ballast_map::{Epoch, NodeId, Time};
 use ballast_node::Node;
 use ballast_runtime::fault::Injector;
-use ballast_runtime::trust::Role;
+use ballast_runtime::trust::{Identity, Role};
 use ballast_runtime::{
     Disk, DiskQueue, Keyring, Mailbox, MarkerFile, ReachFile, Reactor, ReactorConfig, now,
 };
@@ -50,6 +50,7 @@ use super::load_keyring;
 use crate::config::{Monitors, NodeConfig};
 use crate::farewell::Farewell;
 use crate::http::Server;
+use crate::luks::{Encryption, Owner};
 use crate::metrics::{self, Page, node::Snapshot};
 
 /// How long a node that was told to stop waits to be relieved. There may be nobody to relieve it.
@@ -127,6 +128,7 @@ fn open(config: &NodeConfig, opening: Opening) -> anyhow::Result<Option<Opened>>
         removal.record();
         return Ok(None);
     }
+    unlock(config, &identity)?;
     let mut disk = Disk::open(&disk, config.sparse)?;
     let format = if force { MayFormat::Foreign } else { may_format(config, &mut disk) };
     let mut reactor = listen(config, &keyring)?;
@@ -212,12 +214,20 @@ fn open(config: &NodeConfig, opening: Opening) -> anyhow::Result<Option<Opened>>
     }))
 }
 
+/// Makes the node's `disk` appear, if it lies in an encrypted drive. Under systemd root has done so already.
+fn unlock(config: &NodeConfig, identity: &Identity) -> anyhow::Result<()> {
+    let Some(Encryption { device, key }) = &config.encryption else { return Ok(()) };
+    let owner = Owner { cluster: identity.cluster, node: NodeId(identity.number.try_into()?) };
+    owner.unlock(device, || key.fetch(&identity.name))
+}
+
 /// Makes `user` the owner of the node's disk, but of nothing else that has come to bear its name.
 pub fn give_disk(config: &NodeConfig, user: &str) -> anyhow::Result<()> {
     let identity = load_keyring(&config.credential, Role::Node)?.identity();
     if Removal::of(&identity, &config.credential).is_on_record() {
         return Ok(());
     }
+    unlock(config, &identity)?;
     let node = Some(NodeId(identity.number.try_into()?));
     let _held = open_vetted(&config.disk, true, identity.cluster, node, &by_identity(config))?;
     let status = Command::new("chown").args(["--", user]).arg(&config.disk).status();
