@@ -15,7 +15,7 @@ No limit, seed or workload of the simulator has been eased, and no rule of a che
 | `node/src/scheduler/mod.rs`, two tests of a long repair | `repair_stays_at_its_floor_if_only_that_keeps_the_promise` demanded a p99 under twice the baseline. `repair_leaves_its_floor_if_tenants_are_far_later_whatever_it_does` allowed repair to add a quarter. Their successors in `pacer.rs` judge the pacer by its own `LATE_SHARE` and `LEAST_SHARE`, so they pass if those are loosened. The simulator's limits on repair have not changed. But the new brake [misses promise 5](../own-harm.md#on-real-processes) on some disks, where the old one kept it. | Assert the figures themselves there, such as a late share under 0.36%. |
 | `elections-put-a-rebuild-off-for-ever.py` (core4-4) | It was deleted when its bug was mended. It only reported, and a test in the simulator now demands more. But no test restarts real leaders during the wait. | It is back, on the new rig, as `never`. |
 
-The search of histories, the comparison with format 7 and the pacer's figures have since been restored. So have the tests of restores, sharers and saves, which now run in both formats, and the five scenarios, which show what each setting or confirmation gives up. The script of core4-4 is still to do.
+The search of histories, the comparison with format 7 and the pacer's figures have since been restored. So have the tests of restores, sharers and saves, which now run in both formats, and the five scenarios, which show what each setting or confirmation gives up.
 
 ## The step from 0.3 to 0.4, which is now the step from 0.4
 
