@@ -26,6 +26,9 @@ use crate::{SwitchSecret, files};
 /// How soon a daemon notices that its credential's file has been replaced, or is due for renewal.
 pub const RENEWAL_POLL: Duration = Duration::from_secs(2);
 const RENEW_WITH_LEFT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The credential that a daemon starts with is seldom news, and the whole fleet may be starting. So its report
+/// waits for about this long for each node of the cluster. Otherwise the reports crowd out joins and orders.
+const FIRST_REPORT_PER_NODE: Duration = Duration::from_millis(100);
 const MAX_RETRY: Duration = Duration::from_secs(3600);
 
 pub(crate) const RENEWED: &str = "BALLAST_RENEWED_CREDENTIAL";
@@ -92,7 +95,8 @@ pub(crate) fn look_after(
     // The one that it starts with may have been put there while it was down. A founder's first is on no record.
     let Identity { name, serial, .. } = keyring.identity();
     let reported = (serial == first_serial(&name)).then_some(serial);
-    let mut care = Care { keyring, path, authority, obeyed: None, reported };
+    let start = Start { serial, at: Instant::now(), place: rand::random() };
+    let mut care = Care { keyring, path, authority, obeyed: None, reported, start };
     let (mut modified, mut retry_at, mut retry) = (None, Instant::now(), RENEWAL_POLL);
     let (mut secret_modified, mut last_order) = (None, 0);
     loop {
@@ -136,6 +140,22 @@ struct Care {
     obeyed: Option<u64>,
     /// The serial number that the monitors need hear no more of.
     reported: Option<u64>,
+    start: Start,
+}
+
+struct Start {
+    /// That of the credential with which the daemon started.
+    serial: u64,
+    at: Instant,
+    /// In the queue of those who have started together, from 0 to 1.
+    place: f64,
+}
+
+impl Start {
+    fn may_report(&self, serial: u64, now: Instant, nodes: usize) -> bool {
+        let wait = FIRST_REPORT_PER_NODE.mul_f64(nodes as f64 * (0.5 + self.place));
+        serial != self.serial || now >= self.at + wait
+    }
 }
 
 impl Care {
@@ -191,12 +211,14 @@ impl Care {
 
     fn report(&mut self, orders: &Orders) -> anyhow::Result<()> {
         let credential = self.keyring.credential();
-        let serial = Some(credential.identity().serial);
-        if self.reported != serial {
+        let serial = credential.identity().serial;
+        if self.reported != Some(serial)
+            && self.start.may_report(serial, Instant::now(), orders.nodes)
+        {
             let report = CredentialInUse { authorities: authorities_digest(&credential) };
             match self.client(orders)?.send(Method::PUT, &["renewal"], serde_json::to_vec(&report)?)
             {
-                Ok(_) | Err(ClientError::Conflict(..)) => self.reported = serial,
+                Ok(_) | Err(ClientError::Conflict(..)) => self.reported = Some(serial),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -245,6 +267,20 @@ mod tests {
     use ballast_runtime::trust::Role;
 
     use super::*;
+
+    #[test]
+    fn a_large_fleet_spreads_its_first_reports_over_minutes_and_tells_of_a_renewal_at_once() {
+        let at = Instant::now();
+        let reporting = |serial, seconds, nodes| {
+            let starts = (0..100).map(|it| Start { serial: 1, at, place: f64::from(it) / 100.0 });
+            starts
+                .filter(|it| it.may_report(serial, at + Duration::from_secs(seconds), nodes))
+                .count()
+        };
+        assert_eq!([60, 150, 240].map(|seconds| reporting(1, seconds, 1500)), [0, 51, 100]);
+        assert_eq!(reporting(2, 0, 1500), 100);
+        assert_eq!(reporting(1, RENEWAL_POLL.as_secs(), 12), 100);
+    }
 
     #[test]
     fn the_credential_that_came_last_is_used_whatever_its_signers_clock_said() {

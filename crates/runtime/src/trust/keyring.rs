@@ -43,6 +43,8 @@ pub struct Orders {
     pub renew_before_ms: u64,
     /// Whom to ask.
     pub monitors: Vec<SocketAddr>,
+    /// How many nodes there are, all of which may be asking too.
+    pub nodes: usize,
 }
 
 struct Configs {
@@ -109,7 +111,7 @@ impl Keyring {
             let mut orders = lock(&self.0.orders);
             let known = orders.as_ref().map_or(0, |it| it.renew_before_ms);
             let renew_before_ms = known.max(map.settings.renew_before_ms);
-            *orders = Some(Orders { renew_before_ms, monitors });
+            *orders = Some(Orders { renew_before_ms, monitors, nodes: map.nodes.len() });
         }
         map.settings.format.check()
     }
