@@ -44,6 +44,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [collapse](collapse.md) | why they collapsed, and what bounds them | in part, [cold-start](cold-start.md) |
 | | [cold-start](cold-start.md) | how 2,500 processes get the map | in part, [narrow-link](narrow-link.md) |
 | | [narrow-link](narrow-link.md) | a fleet that starts over a narrow link | |
+| | [waiting-for-a-start](waiting-for-a-start.md) | what waiting daemons cost a start | |
+| | [separate-machines](separate-machines.md) | the redesigned fleet on 128 machines | |
 | | [news](news.md) | peers pass signed steps of the map on | |
 | | [fleet-costs](fleet-costs.md) | what a request costs more in a large fleet | |
 | **gray failure** | [reflex](reflex.md) | a reflex and a judgement | |

@@ -7,3 +7,53 @@ These questions were written before any machine was started. One machine cannot 
 3. What do a slow disk, a starved machine, a silent host and the loss of the leader cost the other machines' tenants?
 
 A run on seven small machines comes first, only to try the scripts.
+
+Times are in milliseconds unless marked. `a / b / c` gives half of the machines, 90% of them, and the last. Each figure is of one run, by `bench/fleet`.
+
+## The first run (07b595b2)
+
+**The fleet now starts by itself, in 28 s. But it collapsed at 250,000 requests a second, did not recover, and did not serve within 75 s of a power cut.** None of 3.4 million answers was wrong.
+
+There were 125 virtual machines of 6 cores, each with 12 nodes in crews of four, 8 gateways and 480 volumes of 8 MiB. Three monitors had machines of 4 cores. Disks were in memory, and the MTU was 9,000.
+The build had neither LTO nor a profile. It had the monitors' fronts and absences, and the old detector. The network is a tunnel that runs on each machine's own cores, and costs by the packet.
+The median machine lost 0.3 cores to its host, and one in ten over 1.25. **One lost 4 of its 6 throughout,** and even the floor's median request took 0.4 to 1.6 s from there.
+
+| the start | half | 90% | the last | the limit |
+| --- | --- | --- | --- | --- |
+| the first try | never | never | never | |
+| the second: daemons are launched, s | 0.6 | 6.2 | 9.4 | |
+| every guest has read, s | 26.3 | 27.2 | 27.9 | about 11, computed for links of 300 Mbit/s |
+| after a power cut, with every guest waiting | not in 75 s | | | |
+
+In the first try the last joins of 33 machines got no answer, so the cluster was never founded. In the second, 659 opens were refused and tried again. After the power cut 37,300 were.
+
+| offered a second | p50 | p99 | longest | the floor's p50; p99 | against it | leaves in the scene |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 5.9 / 8.0 / 579 | 89 / 223 / 7,444 | 2,249 / 7,549 / 9,253 | 4.3; 54 | 1.4x; 1.65x | 20 |
+| 250,000 | 21 / 32 / 33,765 | 7,542 / 28,065 / 69,435 | 70,000, when the load gave up | 6.0; 578 | 3.5x; 13x | 11 |
+
+14,239 requests of the second scene had no answer a minute after its end. The four later scenes therefore began late or not at all, and show nothing but a fleet that stayed collapsed.
+
+| cores, of six, on the median machine | computing: nodes | gateways | the load | the kernel, which is mostly sending | idle | threads waiting for a core | datagrams for a request |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 0.61 | 0.29 | 0.10 | 1.41 | 3.7 | 0.2 | 7.2 |
+| 250,000 | 1.03 | 0.53 | 0.20 | 2.23 | 2.4 | 1.75 | 8.0 |
+| the leader's machine, of four, in both | | | | 1.9 to 2.0 | **0.3 to 0.4** | 1.8 to 2.1 | |
+
+So the storage machines mostly waited. No time was spent on disks.
+
+### Why
+
+1. **The leader's machine was full of packets, though its ordering thread took only 0.35 of a core.** Heartbeats, renewals and polls come to 13,000 messages a second (computed). The fleet sent 34,000 to 45,000 control messages, and 22,000 to 27,000 about maps.
+   We had taken the ordering thread for the limit, since on one machine a packet is cheap.
+2. **One starved machine was never kept out.** Its nodes went down and up again and again, and groups waited for them for 4 to 70 s. About two leaves were granted in a second.
+3. **The cures fed the trouble.** With its own link late, the leader found 268 healthy nodes down within 10 s, and changed 1,300 stalled groups in the same time. Each change is a step of the map for 2,500 processes.
+4. **Reads became dearer just then.** Messages that confirm a read or probe a member rose from 26,000 a second to 577,000. That fits gateways' leases lapsing, which take 3 s, but it was not traced.
+5. **After the power cut nodes booted at about four a second.** Their stores were open after 6 s. Each welcome names all 60,000 open volumes, and the leader found those afresh in each epoch.
+6. **Every daemon reported its credential as it started,** over a new connection and with a proposal. Those reports share a queue with joins, and crowded them out. We first guessed that a repeated join had used its token up, but a repeat is recognised.
+   A large fleet now spreads them over minutes.
+
+## Seven small machines
+
+Four machines of 4 cores had 48 nodes, at 8,000 requests a second (b4d99c49, before the fronts and absences). The floor's p99 was 11 to 30.
+With no fault, p99 was 1.7 times that. With one disk 50 ms slow, a whole starved machine was sidelined, and groups were on two copies for 73% of the time. The loss of the leader was not felt.
