@@ -30,7 +30,7 @@ fn peak(hardware: Hardware) -> f64 {
         Hardware::Usual | Hardware::Thin | Hardware::Virtual | Hardware::Erratic => 57_000.0,
         Hardware::Narrow => 16_000.0,
         Hardware::Slow => 5_700.0,
-        Hardware::Scarce => 2_850.0,
+        Hardware::Scarce | Hardware::Weak => 2_850.0,
         Hardware::Flash => 20_000.0,
         Hardware::Fast => 100_000.0,
         Hardware::Distant => 1000.0,

@@ -5,6 +5,7 @@
 //! - [`seed`] draws a whole run, faults and all, from one number.
 //! - [`load`] drives a cluster open-loop and times each request, to compare policies.
 //! - [`repair`] times a repair under such a load, on hardware of many kinds.
+//! - [`busy`] plays repairs of a big group, and floods, on disks that set the peak.
 //! - [`costs`] counts what a small request costs, with the [`meter`].
 //! - [`troubles`] counts what a fleet sends when requests are late.
 //! - [`machines`] is a fleet on hosts that are shared with strangers.
@@ -13,6 +14,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod busy;
 pub mod check;
 pub mod costs;
 pub mod flood;

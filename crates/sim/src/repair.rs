@@ -43,9 +43,11 @@ pub enum Hardware {
     Slow,
     /// 100 MiB but only 1,000 operations a second, each of which takes 0.5 ms more.
     Scarce,
-    /// 400 MiB and 6,000 operations a second, each of which takes 0.2 ms more.
+    /// The same, but served in turn.
+    Weak,
+    /// 400 MiB and 6,000 operations a second, served in turn, each of which takes 0.2 ms more.
     Flash,
-    /// 1,000 MiB and 50,000 operations a second.
+    /// 1,000 MiB and 50,000 operations a second, served in turn.
     Fast,
     /// Each operation takes 20 ms, however many there are.
     Distant,
@@ -102,6 +104,10 @@ impl Hardware {
             operations_per_second: Some(operations),
             ..DiskModel::default()
         };
+        let in_turn = |latency, mib, operations| {
+            let DiskModel { read, write, .. } = DiskModel::around(latency);
+            DiskModel { read, write, serves_in_turn: true, ..limited(mib, operations) }
+        };
         cluster.disk_mut(node).model = match self {
             Self::Usual => limited(200, 20_000),
             Self::Thin => DiskModel { growth: millis(5), ..limited(200, 20_000) },
@@ -111,11 +117,9 @@ impl Hardware {
                 let DiskModel { read, write, .. } = DiskModel::around(micros(500));
                 DiskModel { read, write, ..limited(100, 1000) }
             }
-            Self::Flash => {
-                let DiskModel { read, write, .. } = DiskModel::around(micros(200));
-                DiskModel { read, write, ..limited(400, 6000) }
-            }
-            Self::Fast => limited(1000, 50_000),
+            Self::Weak => in_turn(micros(500), 100, 1000),
+            Self::Flash => in_turn(micros(200), 400, 6000),
+            Self::Fast => in_turn(micros(100), 1000, 50_000),
             Self::Distant => DiskModel::around(millis(20)),
             Self::Links => {
                 cluster.network.port(node).bytes_per_second = Some(300_000_000 / 8);

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::Time;
+use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult};
 use ballast_store::testing::SimDisk;
 
@@ -24,6 +24,9 @@ pub struct DiskModel {
     pub bytes_per_second: Option<u64>,
     /// The limit on operations, if there is one.
     pub operations_per_second: Option<u64>,
+    /// Each operation has the whole disk for as long as the tighter limit says, as with the real
+    /// program's injector. Otherwise small ones use up no bandwidth, and large ones no operations.
+    pub serves_in_turn: bool,
     /// A thin disk stands still for this long to find room for each 2 MiB that repair brings.
     pub growth: Duration,
 }
@@ -32,8 +35,9 @@ impl DiskModel {
     /// A disk with no limits, whose operations take about this long.
     pub fn around(mean: Duration) -> Self {
         let latency = Latency::around(mean);
-        let (bytes_per_second, operations_per_second, growth) = Default::default();
-        Self { read: latency, write: latency, bytes_per_second, operations_per_second, growth }
+        let (bytes_per_second, operations_per_second, serves_in_turn, growth) = Default::default();
+        let (read, write) = (latency, latency);
+        Self { read, write, bytes_per_second, operations_per_second, serves_in_turn, growth }
     }
 }
 
@@ -108,12 +112,14 @@ pub struct Disk {
     pub contents: SimDisk,
     /// How long it takes when it is healthy.
     pub model: DiskModel,
+    /// The time that it has given to each [`IoClass`], if it serves in turn.
+    pub served: [Duration; 4],
     /// With its onset.
     disk_fault: Option<(DiskFault, Time)>,
     hung: Vec<IoId>,
     bytes: Pipe,
     operations: Pipe,
-    /// What repair has written since the disk last grew.
+    /// The bytes that repair has written.
     brought: usize,
 }
 
@@ -125,8 +131,13 @@ pub(super) struct Fate {
 
 impl Disk {
     pub(super) fn new(contents: SimDisk, model: DiskModel) -> Self {
-        let (bytes, operations) = Default::default();
-        Self { contents, model, disk_fault: None, hung: Vec::new(), bytes, operations, brought: 0 }
+        let (served, disk_fault, hung, bytes, operations, brought) = Default::default();
+        Self { contents, model, served, disk_fault, hung, bytes, operations, brought }
+    }
+
+    /// How many blocks repair has written straight to their places.
+    pub fn repaired_blocks(&self) -> u64 {
+        (self.brought / BLOCK_SIZE) as u64
     }
 
     /// Whether it has a fault just now.
@@ -149,7 +160,8 @@ impl Disk {
     /// Nothing if it hangs.
     pub(super) fn submit(&mut self, now: Time, io: Io, dice: &mut Dice) -> Option<Fate> {
         let (id, len, is_read) = (io.id, io.op.bytes(), matches!(io.op, IoOp::Read { .. }));
-        if io.class == IoClass::Background && !is_read {
+        let class = io.class;
+        if class == IoClass::Background && !is_read {
             self.grow(now, len);
         }
         self.contents.submit(io);
@@ -166,8 +178,16 @@ impl Disk {
             Some(DiskFault::Full) => fails = !is_read,
             _ => {}
         }
-        let admitted = self.operations.pass(now, 1, self.model.operations_per_second);
-        let start = admitted.max(self.bytes.pass(now, len, bytes_per_second));
+        let operations_per_second = self.model.operations_per_second;
+        let start = if self.model.serves_in_turn {
+            let alone = |units, rate| Pipe::default().pass(now, units, rate) - now;
+            let takes = alone(1, operations_per_second).max(alone(len, bytes_per_second));
+            self.served[class as usize] += takes;
+            self.bytes.hold(now, takes)
+        } else {
+            let admitted = self.operations.pass(now, 1, operations_per_second);
+            admitted.max(self.bytes.pass(now, len, bytes_per_second))
+        };
         let service = if is_read { self.model.read } else { self.model.write }.draw(dice);
         let extra = self.disk_fault.map_or(Duration::ZERO, |(disk_fault, onset)| {
             disk_fault.delay(start - onset, is_read, dice)
@@ -189,9 +209,9 @@ impl Disk {
     }
 
     fn grow(&mut self, now: Time, bytes: usize) {
+        let extents = self.brought / THIN_EXTENT;
         self.brought += bytes;
-        if self.brought >= THIN_EXTENT {
-            self.brought -= THIN_EXTENT;
+        if self.brought / THIN_EXTENT > extents {
             self.bytes.hold(now, self.model.growth);
         }
     }
