@@ -35,7 +35,7 @@ pub struct Extents {
     cooling: BTreeMap<Extent, (u64, Release)>,
     /// The clean ones that the device has yet to hear of.
     trimmed: ExtentSet,
-    /// None from this one on has been in use since the store was opened.
+    /// None from this one on has ever been in use.
     high_water: u32,
 }
 
@@ -68,6 +68,11 @@ impl Extents {
 
     pub fn high_water(&self) -> Extent {
         Extent(self.high_water)
+    }
+
+    /// Extents below this have been in use before the store was opened, and may be owed a discard.
+    pub fn raise_high_water(&mut self, to: u32) {
+        self.high_water = self.high_water.max(to);
     }
 
     pub fn is_unused(&self, extent: Extent) -> bool {

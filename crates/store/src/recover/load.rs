@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use ballast_cast::Cast;
 use ballast_map::{GroupId, SEGMENT_BLOCKS};
 use ballast_wire::{Checksum, CopyState};
 use rustc_hash::FxHashMap;
@@ -36,6 +37,8 @@ struct Loader {
     index: Index,
     sums: Sums,
     extents: u32,
+    /// The image has the digests of all extents that were ever in use, and they end here.
+    high_water: u32,
     /// Applied last. The latest change to a chunk is right, whenever the sweep passed it, and
     /// meanwhile the sweep's chunks need only be appended. By group, as one shard fits a cache.
     changes: FxHashMap<GroupId, Run>,
@@ -48,6 +51,7 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
         index: Index::new(root.point.group_bits),
         sums: Sums::new(layout.extents_end()),
         extents: Layout::new(root.shape).extents_end(),
+        high_water: 0,
         changes: FxHashMap::default(),
         is_intact: true,
     };
@@ -61,7 +65,9 @@ pub fn load(device: &mut dyn Device, root: &Root, layout: &Layout) -> io::Result
     state.checksum_key = root.point.checksum_key;
     let is_intact = read_logs(device, root, &mut state)? && loader.is_intact;
     let mut commits = Commits::default();
-    if !is_intact {
+    if is_intact {
+        state.extents.raise_high_water(loader.high_water);
+    } else {
         std::sync::Arc::make_mut(&mut state.deletions).note_damage();
         // Which entries the chunks have had is unknown, so no position means anything.
         for group in state.logs.groups().collect::<Vec<_>>() {
@@ -166,12 +172,14 @@ impl Loader {
             ImageItem::SweptChunks(bytes) => self.take_chunks(&bytes)?,
             ImageItem::ChangedSums(Change { extent, digest, loose }) => {
                 (extent.0 < self.extents).then_some(())?;
+                self.high_water = self.high_water.max(extent.0 + 1);
                 digest.into_iter().for_each(|digest| self.sums.load_digest(extent, digest));
                 loose.into_iter().try_for_each(|(at, sum)| self.take_sum(extent, at, sum))?;
             }
             ImageItem::SweptSums { first, digests, loose } => {
                 let digests = digests.as_chunks().0;
                 (first.0 as usize + digests.len() <= self.extents as usize).then_some(())?;
+                self.high_water = self.high_water.max(first.0 + digests.len().exact::<u32>());
                 self.sums.load_digests(first, digests);
                 for &[extent, at, ref sum @ ..] in loose.as_chunks::<10>().0 {
                     let sum = Checksum(u64::from_le_bytes(*sum));

@@ -121,6 +121,22 @@ fn each_call_discards_a_little_and_a_refusal_is_no_fault() {
 }
 
 #[test]
+fn the_discards_that_are_owed_outlive_any_number_of_restarts() {
+    let mut rig = Rig::tiny();
+    (0..12).for_each(|index| drop(rig.write(key(index), Span::block(0), 1)));
+    rig.checkpoint();
+    (1..12).for_each(|index| _ = rig.apply(key(index), Op::Zero(Span::WHOLE)));
+    for tag in 2..40 {
+        rig.write(key(0), Span::block(0), tag);
+        rig.checkpoint();
+        rig = rig.after_power_cut(tag);
+    }
+    assert_eq!(data_blocks(&rig), 12);
+    rig.reclaim();
+    assert_eq!(data_blocks(&rig), 1);
+}
+
+#[test]
 fn a_full_disk_takes_overwrites_and_trims_and_a_write_behind_a_trim_keeps_its_room() {
     let mut rig = Rig::tiny();
     let capacity = rig.store.capacity_segments();
