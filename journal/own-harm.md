@@ -1,5 +1,7 @@
 # A brake that answers only to its own harm
 
+*[A later page](late-requests.md) supersedes what this says of a last copy's rests, and finds why promise 5 was missed.*
+
 **The problem.** The rate of a rebuild was a lottery: 0.5 to 40 MiB/s on the same flash at the same load. The brake held tenants' requests against a frozen figure that is made to err low, so noise and inherited load sent it to its floor.
 Without a brake, p99 was 9 times its baseline on thin disks and 30 times behind narrow links. [One earlier brake](repair-brake.md) and one trial had all nodes pause together, which needs a common clock, and starved for want of requests to count.
 

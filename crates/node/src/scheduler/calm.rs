@@ -20,6 +20,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// The calm that is wanted for each. So many operations in it will do, unless the brake is holding work back.
 const ENOUGH: (Duration, u32) = (Duration::from_millis(120), 16);
 
+/// What may be late.
+#[derive(Clone, Copy)]
+pub(super) enum Sign {
+    Disk,
+    Requests,
+}
+
 #[derive(Default)]
 pub(super) struct Calm {
     /// The operations of background work that are at the disk.
@@ -27,9 +34,9 @@ pub(super) struct Calm {
     /// When it is calm, if there are none.
     from: Time,
     reckoned: Time,
-    /// In seconds, as far as they are remembered: the calm, and the part of it in which the disk was late.
+    /// In seconds, as far as they are remembered: the calm, and the part of it in which each [`Sign`] was late.
     time: f64,
-    late: f64,
+    late: [f64; 2],
     /// The calm since the last pause, and the operations in it.
     since_pause: (Duration, u32),
     next_pause: Time,
@@ -46,7 +53,7 @@ impl Calm {
             if self.working == 0 { now - self.from.max(self.reckoned) } else { Duration::ZERO };
         let kept = share::fading(now - std::mem::replace(&mut self.reckoned, now), MEMORY);
         (self.time, self.late) =
-            (self.time * kept + calm.min(MEMORY).as_secs_f64(), self.late * kept);
+            (self.time * kept + calm.min(MEMORY).as_secs_f64(), self.late.map(|it| it * kept));
         self.since_pause.0 += calm;
     }
 
@@ -61,15 +68,15 @@ impl Calm {
         self.since_pause.1 = self.since_pause.1.saturating_add(1);
     }
 
-    /// The disk has been late for so long, and that began in calm.
-    pub fn note_late(&mut self, now: Time, late: Duration) {
+    /// Something has been late for so long, and that began in calm.
+    pub fn note_late(&mut self, now: Time, sign: Sign, late: Duration) {
         self.reckon(now);
-        self.late += late.as_secs_f64();
+        self.late[sign as usize] += late.as_secs_f64();
     }
 
-    /// The share of the time for which the disk is late without background work.
-    pub fn noise(&self) -> f64 {
-        self.late / (self.time + DOUBT.as_secs_f64())
+    /// The share of the time for which it is late without background work.
+    pub fn noise(&self, sign: Sign) -> f64 {
+        self.late[sign as usize] / (self.time + DOUBT.as_secs_f64())
     }
 
     /// When to ask again, if background work is to pause. Work that `is_braked` loses nothing by a long pause.

@@ -1,4 +1,4 @@
-//! How many operations the disk serves side by side.
+//! How many operations the disk serves side by side, and how long each keeps the others waiting.
 //!
 //! An append beyond that number only waits in the disk, where it could have waited in the journal and
 //! gathered more records. Latency alone cannot tell a busy disk from a slow one with many channels. But
@@ -38,11 +38,16 @@ impl Channels {
 
     /// An append's time on the empty disk, against what each other operation adds to it.
     pub fn count(&self) -> usize {
-        if self.samples < SAMPLES || self.covariance <= 0.0 {
-            return usize::MAX;
-        }
-        let each = self.covariance / self.variance;
-        (self.latency / each - self.found).max(1.0).clamped()
+        self.slope().map_or(usize::MAX, |it| (self.latency / it - self.found).max(1.0).clamped())
+    }
+
+    /// How long one operation keeps others waiting, however small it is.
+    pub fn operation_time(&self) -> Duration {
+        Duration::from_secs_f64(self.slope().unwrap_or_default().min(self.latency))
+    }
+
+    fn slope(&self) -> Option<f64> {
+        (self.samples >= SAMPLES && self.covariance > 0.0).then(|| self.covariance / self.variance)
     }
 }
 

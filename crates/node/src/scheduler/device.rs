@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ballast_cast::Cast;
 use ballast_map::{BLOCK_SIZE, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoClass, IoId, IoOp, IoResult, Parts, aligned};
@@ -32,8 +33,6 @@ const QUEUE_SHARE: f64 = 0.5;
 /// The least windows. The first has room for a second operation beside the largest.
 const AWAITED_RESERVE: f64 = 68.0;
 const DEFERRED_RESERVE: f64 = 2.0;
-/// A slice that took longer than this accounts for met a stall, and not a queue.
-const MAX_REST: Duration = Duration::from_millis(20);
 /// A slice's time is a mean over about so many.
 const SLICES: u32 = 8;
 /// It counts as no longer than this, so that the least share is over five slices a second behind any queue.
@@ -59,8 +58,6 @@ pub(super) struct Terms {
     pub defers_checkpoints: bool,
     /// The blocks that repair may always move at once.
     pub least_slice: usize,
-    /// How long the place of a slice stays empty after it, against the time that it took.
-    pub rest: f64,
     /// Whether the disk has had no background work for a moment.
     pub is_calm: bool,
     /// Whether a group is slow or stalled until its repair is done.
@@ -193,8 +190,19 @@ impl Device {
         }
         let target = self.target(class, kind_of(&next.io.op).unwrap_or_default(), terms.queue);
         let patience = self.patience(now, target);
-        let slot = self.lane(class).window.start(now, cost_of(&next.io.op), patience);
+        let room = self.room_for(class, cost_of(&next.io.op));
+        let slot = self.lane(class).window.start(now, room, patience);
         self.launch(now, next, Some((slot, rest)), terms)
+    }
+
+    /// How much of its window an operation of this `cost` takes. On a disk that is short of operations, reading
+    /// a page of checksums takes as long as a slice, and a window for three slices must not let thirty in.
+    fn room_for(&self, class: IoClass, cost: u32) -> u32 {
+        if class != IoClass::Background {
+            return cost;
+        }
+        let blocks = self.channels.operation_time().div_duration_f64(self.block_time());
+        cost.max(share::cost(blocks.clamped::<usize>().min(*SLICE_BLOCKS.end())))
     }
 
     /// One that has waited has a `place`: its slot, and what is left of it.
@@ -305,14 +313,13 @@ impl Device {
     fn learn(&mut self, now: Time, flight: &Flight, terms: Terms) {
         let class = flight.operation.class;
         if let Some(slot) = flight.slot {
-            let rests = class == IoClass::Background && !terms.is_flooded;
-            let rest = (now - flight.started).mul_f64(if rests { terms.rest } else { 0.0 });
-            self.lane(class).window.finish(now, slot, now + rest.min(MAX_REST));
+            self.lane(class).window.finish(now, slot, now);
         }
         let Some(kind) = flight.kind else { return };
         let (latency, target) = (now - flight.started, self.target(class, kind, terms.queue));
         if let Some(slot) = flight.slot {
-            self.lane(class).window.adjust(slot, flight.cost, latency, target);
+            let room = self.room_for(class, flight.cost);
+            self.lane(class).window.adjust(slot, room, latency, target);
         }
         (self.latest_latency, self.last_progress) = (latency, now);
         if class == IoClass::Journal {

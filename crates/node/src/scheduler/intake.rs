@@ -53,6 +53,8 @@ pub(crate) struct Turn {
     pub(super) claim: Claim,
     slot: Option<Slot>,
     pub(super) visit: Option<Visit>,
+    /// Whether it started while the disk had no background work.
+    pub(super) was_calm: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +113,7 @@ impl Turn {
             claim: request.demand.claim(),
             slot: None,
             visit: None,
+            was_calm: false,
         }
     }
 

@@ -95,7 +95,8 @@ const QUEUED_TAIL: Duration = Duration::from_millis(6);
 const PIECE_AT_FULL_PACE: f64 = 77.0;
 /// Small pieces may go together, as far as their gaps add up to so many latencies of the device.
 const TOGETHER: u32 = 12;
-/// At so many times tenants' usual p99 the disk is late, and a piece on its way, and a merge's write.
+/// At so many times tenants' usual p99 a request is late, and the disk, a piece on its way, and a merge's write.
+const REQUEST_LIMIT: f64 = 1.9;
 const DISK_LIMIT: f64 = 1.85;
 const TRANSIT_LIMIT: f64 = 0.6;
 const MOVE_LIMIT: f64 = 1.0;
@@ -195,6 +196,7 @@ impl Scheduler {
 
     fn start(&mut self, now: Time, gateway: GatewayId, turn: &mut Turn, request: &Request) {
         self.shares.charge(turn.class, turn.charge());
+        turn.was_calm = self.pacer.calm.is_calm(now);
         turn.visit = Some(self.congestion.start(now, gateway, request.demand, turn.overstay()));
     }
 
@@ -208,7 +210,7 @@ impl Scheduler {
     ) -> (Credit, Duration) {
         self.intake.finish(now, turn, was_served);
         if was_served && turn.class == Class::Quiet && turn.cost <= SMALL_COST {
-            self.observe(now, turn.latency(now));
+            self.observe(now, turn);
         } else if turn.class == Class::Usual && self.congestion.names_windows() {
             // It has waited at its gateway, for a time that no node sees.
             self.pacer.note_transit(now, now - turn.latency(now), Duration::ZERO);
@@ -224,9 +226,12 @@ impl Scheduler {
     }
 
     /// A quiet tenant's latency is the usual, unless it may be due to a member's lag, floods or background work.
-    fn observe(&mut self, now: Time, latency: Duration) {
-        let is_flooded = self.feels_floods(now);
+    fn observe(&mut self, now: Time, turn: Turn) {
+        let (latency, is_flooded) = (turn.latency(now), self.feels_floods(now));
         let is_unsettled = now - latency < self.unsettled_until;
+        if !is_flooded && !is_unsettled {
+            self.pacer.note_request(now, now - latency, turn.was_calm, self.limit(REQUEST_LIMIT));
+        }
         if !is_flooded && !is_unsettled && !self.pacer.is_under_way(now) {
             return self.tail.add(now, latency);
         }
@@ -318,9 +323,16 @@ impl Scheduler {
 impl Scheduler {
     /// When a piece of this urgency may start, as far as is known now.
     pub fn next_piece(&mut self, now: Time, urgency: Urgency) -> Time {
-        if urgency <= Urgency::OneCopy {
-            // Tenants are waiting for this very work. For the others' sake it only rests at the device.
+        if urgency == Urgency::Now {
             now
+        } else if urgency == Urgency::OneCopy {
+            // Tenants are waiting for this very work, so it gives way only to quiet ones who would be prompt without it.
+            let is_crowded = self.is_flooded(now) || self.congestion.has_queue(now);
+            if is_crowded || !self.expects_quiet_tenants(now) {
+                now
+            } else {
+                self.pacer.next_piece(now)
+            }
         } else if now < self.emergency_until {
             self.emergency_until
         } else if self.is_flooded(now) {
@@ -504,7 +516,6 @@ impl Scheduler {
         }
         // Nobody waits for a checkpoint, and its flush may be long without being in anybody's way.
         if class != IoClass::Apply && !self.feels_floods(now) {
-            self.pacer.is_urgent = now < self.urgent_until;
             self.pacer.note_operation(now, operation, self.limit(DISK_LIMIT));
             if was_calm {
                 self.tail.note_calm_operation(
@@ -574,12 +585,10 @@ impl Scheduler {
         };
         let defers_checkpoints = floods.is_some() && arrears < MAX_DEFERRED_ARREARS;
         let fitting = if is_flooded || floods.is_some() { 0 } else { self.fitting_slice(now) };
-        let spares_others = now < self.urgent_until && self.expects_quiet_tenants(now);
         Terms {
             queue,
             defers_checkpoints,
             least_slice: self.least_slice(now).max(fitting),
-            rest: if spares_others { self.pacer.rest_when_urgent() } else { 0.0 },
             is_calm: self.pacer.calm.is_calm(now),
             is_urgent: now < self.urgent_until,
             is_flooded: is_flooded || floods.is_some(),

@@ -5,13 +5,16 @@
 //! The pace rises steadily and falls for each late moment beside background work. So it rests where
 //! the disk is late for a small share of the time, or not much more often than it is in [`Calm`].
 //!
+//! A request takes longer than any one of its disks, and the promise is about requests. So those that the node
+//! leads are judged in the same way, against their own lateness in calm.
+//!
 //! A node also answers for the pieces that it sends for. The pace falls while those queue on the way.
 
 use std::time::Duration;
 
 use ballast_map::Time;
 
-use super::calm::Calm;
+use super::calm::{Calm, Sign};
 use super::device::Operation;
 
 /// However late tenants are, background work has the disk for this share of the time.
@@ -19,8 +22,10 @@ const LEAST_SHARE: f64 = 1.0 / 32.0;
 const START: f64 = 4.0 * LEAST_SHARE;
 /// The share of the time for which it may make a disk late. A write meets three disks, and a p99 allows one in a hundred.
 const LATE_SHARE: f64 = 0.003;
-/// The same for urgent repair, which few disks have at once.
-const LATE_WHEN_URGENT: f64 = 0.015;
+/// The same for requests.
+const LATE_REQUESTS: f64 = 0.006;
+/// Each request stands for the time between two, which is a mean over about so many. One is little evidence, and stands for no more than this.
+const SPACING: (u32, Duration) = (64, Duration::from_millis(2));
 /// It may also be late this many times as often as in calm.
 const OVER_NOISE: f64 = 2.0;
 /// The share of the time for which pieces may be late on their way. That is a short, steady queue, and no stall.
@@ -48,8 +53,6 @@ const CATCH_UP: Duration = Duration::from_micros(500);
 
 pub(super) struct Pacer {
     pub calm: Calm,
-    /// Whether a group is slow or stalled until the work is done.
-    pub is_urgent: bool,
     /// The share of the disk's time that the work would take in its least slices, one at a time.
     pace: f64,
     /// How far its logarithm may yet fall before its start is over.
@@ -60,6 +63,8 @@ pub(super) struct Pacer {
     last_piece: Option<Time>,
     next_discard: Time,
     spell: Spell,
+    last_request: Time,
+    spacing: Duration,
     /// Until when pieces have been counted as late on their way.
     late_on_the_way: Time,
     /// When the process last went on after standing still. What waited for that says nothing of disks or links.
@@ -78,7 +83,6 @@ impl Default for Pacer {
     fn default() -> Self {
         Self {
             calm: Calm::default(),
-            is_urgent: false,
             pace: START,
             start_left: 0.0,
             used: 0.0,
@@ -86,6 +90,8 @@ impl Default for Pacer {
             last_piece: None,
             next_discard: Time(0),
             spell: Spell::default(),
+            last_request: Time(0),
+            spacing: Duration::ZERO,
             late_on_the_way: Time(0),
             last_standstill: Time(0),
         }
@@ -122,14 +128,29 @@ impl Pacer {
         let counted = |until: Time| (until - spell.began).min(most);
         let late = counted(until).saturating_sub(counted(spell.until));
         spell.until = spell.until.max(until);
-        if spell.is_in_calm {
-            self.calm.note_late(now, late);
-        } else {
-            let share = if self.is_urgent { LATE_WHEN_URGENT } else { LATE_SHARE };
-            let allowed = share + OVER_NOISE * self.calm.noise();
-            let fall = late.div_duration_f64(RISE_TIME) / allowed;
-            self.fall(fall);
+        let was_calm = spell.is_in_calm;
+        self.note_late(now, Sign::Disk, late, was_calm);
+    }
+
+    /// A quiet tenant's request has been answered.
+    pub fn note_request(&mut self, now: Time, began: Time, was_calm: bool, limit: Duration) {
+        let ((count, most), last) = (SPACING, std::mem::replace(&mut self.last_request, now));
+        self.spacing = (self.spacing * (count - 1) + (now - last).min(most * count)) / count;
+        if now - began > limit && began >= self.last_standstill {
+            self.note_late(now, Sign::Requests, self.spacing.min(most), was_calm);
         }
+    }
+
+    fn note_late(&mut self, now: Time, sign: Sign, late: Duration, was_calm: bool) {
+        if was_calm {
+            return self.calm.note_late(now, sign, late);
+        }
+        let share = match sign {
+            Sign::Disk => LATE_SHARE,
+            Sign::Requests => LATE_REQUESTS,
+        };
+        let allowed = share + OVER_NOISE * self.calm.noise(sign);
+        self.fall(late.div_duration_f64(RISE_TIME) / allowed);
     }
 
     /// A piece has been on its way since it `began`.
@@ -138,7 +159,7 @@ impl Pacer {
             let late = now - limit - began.max(self.late_on_the_way);
             self.late_on_the_way = now - limit;
             let fall = (late.div_duration_f64(RISE_TIME)
-                / (LATE_ON_THE_WAY + OVER_NOISE * self.calm.noise()))
+                / (LATE_ON_THE_WAY + OVER_NOISE * self.calm.noise(Sign::Disk)))
             .min(MAX_FALL_FOR_A_PIECE);
             self.fall(fall);
         }
@@ -152,12 +173,6 @@ impl Pacer {
     /// Whether the work has lately done so little harm that the pace is far beyond what it uses.
     pub fn is_slack(&self) -> bool {
         self.pace > START.max(2.0 * self.used)
-    }
-
-    /// How long urgent repair leaves the disk alone after a slice, against the time that this took. It has
-    /// a third of the time at the least.
-    pub fn rest_when_urgent(&self) -> f64 {
-        2.0 * (START / self.pace - 1.0).max(0.0) / (START / LEAST_SHARE - 1.0)
     }
 
     /// When the next piece may start, as far as is known now.

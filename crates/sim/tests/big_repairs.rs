@@ -1,0 +1,25 @@
+//! Promise 5 beside the repair of a big group, on disks that serve in turn and have few operations to spare.
+//!
+//! The limits are tighter than the promise, since real processes come out up to a fifth higher.
+
+use ballast_sim::busy::{Case, Outcome, Trial};
+use ballast_sim::repair::Hardware;
+use ballast_sim::world::seconds;
+
+fn run(case: Case, hardware: Hardware, percent: f64, mib: u64) -> Outcome {
+    Trial { case, hardware, percent, mib, length: seconds(6), seed: 0 }.run()
+}
+
+/// Pages of checksums were let in by their bytes, dozens at a time.
+#[test]
+fn a_last_copy_on_weak_disks() {
+    let outcome = run(Case::LastCopy, Hardware::Weak, 40.0, 192);
+    assert!(outcome.during < 1.75 && outcome.mib_per_second() > 17.0, "{outcome}");
+}
+
+/// No one disk is late there, and yet requests are.
+#[test]
+fn a_last_copy_on_flash() {
+    let outcome = run(Case::LastCopy, Hardware::Flash, 48.0, 448);
+    assert!(outcome.during < 1.75 && outcome.mib_per_second() > 80.0, "{outcome}");
+}
