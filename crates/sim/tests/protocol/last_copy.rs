@@ -160,3 +160,33 @@ fn a_substitute_that_has_been_given_up_stops_copying() {
     let before = used(&cluster);
     assert!(!cluster.run_until(seconds(1), |it| used(it) > before));
 }
+
+/// One member dies and misses a write, and later another. The `first` or the second then comes back, while a
+/// substitute is being filled. Returns how many of the 64 segments that has by the time that writes go on.
+fn substitute_has_when_a_member_returns(is_first: bool, has_lost_its_place: bool) -> u32 {
+    let (mut cluster, [source, second, first]) = one_group();
+    let guest = cluster.live_connections().next().expect("one is open");
+    cluster.afflict(source, Some(DiskFault::SlowReads(millis(200))));
+    cluster.afflict(second, Some(DiskFault::SlowReads(millis(200))));
+    if has_lost_its_place {
+        cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
+    }
+    cluster.kill(first);
+    cluster.perform(guest, Intent::Write, block(1, 1));
+    cluster.run_for(millis(500));
+    assert_eq!(cluster.map().groups[0].home.contains(&first), !has_lost_its_place);
+    cluster.kill(second);
+    let substitute = learner_for_a_write(&mut cluster);
+    cluster.run_for(millis(500));
+    cluster.start(if is_first { first } else { second });
+    assert!(cluster.run_until(seconds(300), |it| it.waiting().next().is_none()));
+    cluster.node(substitute).unwrap().store().used_segments()
+}
+
+#[test]
+fn a_member_that_returns_ends_the_wait_before_a_substitute_could() {
+    let cases = [(true, false), (false, false), (true, true), (false, true)];
+    let segments =
+        cases.map(|(is_first, moved)| substitute_has_when_a_member_returns(is_first, moved));
+    assert!(segments.iter().all(|it| *it < 48), "{segments:?}");
+}

@@ -102,6 +102,9 @@ impl State {
         }
         let members = group.acting.clone();
         group = plan::plan(id, &group, &doubts, is_witnessed, fleet);
+        if self.has_format_10() {
+            group = plan::recall_for_second_copy(group, &self.map.groups[id], &doubts, fleet);
+        }
         assert_plan_is_safe(&members, &group, &doubts);
         self.note_members(&mut doubts, &members, &group.acting);
         self.note_former_holders(id, &mut group, fleet);

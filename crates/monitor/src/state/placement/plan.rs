@@ -163,6 +163,32 @@ pub fn plan(
     draft.group
 }
 
+/// While the `planned` group takes no writes, the member that it last let go learns too, though its place at home has
+/// been given away. That one lacks only what it has missed. It takes no learner's turn, so the quickest ends the wait.
+pub fn recall_for_second_copy(
+    planned: Group,
+    was: &Group,
+    doubts: &Doubts,
+    fleet: &Fleet,
+) -> Group {
+    let mut draft = Draft { group: planned, doubts, fleet };
+    let is_fit = |node: &NodeId| {
+        let is_apart = !fleet.share_domain(*node, draft.group.primary());
+        let is_well = fleet.fitness(*node) == Fitness::Good && !draft.is_slow(*node);
+        was.informs(*node) && is_apart && is_well && draft.may_learn(*node)
+    };
+    let needs_one = draft.is_stalled() && draft.is_sound(draft.group.primary());
+    let former = doubts.former.map(|it| it.node).filter(|_| needs_one).filter(is_fit);
+    if let Some(learner) = former.map(|node| draft.learner(node)).filter(|it| it.wanted) {
+        let learners = &mut draft.group.learners;
+        match learners.iter_mut().find(|it| it.node == learner.node) {
+            Some(known) => *known = learner,
+            None => _ = learners.try_push(learner),
+        }
+    }
+    draft.group
+}
+
 /// The acting set with a caught-up `learner` in it, unless the group is better off without.
 pub fn promote(group: &Group, learner: NodeId, doubts: &Doubts, fleet: &Fleet) -> Option<Members> {
     let draft = Draft { group: group.clone(), doubts, fleet };
