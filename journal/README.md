@@ -12,6 +12,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **replication** | [peering](peering.md) | where it left the starting design | |
 | | [catch-up](catch-up.md) | copying a chunk that will not hold still | |
 | | [return](return.md) | a return that costs only what was missed | in part, [leaves](leaves.md) |
+| | [missed-blocks](missed-blocks.md) | a return after minutes, and the quickest way to a second copy | |
 | | [leaves](leaves.md) | a lag as one fact about a node | |
 | | [absence](absence.md) | a death and a restart as one leave: the rules and their model | |
 | | [resting](resting.md) | an idle group peers when it is next used | |
@@ -58,7 +59,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [windows](windows.md) | overload waits at its source | |
 | | [repair-brake](repair-brake.md) | a brake that measures what repair costs | [own-harm](own-harm.md) |
 | | [least-share](least-share.md) | repair's least share of the disk | in part, [own-harm](own-harm.md) |
-| | [own-harm](own-harm.md) | a brake that answers only to its own harm | |
+| | [own-harm](own-harm.md) | a brake that answers only to its own harm | in part, [late-requests](late-requests.md) |
+| | [late-requests](late-requests.md) | why that brake broke promise 5: small operations, and requests that are later than their disks | |
 | | [even-checkpoints](even-checkpoints.md) | even checkpoints, and fewer appends | |
 | | [paid-merges](paid-merges.md) | writes pay for the merges that they outrun | |
 | | [one-queue](one-queue.md) | a first trial of one fair queue for all volumes | |

@@ -33,7 +33,8 @@ pub struct Config {
     pub marker: Option<Marker>,
     /// What the host has kept with it of [`Node::poll_reach`](crate::Node::poll_reach).
     pub reaches: Vec<Reach>,
-    /// The most memory that applied entries may take, while they are kept for absent copies.
+    /// The most memory that applied entries may take, while they are kept for absent copies. Notes
+    /// of which blocks those copies have missed may take as much again.
     pub max_retained_bytes: usize,
 }
 

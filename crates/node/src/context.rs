@@ -21,6 +21,7 @@ use crate::comeback::Comeback;
 use crate::config::Config;
 use crate::health::Health;
 use crate::lockstep::Lockstep;
+use crate::missed::Missed;
 use crate::news::News;
 use crate::notices::Notices;
 use crate::peers::{Overdue, Peers};
@@ -64,6 +65,7 @@ pub(crate) struct Context {
     pub scheduler: Scheduler,
     pub repairs: Repairs,
     pub retained: Retained,
+    pub missed: Missed,
     /// The commits that the host has yet to be told of.
     pub reaches: VecDeque<Reach>,
     pub layered_reads: LayeredReads,
@@ -105,6 +107,7 @@ impl Context {
             scheduler: Scheduler::default(),
             repairs: Repairs::default(),
             retained: Retained::new(config.max_retained_bytes),
+            missed: Missed::new(config.max_retained_bytes),
             reaches: VecDeque::new(),
             layered_reads: LayeredReads::default(),
             news: News::default(),

@@ -333,6 +333,11 @@ pub enum Question {
         /// The blocks.
         span: Span,
     },
+    /// As [`Question::List`], with what has lately been written to each chunk. From format 10 on.
+    ListWritten {
+        /// As there.
+        after: Option<ChunkKey>,
+    },
 }
 
 /// A source's answer to an [`Ask`].
@@ -390,6 +395,26 @@ pub enum Finding {
         /// As there.
         blocks: Blocks,
     },
+    /// Answers [`Question::ListWritten`].
+    Written {
+        /// As in [`Finding::Chunks`].
+        versions: Vec<(ChunkKey, Position)>,
+        /// As there.
+        more: bool,
+        /// For those of the chunks of which it is known.
+        written: Vec<Written>,
+    },
+}
+
+/// All that tells the listed version of a chunk from an earlier one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    /// The chunk.
+    pub key: ChunkKey,
+    /// The earlier version.
+    pub base: Position,
+    /// The blocks that have been written since.
+    pub runs: Vec<Span>,
 }
 
 impl Body {

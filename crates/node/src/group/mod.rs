@@ -66,6 +66,7 @@ impl Group {
     pub fn follow_map(&mut self, cx: &mut Context) {
         if !replica::retains(cx, self.replica.id) {
             cx.retained.release(self.replica.id);
+            cx.missed.release(self.replica.id);
         }
         self.replica.heed_caution(cx);
         self.replica.work.damage.hurry_all(cx.now);

@@ -388,9 +388,10 @@ impl Replica {
                 cx.retained.release(self.id);
             } else if is_retaining {
                 cx.retained.push(self.id, previous, entry);
+                cx.missed.push(self.id, entry);
             }
             previous = entry.position;
-            self.work.note_applied(cx.now, entry);
+            self.work.note_applied(cx.now, &cx.store, entry);
             if cx.feed.map().deleted.contains(entry.key.volume) {
                 cx.upkeep.note_deleted();
             }

@@ -164,6 +164,7 @@ impl Groups {
         for (id, slot) in &mut self.all {
             slot.group.end_interval(cx);
             cx.retained.release(*id);
+            cx.missed.release(*id);
         }
         *self = Self::default();
     }
@@ -181,6 +182,7 @@ impl Groups {
             if slot.group.is_released() && cx.store.remove_gradually(id, REMOVE_STEP) {
                 self.all.shift_remove(&id);
                 cx.retained.release(id);
+                cx.missed.release(id);
             }
         }
         cx.space.groups = self.all.len();

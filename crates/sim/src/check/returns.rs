@@ -23,7 +23,10 @@ pub(super) fn message(cluster: &Cluster, from: Peer, message: &Message) -> Optio
         return None;
     };
     if cluster.ledger.returns_must_be_cheap
-        && matches!(body, Body::Ask(Ask { question: Question::List { .. }, .. }))
+        && matches!(
+            body,
+            Body::Ask(Ask { question: Question::List { .. } | Question::ListWritten { .. }, .. })
+        )
     {
         let is_complete = cluster.node(node)?.store().log(*group)?.state == CopyState::Complete;
         assert!(is_complete, "a return is not cheap: node {node} catches up in group {group}");

@@ -26,7 +26,7 @@ pub fn kind_of(message: &Message) -> &'static str {
             Body::Lead(inner) => variant_of(inner),
             Body::Follow(inner) => variant_of(inner),
             Body::Ask(ask) => match ask.question {
-                Question::List { .. } => "AskChunks",
+                Question::List { .. } | Question::ListWritten { .. } => "AskChunks",
                 Question::Sums { .. } => "AskSums",
                 Question::Data { .. } => "AskData",
                 Question::Above { .. } => "AskAbove",

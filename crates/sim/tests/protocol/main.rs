@@ -27,6 +27,7 @@ mod liars;
 mod markers;
 mod membership;
 mod merges;
+mod missed;
 mod monitors;
 mod news;
 mod old_copies;

@@ -5,6 +5,9 @@
 //! and a source answers from that position or a later one. So what we fetch is right now, or will be
 //! once we have applied as much as the source had. A busy chunk is therefore never started again.
 //!
+//! A catch-up that knows which blocks it has missed fetches those, and compares nothing unless one of
+//! them cannot be had.
+//!
 //! A member that mends a block also asks the *outsiders*: the learners, the rest of the home and the
 //! former holders, since any of them may have the only good copy. An outsider may be behind, or
 //! incomplete. Its block counts if it has the checksum that ours should have. So does all of its
@@ -94,6 +97,10 @@ pub(super) struct ChunkRepair {
     veiled: BlockSet,
     /// Once those have been compared: the checksums that the blocks should have, where anyone knows.
     expected: Option<Blocks>,
+    /// What is needed was known beforehand, so there are no checksums.
+    is_foreknown: bool,
+    /// The chunk's version at the last source that gave us blocks.
+    fetched: Option<Position>,
     second_thoughts: u8,
     unverified: BlockSet,
     needed: BlockSet,
@@ -158,6 +165,8 @@ impl ChunkRepair {
             opinions: ArrayVec::new(),
             veiled: BlockSet::default(),
             expected: None,
+            is_foreknown: false,
+            fetched: None,
             second_thoughts: 0,
             unverified: BlockSet::default(),
             needed: BlockSet::default(),
@@ -180,6 +189,11 @@ impl ChunkRepair {
         Self { suspects, has_missed, disputed, ..Self::new(cx, key, Purpose::Mend, since) }
     }
 
+    /// These are all the blocks that a catch-up may lack.
+    pub fn fetch_only(&mut self, missed: BlockSet) {
+        (self.needed, self.is_foreknown) = (missed, true);
+    }
+
     pub fn note_applied(&mut self, entry: &Entry, span: Span) {
         self.was_current |= self.latest.is_none() && self.has_version(entry.previous);
         self.fresh = self.fresh.with(span.into());
@@ -191,7 +205,7 @@ impl ChunkRepair {
     }
 
     fn is_compared(&self) -> bool {
-        self.expected.is_some()
+        self.expected.is_some() || self.is_foreknown
     }
 
     /// What we are waiting for, and since when.
@@ -392,6 +406,9 @@ impl ChunkRepair {
             self.expected.as_ref().map(|it| opinion::matches(blocks, it)).unwrap_or_default()
         };
         cx.repairs.bytes_copied += blocks.data.len() as u64;
+        if !good.is_empty() {
+            self.fetched = Some(version);
+        }
         self.install(cx, good, |run| blocks.slice(run));
         self.note_lack(from, asked.without(good));
     }
@@ -425,6 +442,10 @@ impl ChunkRepair {
         let asked = sources.iter().chain(&holders.outsiders).chain(strays);
         let nowhere = asked.fold(missing, |blocks, node| blocks.and(self.lacked_by(*node)));
         if missing != nowhere || !caught_up {
+            return None;
+        }
+        if !nowhere.is_empty() && std::mem::take(&mut self.is_foreknown) {
+            (self.needed, self.lacks) = Default::default();
             return None;
         }
         if !nowhere.is_empty() && self.purpose == Purpose::CatchUp {
@@ -587,7 +608,8 @@ impl ChunkRepair {
         match self.purpose {
             Purpose::CatchUp => {
                 self.mark(cx, left.blocks);
-                let version = self.latest.unwrap_or(self.opinions[0].version);
+                let theirs = self.opinions.first().map(|it| it.version).or(self.fetched);
+                let version = self.latest.or(theirs).expect("an entry or a source has told it");
                 let done = self.needed.without(self.fresh).is_empty() && self.relabel(cx, version);
                 cx.repairs.chunks_caught_up += u64::from(done);
                 done.then_some(Ending::Done)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ballast_map::{COPIES, ChunkKey, Members, NodeId, NodeState};
+use ballast_map::{COPIES, ChunkKey, Members, NodeId, NodeState, Span};
 use ballast_store::Want;
 use ballast_wire::replica::{Answer, Ask, Body, Finding, Question, Urgency};
 use ballast_wire::{Blocks, Position};
@@ -181,8 +181,13 @@ impl Replica {
         } else {
             Some(self.primary())
         };
-        let asked = source
-            .map(|node| self.ask(cx, node, self.log(cx).commit, urgency, Question::List { after }));
+        let has_returned = survey.purpose == Purpose::CatchUp && !survey.is_new_copy;
+        let question = if has_returned && cx.map().has_format_10() {
+            Question::ListWritten { after }
+        } else {
+            Question::List { after }
+        };
+        let asked = source.map(|node| self.ask(cx, node, self.log(cx).commit, urgency, question));
         let survey = self.work.survey.as_mut().expect("checked above");
         match asked {
             Some(token) => survey.asked = Some((token, cx.now)),
@@ -193,10 +198,15 @@ impl Replica {
 
     fn begin_chunk(&mut self, cx: &Context) -> bool {
         let (since, has_room) = (self.log(cx).commit, self.work.has_room_for_chunk());
+        // Only a comparison finds blocks that are wrong though no write has been missed.
+        let is_sound = !self.log(cx).is_suspect && !self.log(cx).has_damage;
         let Some(survey) = self.work.survey.as_mut().filter(|_| has_room) else { return false };
         let Some(key) = survey.next_chunk(cx, &self.work.chunks) else { return false };
         let mut chunk = ChunkRepair::new(cx, key, survey.purpose, since);
         chunk.asks_across_gaps = survey.is_new_copy;
+        if let Some(runs) = survey.missed.remove(&key).filter(|_| is_sound) {
+            chunk.fetch_only(runs.into_iter().flat_map(Span::blocks).collect());
+        }
         self.work.chunks.push(chunk);
         true
     }
@@ -303,12 +313,19 @@ pub(crate) fn handle_answer(cx: &mut Context, replica: &mut Replica, from: NodeI
     }
     let (work, is_unread) = (&mut replica.work, matches!(finding, Finding::Unreadable { .. }));
     let is_given_up = matches!(finding, Finding::GivenUp { .. });
+    let has_asked = |survey: &&mut Survey| survey.asked.is_some_and(|(asked, _)| asked == token);
     match finding {
         Finding::Above { .. } | Finding::NoneAbove => {}
         Finding::Chunks { versions, more } => {
-            let asked =
-                |survey: &&mut Survey| survey.asked.is_some_and(|(asked, _)| asked == token);
-            let Some(survey) = work.survey.as_mut().filter(asked) else { return };
+            let Some(survey) = work.survey.as_mut().filter(has_asked) else { return };
+            survey.compare(cx, replica.id, versions, more);
+        }
+        Finding::Written { versions, more, written } => {
+            let is_catch_up = |survey: &&mut Survey| survey.purpose == Purpose::CatchUp;
+            let Some(survey) = work.survey.as_mut().filter(has_asked).filter(is_catch_up) else {
+                return;
+            };
+            survey.note_written(&cx.store, written);
             survey.compare(cx, replica.id, versions, more);
         }
         Finding::Blocks { version, blocks }

@@ -37,16 +37,18 @@ pub(crate) fn handle_ask(cx: &mut Context, replica: &mut Replica, from: NodeId, 
         return;
     }
     let (key, span, want) = match ask.question {
-        Question::List { after } => {
+        Question::List { after } | Question::ListWritten { after } => {
             let versions: Vec<_> =
                 cx.store.chunks(replica.id, after).take(CHUNKS_IN_PAGE).collect();
             let more = versions.len() == CHUNKS_IN_PAGE;
-            return asker.answer(
-                cx,
-                replica,
-                replica.log(cx).commit,
-                Finding::Chunks { versions, more },
-            );
+            let finding = if matches!(ask.question, Question::List { .. }) {
+                Finding::Chunks { versions, more }
+            } else {
+                let note = |&(key, version): &_| cx.missed.up_to(replica.id, key, version);
+                let written = versions.iter().filter_map(note).collect();
+                Finding::Written { versions, more, written }
+            };
+            return asker.answer(cx, replica, replica.log(cx).commit, finding);
         }
         Question::Sums { key, .. } => (key, Span::WHOLE, Want::Sums),
         Question::Data { span, .. }

@@ -1,13 +1,21 @@
 //! Walking a group's chunks beside another member's, a page at a time, in both directions: a chunk
 //! that only we have was trimmed or deleted while we were away.
+//!
+//! A page may say which blocks have been [written](crate::missed) since some version of a chunk. If we
+//! had that very version, and have only followed the log since, then we lack no others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ballast_map::{ChunkKey, GroupId, Time};
-use ballast_wire::Position;
+use ballast_map::{ChunkKey, GroupId, Span, Time};
+use ballast_store::Store;
+use ballast_wire::replica::Written;
+use ballast_wire::{Entry, Position};
 
 use super::chunk::{ChunkRepair, Purpose};
 use crate::context::Context;
+
+/// How many chunks' former versions are remembered. Any more are compared.
+const MAX_FORMER: usize = 4096;
 
 pub(super) struct Survey {
     pub purpose: Purpose,
@@ -20,6 +28,10 @@ pub(super) struct Survey {
     pub page: Page,
     /// The token of the request for the next page, and when it was sent.
     pub asked: Option<(u64, Time)>,
+    /// The versions of chunks that are yet to be listed, before the live log left them unsynced.
+    pub former: BTreeMap<ChunkKey, Position>,
+    /// For some of `todo`, all the blocks that we may lack.
+    pub missed: BTreeMap<ChunkKey, Vec<Span>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,11 +49,39 @@ impl Survey {
             roomless: BTreeSet::new(),
             page: Page::After(None),
             asked: None,
+            former: BTreeMap::new(),
+            missed: BTreeMap::new(),
         }
     }
 
     pub fn is_finished(&self) -> bool {
         self.page == Page::End && self.todo.is_empty() && self.roomless.is_empty()
+    }
+
+    /// An entry is about to be applied.
+    pub fn note_applied(&mut self, store: &Store, entry: &Entry) {
+        // It may have been trimmed, and need no room after all.
+        self.todo.extend(self.roomless.take(&entry.key));
+        let is_unlisted = matches!(self.page, Page::After(after) if after < Some(entry.key));
+        if is_unlisted && self.purpose == Purpose::CatchUp && self.former.len() < MAX_FORMER {
+            let ours = store.version(entry.key);
+            if ours != entry.previous && ours != Position::UNSYNCED {
+                self.former.insert(entry.key, ours);
+            }
+        }
+    }
+
+    /// Keeps what the next page says was `written` to chunks, where it starts from what we had.
+    pub fn note_written(&mut self, store: &Store, written: Vec<Written>) {
+        for Written { key, base, runs } in written {
+            let had = match store.version(key) {
+                Position::UNSYNCED => self.former.get(&key).copied(),
+                ours => Some(ours),
+            };
+            if had == Some(base) && !runs.is_empty() && runs.iter().all(|it| it.is_valid()) {
+                self.missed.insert(key, runs);
+            }
+        }
     }
 
     /// Takes the next chunk to look at. A layer that we hold waits while a lower one is being caught up,
@@ -83,6 +123,7 @@ impl Survey {
         });
         self.todo.extend(wanted.map(|(key, _)| key));
         self.page = end.map_or(Page::End, |end| Page::After(Some(end)));
+        self.former.retain(|key, _| end.is_some_and(|end| *key > end));
         self.asked = None;
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use ballast_map::{ChunkKey, GroupId, NodeId, NodeState, Time, VolumeId};
+use ballast_store::Store;
 use ballast_wire::{CopyState, Entry, Op, Position};
 
 use super::block_set::BlockSet;
@@ -218,15 +219,12 @@ impl Work {
             as u64
     }
 
-    pub fn note_applied(&mut self, now: Time, entry: &Entry) {
+    pub fn note_applied(&mut self, now: Time, store: &Store, entry: &Entry) {
         let Some(span) = entry.span() else { return };
         for chunk in self.chunks.iter_mut().filter(|chunk| chunk.key == entry.key) {
             chunk.note_applied(entry, span);
         }
-        // It may have been trimmed, and need no room after all.
-        if let Some(survey) = &mut self.survey {
-            survey.todo.extend(survey.roomless.take(&entry.key));
-        }
+        self.survey.iter_mut().for_each(|survey| survey.note_applied(store, entry));
         self.damage.note_written(entry.key, span);
         if matches!(&entry.op, Op::Write(blocks) if blocks.data.is_empty()) {
             self.damage.note(now, entry.key, BlockSet::from(span));
