@@ -7,6 +7,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_sim::gray::{Hardware, Outcome, Rig, SHAPES};
 use ballast_sim::load::Profile;
+use ballast_sim::world::{Cut, Route};
 use clap::Parser;
 use rayon::prelude::*;
 
@@ -26,6 +27,9 @@ struct Options {
     shape: String,
     #[arg(long, default_value = "")]
     hardware: String,
+    /// Loses every message of this kind: Stragglers leaves only the leader's probes, and DiskProbed only the reports
+    #[arg(long)]
+    lose: Option<String>,
 }
 
 fn main() {
@@ -37,8 +41,13 @@ fn main() {
     let rows: Vec<_> =
         shapes.flat_map(|shape| hardware.clone().map(move |it| (shape, it))).collect();
     let profile = Profile { requests_per_second: options.rate, ..Profile::default() };
+    let lost = options.lose.map(|kind| Route::default().only(kind.leak()));
     let run = |&(shape, hardware)| -> Vec<Outcome> {
-        let rig = |seed| Rig::new(hardware, seed, options.nodes, profile.clone());
+        let rig = |seed| {
+            let mut rig = Rig::new(hardware, seed, options.nodes, profile.clone());
+            lost.into_iter().for_each(|route| rig.cluster.cut(route, Cut::Drops));
+            rig
+        };
         let suffer = |seed| rig(seed).suffer(shape, Duration::from_secs(options.seconds));
         (0..options.seeds).into_par_iter().map(suffer).collect()
     };

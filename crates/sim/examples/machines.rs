@@ -3,7 +3,7 @@
 //!     cargo run --profile sim -p ballast-sim --example machines -- --machines 30 --starved 3
 
 use ballast_sim::machines::{Machines, Outcome, Site};
-use ballast_sim::world::seconds;
+use ballast_sim::world::{Cut, Route, micros, seconds};
 use clap::Parser;
 use rayon::prelude::*;
 
@@ -24,17 +24,39 @@ struct Options {
     seconds: u64,
     #[arg(long, default_value_t = 3)]
     seeds: u64,
+    /// What each machine's packets are delayed by, in spells
+    #[arg(long, default_value_t = 0)]
+    jitter_us: u64,
+    /// What each message costs a monitor
+    #[arg(long, default_value_t = 2)]
+    monitor_us: u64,
     #[arg(long)]
     no_isolation: bool,
+    /// Loses every message of this kind: Stragglers leaves only the leader's probes, and DiskProbed only the reports
+    #[arg(long)]
+    lose: Option<String>,
 }
 
 fn main() {
-    let Options { machines, nodes, starved, rate, seconds: length, seeds, no_isolation } =
-        Options::parse();
+    let options = Options::parse();
+    let Options { machines, nodes, starved, rate, seconds: length, seeds, .. } = options;
+    let lost = options.lose.map(|kind| Route::default().only(kind.leak()));
     let run = |seed| {
-        let isolation = !no_isolation;
-        let site = Site { seed, machines, nodes_on_each: nodes, starved, rate, isolation };
+        let (isolation, monitor_cost) = (!options.no_isolation, micros(options.monitor_us));
+        let jitter = micros(options.jitter_us);
+        let site = Site {
+            seed,
+            machines,
+            nodes_on_each: nodes,
+            starved,
+            jitter,
+            rate,
+            monitor_cost,
+            isolation,
+        };
         let mut fleet = Machines::new(site);
+        lost.into_iter().for_each(|route| fleet.cluster.cut(route, Cut::Drops));
+        fleet.run(seconds(3));
         let calm = fleet.run(seconds(length));
         fleet.silence_one();
         [("calm", calm), ("silence", fleet.run(seconds(2)))]

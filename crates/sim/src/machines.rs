@@ -10,7 +10,7 @@ use ballast_map::{NodeId, Peer, Time};
 use ballast_monitor::admin::{Order, Setting};
 
 use crate::load::{Load, Profile, Samples};
-use crate::world::{Cluster, Dice, Latency, Spec, Traffic, gateway, micros, millis, seconds};
+use crate::world::{Cluster, Dice, Latency, Spec, Traffic, gateway, micros, millis};
 
 const STEP: Duration = millis(1);
 
@@ -25,8 +25,12 @@ pub struct Site {
     pub nodes_on_each: u32,
     /// How many machines are starved: they are stopped for a third of the time, some times for a second.
     pub starved: u32,
+    /// What is added to the time of each machine's packets, in spells that take up a twentieth of the time.
+    pub jitter: Duration,
     /// The requests a second of each machine's gateway.
     pub rate: f64,
+    /// How long a monitor takes over each message. With more, a small fleet loads its leader as a large one does.
+    pub monitor_cost: Duration,
     /// Whether slow nodes are left out.
     pub isolation: bool,
 }
@@ -61,10 +65,12 @@ pub struct Machines {
     dice: Dice,
     /// For each machine: whether it is stopped, and until when it stays as it is.
     spells: Vec<(bool, Time)>,
+    /// The same for whether its packets are delayed.
+    delays: Vec<(bool, Time)>,
 }
 
 impl Machines {
-    /// Starts it, and runs the load until all have learnt what is usual.
+    /// Starts it. Its processes take some seconds of load to learn what is usual.
     pub fn new(site: Site) -> Self {
         let Site { seed, machines, .. } = site;
         let shipped = Spec::as_shipped(machines * site.nodes_on_each, 1 << 30);
@@ -91,11 +97,12 @@ impl Machines {
         for peer in Vec::from_iter(cluster.peers()) {
             let cpu = cluster.cpu(peer);
             cpu.wake = Latency::around(micros(60)).with_spikes(0.002, millis(3));
+            if matches!(peer, Peer::Monitor(_)) {
+                cpu.each_input = site.monitor_cost;
+            }
         }
         let spells = vec![(true, Time(0)); machines.exact()];
-        let mut fleet = Self { cluster, site, load, dice: Dice::new(seed), spells };
-        fleet.run(seconds(3));
-        fleet
+        Self { cluster, site, load, dice: Dice::new(seed), delays: spells.clone(), spells }
     }
 
     /// The nodes of one machine.
@@ -116,7 +123,10 @@ impl Machines {
         let (mut samples, mut two_copies) = (Samples::default(), 0.0);
         self.cluster.traffic = Traffic::default();
         while self.cluster.now() - began < length {
-            (0..self.spells.len()).for_each(|machine| self.stop_or_go(machine.exact()));
+            for machine in 0..self.spells.len().exact() {
+                self.stop_or_go(machine);
+                self.delay_or_not(machine);
+            }
             samples.0.extend(self.load.run(&mut self.cluster, STEP).0);
             let groups = &self.cluster.map().groups;
             let short = groups.iter().filter(|group| !group.acting.is_full()).count();
@@ -146,6 +156,21 @@ impl Machines {
         };
         self.spells[machine as usize] = (!was_stopped, now + length);
         self.set_stopped(machine, !was_stopped);
+    }
+
+    fn delay_or_not(&mut self, machine: u32) {
+        let (now, (was_delayed, until)) = (self.cluster.now(), self.delays[machine as usize]);
+        if now < until || self.site.jitter.is_zero() {
+            return;
+        }
+        let (length, delay) = match was_delayed {
+            true => (self.dice.exponential(millis(8000)), Duration::ZERO),
+            false => (millis(200) + self.dice.up_to(millis(400)), self.site.jitter),
+        };
+        self.delays[machine as usize] = (!was_delayed, now + length);
+        for node in self.nodes_of(machine) {
+            self.cluster.network.port(node).delay = delay;
+        }
     }
 
     fn set_stopped(&mut self, machine: u32, is_stopped: bool) {

@@ -63,7 +63,7 @@ pub use signature::{Chain, MapKey, Reach, Signature, Signer};
 pub use steps::Steps;
 pub use traffic::{Traffic, VolumeTraffic};
 pub use uplink::{Allowance, Complaints};
-pub use waits::{Debt, Delay, Stake, Waits};
+pub use waits::{Debt, Delay, Stake, Straggling, Waits};
 
 /// Anything that one daemon sends another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

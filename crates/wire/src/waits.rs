@@ -33,6 +33,15 @@ impl Delay {
     pub const MAX_IN_REPORT: usize = 16;
 }
 
+/// A write is waiting for one node alone. A node that names itself has a disk that has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Straggling {
+    /// The node.
+    pub node: NodeId,
+    /// For how long the other copies have had the write, or the disk has finished nothing.
+    pub waited: Duration,
+}
+
 /// An answer that is owed.
 #[derive(Clone, Copy, Debug)]
 pub struct Debt {

@@ -7,10 +7,16 @@
 //! that has lagged much, if there is `proof` that it was slow itself, and as far as the `ration` allows.
 //! Where lags say nothing, because all are short of processors, `trials` of the disk alone still do.
 //!
+//! Probes wait in the leader's own queue, so load excuses them. `stops` needs no excuse, since it only counts
+//! the reports of those who wait. From those, `holds` keeps a starved host out, and `give_way` brings a slow
+//! node back where a stopped one needs its place.
+//!
 //! Only the outcomes go through Raft. A new leader starts with no evidence.
 
 mod detours;
 mod explain;
+mod give_way;
+mod holds;
 pub mod judgement;
 mod ledger;
 mod overload;
@@ -18,6 +24,7 @@ mod probes;
 mod proof;
 mod ration;
 mod reflex;
+mod stops;
 mod trials;
 mod worth;
 
@@ -32,12 +39,15 @@ use ballast_wire::{Delay, Outbox};
 
 use self::detours::Detours;
 use self::explain::Timings;
+use self::give_way::{Recall, Recalls};
+use self::holds::Holds;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
 use self::probes::{Control, Probes};
 use self::proof::{Proof, Standard};
 use self::ration::Ration;
 use self::reflex::{Norms, Reflex};
+use self::stops::Stops;
 use self::trials::{Limits, Trials};
 use self::worth::{Case, Purse};
 use crate::consensus::TICK;
@@ -70,6 +80,9 @@ const CUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Health {
     records: BTreeMap<NodeId, Record>,
+    stops: Stops,
+    holds: Holds,
+    recalls: Recalls,
     probes: Probes,
     /// When the probes that accusers have started will have been paid for.
     probes_paid_at: Time,
@@ -101,6 +114,7 @@ struct Record {
     heard: Time,
     reflex: Reflex,
     case: Case,
+    recall: Option<Recall>,
     account: Account,
     conduct: Conduct,
     proof: Proof,
@@ -109,6 +123,10 @@ struct Record {
 }
 
 impl Record {
+    fn lags_slightly(&self, now: Time, ack: Duration) -> bool {
+        self.reflex.trails_on_the_way(now) && self.case.is_slight(now, ack)
+    }
+
     fn forget(&mut self) {
         self.conduct.forget();
         self.proof.forget();
@@ -211,6 +229,7 @@ impl Health {
         let record = self.records.get_mut(&node)?;
         let probe = self.probes.finish(node, answer.number)?;
         let took = now - probe.sent;
+        self.stops.acquit(node);
         let excess = record.reflex.excess(took, &self.norms);
         let borne_out = record.reflex.bear_out(took, &answer);
         let control = Control { excess, borne_out, hiccup: answer.hiccup };
@@ -294,6 +313,7 @@ impl Health {
             self.next_deadline = now;
         }
         self.probes.repeat(now, state, out);
+        self.stops.tick(now, state, out);
         let is_due = |(node, record): &(&NodeId, &Record)| {
             now >= record.reflex.next_probe(&self.norms) && state.map.is_alive(**node)
         };
@@ -329,6 +349,11 @@ impl Health {
         median(peers.map(|(_, record)| record.reflex.is_saturated()))
     }
 
+    /// Whether the node's leave is one of those that end by themselves before long.
+    pub fn is_held(&self, node: NodeId) -> bool {
+        self.holds.has(node)
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }
@@ -351,7 +376,9 @@ impl Health {
         self.released.retain(|node, (touched, _)| *touched == map.leaves.touched(*node));
         for node in std::mem::take(&mut self.changed) {
             let Some(lags) = self.change_of(now, state, node) else { continue };
-            if lags {
+            if lags && (self.stops.has(node) || self.holds.has(node)) {
+                // Its leave is paid for already.
+            } else if lags {
                 let case = &mut self.records.get_mut(&node).expect("it lags").case;
                 let leave = Leave::of(map, node)
                     .filter(|_| self.purse.pays_for_leave(now, map, node, case));
@@ -396,7 +423,12 @@ impl Health {
         // A group may have to choose among sidelined nodes, and one that is stuck is the worst.
         let lags = match state.map.state_of(node) {
             _ if !state.map.settings.isolation || state.map.groups.is_empty() => false,
+            _ if self.stops.has(node) => true,
+            _ if record.recall.is_some_and(|it| it.stands(now, state, node)) => false,
+            _ if self.holds.has(node) => true,
             NodeState::Sidelined => record.reflex.is_unsteady(now),
+            // Only from format 10 on are the waits of writes reported.
+            _ if state.map.has_format_10() && record.lags_slightly(now, self.norms.ack) => false,
             _ => record.reflex.lags(now),
         };
         let lags_again = lags && self.released.contains_key(&node);
@@ -438,6 +470,9 @@ impl Health {
     fn review(&mut self, now: Time, state: &State, round_trip: Duration) {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         self.follow_nodes(state);
+        for node in self.holds.review(now, state) {
+            self.records.entry(node).and_modify(|it| it.recall = Recall::of(now, state, node));
+        }
         self.accusers.fade(elapsed);
         let peers: Vec<_> = self.records.iter().filter(|(id, _)| is_peer(state, **id)).collect();
         let peers = || peers.iter();
@@ -524,6 +559,7 @@ impl Health {
                 record.trials = Trials::default();
                 record.conduct.excuse();
                 self.probes.cancel(id);
+                self.stops.acquit(id);
             }
         }
     }

@@ -150,6 +150,7 @@ pub struct Reflex {
     /// The latest answer: when it came, how long it took, and what the node said.
     answered: Time,
     took: Duration,
+    at_node: Duration,
     load: u32,
     is_saturated: bool,
     is_pressed: bool,
@@ -196,6 +197,11 @@ impl Reflex {
 
     pub fn stuck_since(&self) -> Option<Time> {
         self.stuck
+    }
+
+    /// Whether it lags only because its probes are late, and that is not for its disk.
+    pub fn trails_on_the_way(&self, now: Time) -> bool {
+        self.stuck.is_none() && now >= self.suspended_until && self.at_node * 2 < self.took
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -323,7 +329,7 @@ impl Reflex {
         let step = (now - std::mem::replace(&mut self.answered, now)).min(watched);
         self.borne_out = self.bear_out(took, &answer);
         (self.took, self.load, self.is_saturated) = (took, answer.load, answer.is_saturated);
-        self.is_pressed = answer.is_pressed;
+        (self.at_node, self.is_pressed) = (answer.timing.took, answer.is_pressed);
         self.usual_ack = answer.usual_ack.min(NEEDLESS_MEMORY);
         self.hiccup = answer.hiccup.min(NEEDLESS_MEMORY);
         if !answer.is_saturated {

@@ -3,6 +3,9 @@
 //! Every process pays for a leave, and each of the node's groups peers twice. On a busy node that spares
 //! thousands of writes. On a quiet one it spares about one, and makes others late. So a node with a strong
 //! [`Claim`] draws on a budget that the fleet's work fills. Any other has only a small one, which a lone fault finds full.
+//!
+//! A leave also costs each of those groups a copy. That is not worth it for a node whose packets are only a
+//! little late for a while, as those of virtual machines often are.
 
 use std::time::Duration;
 
@@ -13,6 +16,9 @@ use ballast_wire::{Budget, Price};
 
 const SEVERAL: usize = 4;
 const LONG_WAIT: Duration = Duration::from_millis(200);
+/// A node is only a little late unless a write waits for it alone for so many usual acknowledgements.
+/// It gets a leave for that only once it has been so for this long.
+const A_LITTLE: (u32, Duration) = (8, Duration::from_secs(1));
 /// An idle fleet of 2,500 processes can afford a leave once in five seconds.
 const COST_FOR_EACH_PROCESS: Duration = Duration::from_millis(2);
 /// Its disks earn one more with 20,000 operations, which is 200 a second at the target's load.
@@ -44,6 +50,8 @@ pub struct Case {
     silent_since: Option<Time>,
     /// When a leave was last paid for. The roll call may hold it back for a while.
     paid: Option<Time>,
+    /// The longest that a write has lately waited for it alone, and when that was.
+    straggled: (Duration, Time),
 }
 
 impl Case {
@@ -61,6 +69,19 @@ impl Case {
     pub fn follow(&mut self, now: Time, lags: bool, asked: Option<Time>) {
         self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
         self.silent_since = asked.filter(|_| lags);
+    }
+
+    pub fn hear_straggled(&mut self, now: Time, waited: Duration) {
+        if waited >= self.straggled.0 || now - self.straggled.1 >= A_LITTLE.1 {
+            self.straggled = (waited, now);
+        }
+    }
+
+    /// Whether it has not been late for long, nor by much, where an entry usually takes `ack`.
+    pub fn is_slight(&self, now: Time, ack: Duration) -> bool {
+        let (waited, at) = self.straggled;
+        (waited < ack * A_LITTLE.0 || now - at >= A_LITTLE.1)
+            && self.lags_since.is_some_and(|since| now - since < A_LITTLE.1)
     }
 
     pub fn has_several_accusers(&self, now: Time) -> bool {

@@ -176,6 +176,7 @@ impl Leader {
             (Peer::Node(node), Message::FromNode(message)) => self.hear_node(world, node, message),
             (Peer::Node(node), Message::Pong { token, .. }) => {
                 self.fleet.lag.hear_pong(world.now, token);
+                self.fleet.health.handle_pong(world.now, world.state, node, token);
                 self.has_news |= self.fleet.lag_roll_call.handle_pong(world.now, node, token);
             }
             (Peer::Gateway(_), Message::FromGateway(FromGateway::Complaints(complaints))) => {
@@ -417,6 +418,7 @@ impl Leader {
         self.fleet
             .steps
             .hold_back(world.now, world.state, &mut commands, |it| self.publisher.has_map(it));
+        self.fleet.health.decide_stops(world.now, world.state, &mut commands, world.outbox);
         self.fleet
             .lag_roll_call
             .hold_back(world, &mut commands, |it| self.fleet.health.warned_of(it));

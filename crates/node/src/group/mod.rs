@@ -16,7 +16,7 @@ mod salvage;
 mod table;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, VolumeId};
+use ballast_map::{ChunkKey, GatewayId, GroupId, NodeId, Time, VolumeId};
 use ballast_wire::accept::{Accept, Sight};
 use ballast_wire::client::{Action, Refusal, Request};
 use ballast_wire::control::{GroupStatus, Stall};
@@ -267,6 +267,12 @@ impl Group {
     pub fn debts(&self) -> impl Iterator<Item = Debt> {
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         primary.into_iter().flat_map(|primary| primary.debts())
+    }
+
+    /// The one member that the oldest write waits for, and since when, if this node is the primary.
+    pub fn straggler(&self) -> Option<(NodeId, Time)> {
+        let Role::Primary(primary) = &self.role else { return None };
+        primary.straggler()
     }
 
     /// How many segments it takes with the writes that are under way, if this node leads it.

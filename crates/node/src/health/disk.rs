@@ -34,6 +34,7 @@ pub(super) struct DiskTimes {
     joined: Option<Time>,
     /// When the node had last been given all that the disk had finished.
     pub last_look: Time,
+    pub last_finished: Time,
 }
 
 struct Flight {
@@ -109,7 +110,7 @@ impl DiskTimes {
 
     /// Returns when the operation started, if tenants waited for it.
     pub fn finished(&mut self, now: Time, id: IoId) -> Option<Time> {
-        self.operations += 1;
+        (self.operations, self.last_finished) = (self.operations + 1, now);
         if let Some(Flight { bytes, started, kind, began_alone }) = self.in_flight.remove(&id) {
             self.done = (self.done.0 + 1, self.done.1 + bytes);
             if let Some(kind) = kind {

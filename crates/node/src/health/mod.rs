@@ -9,11 +9,12 @@ mod hiccups;
 mod load;
 mod pause;
 mod probe;
+mod stragglers;
 mod trials;
 
 use std::time::Duration;
 
-use ballast_map::{BLOCK_SIZE, GroupId, NodeId, Time};
+use ballast_map::{BLOCK_SIZE, GroupId, Map, NodeId, Time};
 use ballast_store::Store;
 use ballast_store::device::{Io, IoClass, IoId};
 use ballast_wire::control::FromNode;
@@ -26,6 +27,7 @@ use self::hiccups::Hiccups;
 use self::load::LoadMeter;
 use self::pause::Pause;
 use self::probe::Probe;
+use self::stragglers::Stragglers;
 use self::trials::Trials;
 
 const REPORT_EVERY: Duration = Duration::from_millis(900);
@@ -47,6 +49,7 @@ pub(crate) struct Health {
     creditors: Vec<GroupId>,
     /// For the node's own disk, whose usual wait says nothing of its peers'.
     own: Waits,
+    stragglers: Stragglers,
     disk: DiskTimes,
     hiccups: Hiccups,
     probe: Probe,
@@ -197,22 +200,30 @@ impl Health {
             };
             out.push_back((feed.monitor(), Message::FromNode(FromNode::DiskProbed(answer))));
         }
+        if let Some(report) = self.stragglers.poll_report() {
+            out.push_back((feed.monitor(), Message::FromNode(FromNode::Stragglers(report))));
+        }
         for delays in reports.into_iter().flatten() {
             out.push_back((feed.monitor(), Message::FromNode(FromNode::Delays(delays))));
             feed.check_leader(now, out);
         }
     }
 
-    /// Looks over what this node waits for. `debts` gives the acknowledgements that a group is timing.
+    /// Looks over what this node waits for. `debts` gives the acknowledgements that a group is timing,
+    /// and `straggler` the node that it waits for alone, and since when.
     pub fn review_waits<I: Iterator<Item = Debt>>(
         &mut self,
         now: Time,
-        node: NodeId,
+        (map, node): (&Map, NodeId),
         debts: impl Fn(&GroupId) -> I,
+        straggler: impl Fn(&GroupId) -> Option<(NodeId, Time)>,
     ) {
         if self.acks.is_review_due(now) {
             self.creditors.retain(|id| debts(id).next().is_some());
             self.acks.review(now, self.creditors.iter().flat_map(&debts));
+            for wait in self.creditors.iter().filter_map(straggler).filter(|it| it.0 != node) {
+                self.stragglers.note(now, map, self.acks.patience(), wait);
+            }
         }
         while self.creditors.pop_if(|id| debts(id).next().is_none()).is_some() {}
         if self.creditors.is_empty() {
@@ -222,6 +233,8 @@ impl Health {
             None => self.own.rest(),
             Some(since) if self.own.is_review_due(now) => {
                 self.own.review(now, [Debt { node, since, stake: Stake::Tenant }]);
+                let stop = (node, since.max(self.disk.last_finished));
+                self.stragglers.note(now, map, self.own.patience(), stop);
             }
             Some(_) => {}
         }

@@ -74,8 +74,8 @@ fn a_second_death_is_planned_for_at_once() {
 #[test]
 fn a_death_frees_the_primaries_that_had_consented() {
     let (mut cluster, mut load) = under_load();
-    // With no answers to probes, only the verdict can give the node a second leave.
-    for kind in ["Back", "DiskProbed"] {
+    // With no probes and no reports, only the verdict can give the node a second leave.
+    for kind in ["Back", "DiskProbed", "Stragglers"] {
         cluster.cut(Route::default().only(kind), Cut::Drops);
     }
     for is_lagging in [true, false] {

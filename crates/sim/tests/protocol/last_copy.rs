@@ -19,7 +19,7 @@ fn one_group() -> (Cluster, [NodeId; 3]) {
     for chunk in 0..4 {
         cluster.perform(guest, Intent::Write, chunk * CHUNK_SECTORS..(chunk + 1) * CHUNK_SECTORS);
     }
-    for kind in ["Delays", "ProbeDisk"] {
+    for kind in ["Delays", "ProbeDisk", "Stragglers"] {
         cluster.cut(Route::default().only(kind), Cut::Drops);
     }
     cluster.run_for(seconds(3));

@@ -104,6 +104,7 @@ impl Script {
         // A story holds messages back to stage a race, and the reflex would cut it short.
         cluster.cut(Route::default().only("ProbeDisk"), Cut::Drops);
         cluster.cut(Route::default().only("Delays"), Cut::Drops);
+        cluster.cut(Route::default().only("Stragglers"), Cut::Drops);
         cluster.run_for(millis(10));
         cluster.create_volume(VOLUME, 8 * CHUNK_SIZE, shared);
         let guest = cluster.open(gateway(0), VOLUME);

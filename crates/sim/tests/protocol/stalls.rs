@@ -61,7 +61,7 @@ fn starve(cluster: &mut Cluster, node: NodeId) {
 
 /// As overload does, this leaves the leader with nothing to hold against any node.
 fn excuse_everyone(cluster: &mut Cluster) {
-    for kind in ["Delays", "ProbeDisk"] {
+    for kind in ["Delays", "ProbeDisk", "Stragglers"] {
         cluster.cut(Route::default().only(kind), Cut::Drops);
     }
 }

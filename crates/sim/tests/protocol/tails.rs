@@ -196,7 +196,7 @@ fn survivors_serve_after(writes: usize) -> bool {
     };
     let chunks = Vec::from_iter((0..128).filter(is_led_by_a_large_one).take(writes));
     // Nobody is dropped for being slow.
-    for kind in ["ProbeDisk", "Delays", "Complaints", "Stalls", "Waits", "Leave"] {
+    for kind in ["ProbeDisk", "Delays", "Stragglers", "Complaints", "Stalls", "Waits", "Leave"] {
         cluster.cut(Route::default().only(kind), Cut::Drops);
     }
     let appends = small.map(|node| Route::towards(node).only("Append"));

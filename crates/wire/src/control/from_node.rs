@@ -98,6 +98,8 @@ pub enum FromNode {
     },
     /// Answers [`ToNode::AskReceipt`]: its disk has the signature of this epoch.
     Receipt(Epoch),
+    /// From format 10 on: whom it is waiting for at this moment.
+    Stragglers(Vec<crate::Straggling>),
     /// Its path to this peer has a fault other than a narrow one. It is only shown to operators, from format 10 on.
     BadPath(ballast_map::Peer, crate::PathFault),
 }

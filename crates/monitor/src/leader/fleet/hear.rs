@@ -55,7 +55,12 @@ impl Leader {
                 self.fleet.marks.hear(world.now, node, &heartbeat);
                 self.errands.hear_heartbeat(world.now, node, heartbeat);
             }
-            FromNode::Delays(_) | FromNode::Stalls(_) if self.fleet.start.is_under_way() => {}
+            FromNode::Delays(_) | FromNode::Stalls(_) | FromNode::Stragglers(_)
+                if self.fleet.start.is_under_way() => {}
+            FromNode::Stragglers(report) if world.state.map.is_alive(node) => {
+                let report = (node, report);
+                self.fleet.health.handle_stragglers(world.now, world.state, report, world.outbox);
+            }
             FromNode::Delays(delays) if world.state.map.is_alive(node) => {
                 let report = (Peer::Node(node), delays);
                 self.fleet.health.handle_delays(world.now, world.state, report, world.outbox);

@@ -2,6 +2,7 @@
 
 use ballast_map::Time;
 
+use super::Fleet;
 use crate::leader::{Leader, World};
 use crate::state::Command;
 
@@ -21,7 +22,14 @@ impl Leader {
         if has_ticked {
             self.fleet.cuts.decide(world, &self.fleet.liveness, !lag.is_zero(), commands);
             commands.extend(world.state.steadied(world.unix_ms).next().map(|_| Command::Calm));
-            commands.extend(self.fleet.long_lags.decide(world.now, world.state));
+            let Fleet { health, liveness, openers, long_lags, .. } = &mut self.fleet;
+            let opening = Vec::from_iter(openers.heard_lately(world.now));
+            let is_starting = |node| {
+                !world.state.map.is_alive(node)
+                    && (opening.contains(&node) || liveness.is_heard_lately(world.now, node))
+            };
+            let is_due_back = |node| health.is_held(node) || is_starting(node);
+            commands.extend(long_lags.decide(world.now, world.state, is_due_back));
             self.fleet.groups.decide(&self.fleet.start, commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);
         }

@@ -8,6 +8,7 @@
 //! under load healthy nodes do, and a needless rescue slows every tenant.
 //!
 //! It is long later if the node is down, or has been: most are back before a plan would have changed anything.
+//! It is put off while the node is due back, as it is starting, or its host is held out for a fixed time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +23,8 @@ use crate::state::{Command, State};
 const LONG_LAG: Duration = Duration::from_secs(2);
 /// The same from when a node is found down, and from when it is back. A process restarts well within that.
 const LONG_ABSENCE: Duration = Duration::from_secs(10);
+/// Neither is put off for longer than this.
+const LONGEST: Duration = Duration::from_secs(30);
 /// Each pin goes to every process, so a rack's worth are spread over a few seconds.
 const REST_FOR_EACH_PIN: Duration = Duration::from_micros(200);
 
@@ -59,7 +62,12 @@ impl LongLags {
         }
     }
 
-    pub fn decide(&mut self, now: Time, state: &State) -> Option<Command> {
+    pub fn decide(
+        &mut self,
+        now: Time,
+        state: &State,
+        is_due_back: impl Fn(NodeId) -> bool,
+    ) -> Option<Command> {
         let (map, earlier) = (&*state.map, std::mem::take(&mut self.waits));
         let (awaited, mut long) = (std::mem::take(&mut self.awaited), Vec::new());
         let is_awaited = |node| awaited.contains(&node);
@@ -68,7 +76,10 @@ impl LongLags {
         };
         for node in map.leaves.open().filter(is_short) {
             let leave = (node, map.leaves.left(node));
-            let wait = Wait::next(earlier.get(&leave).copied(), now, map.is_alive(node));
+            let mut wait = Wait::next(earlier.get(&leave).copied(), now, map.is_alive(node));
+            if is_due_back(node) {
+                wait.patience = wait.patience.max(now - wait.since + LONG_LAG).min(LONGEST);
+            }
             self.waits.insert(leave, wait);
             let Wait { since, patience, .. } = wait;
             if now - since >= patience && now >= self.rests_until

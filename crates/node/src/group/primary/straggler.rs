@@ -1,12 +1,12 @@
-//! Notes which member each write was left waiting for, so that a slow answer can say so.
-//! It is only ever shown to operators.
+//! Notes which member each write was left waiting for, so that a slow answer can say so,
+//! and so that the monitors hear of one that has stopped.
 
 use ballast_cast::Cast;
-use ballast_map::Time;
+use ballast_map::{NodeId, Time};
 use ballast_wire::delay::Straggler;
 
 use super::Primary;
-use super::replicate::InFlight;
+use super::replicate::{InFlight, Stream};
 use crate::context::Context;
 use crate::group::Replica;
 
@@ -29,6 +29,16 @@ impl Primary {
             }
             entry.straggler = Some((last.1, cx.now));
         }
+    }
+
+    /// Of the oldest entry. Once every member has that, it waits only for a learner that is joining.
+    pub fn straggler(&self) -> Option<(NodeId, Time)> {
+        let oldest = self.in_flight.front()?;
+        let lacks = |stream: &&Stream| stream.durable < oldest.position.sequence;
+        let (member, since) = oldest.straggler?;
+        let backup = self.backups.iter().map(|it| &it.stream).find(lacks);
+        let awaited = backup.or(self.learners.awaited().filter(lacks));
+        Some((awaited.map_or(member, |stream| stream.node), since))
     }
 
     /// For an entry that commits now.

@@ -1,0 +1,227 @@
+//! Nodes and hosts that have stopped, going by those who wait for them. The leader times nobody here.
+//!
+//! A primary names the one copy that a write still waits for, and a node names its own disk. One that is
+//! named from two places gets a leave, unless it answers before the roll call is over. That is a control
+//! in every one of its groups, so no queue that all share can convict it, and no excuse is needed.
+//! If two nodes of a host are named, all of that host's are suspected together.
+//!
+//! Roll calls and leaves come out of a budget, of which a longer wait may spend more. So however many
+//! short stops there are, they only raise the bar, and one that lasts is soon over it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ballast_cast::Cast;
+use ballast_map::{NodeId, Time};
+use ballast_wire::leave::Leave;
+use ballast_wire::{Budget, Delay, Message, Outbox, Price, Straggling};
+
+use super::Health;
+use crate::leader::Place;
+use crate::state::{Command, State};
+
+/// What each ping of a roll call costs, and what it costs to give every node one leave.
+const PING: Duration = Duration::from_micros(400);
+const LEAVE_FOR_ALL: Duration = Duration::from_secs(12);
+/// The shortest wait may follow so many others at once. A longer one may spend so many times its length more.
+const BURST: u32 = 3;
+const WAIT_IS_WORTH: u32 = 30;
+/// No leave is worth asking for until a write has waited for the first of these, and for so many usual
+/// acknowledgements, which is about what the leave itself takes.
+const LEAST_WAIT: (Duration, u32) = (Duration::from_millis(10), 8);
+/// No report is believed beyond this.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// A ping or its answer may have been lost.
+const PING_AGAIN: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Stops {
+    suspects: BTreeMap<NodeId, Suspect>,
+    budget: Budget,
+}
+
+/// A node that has not answered since it was named.
+struct Suspect {
+    first_pinged: Time,
+    last_pinged: Time,
+    /// When the longest wait for it began.
+    since: Time,
+    /// The first two that others have named it from.
+    places: Vec<Place>,
+    /// It has said so itself. A ping then shows nothing, and it must answer a probe.
+    has_stopped_disk: bool,
+    /// Its leave has been paid for.
+    is_called: bool,
+}
+
+impl Stops {
+    /// Whether `node` is to be on leave.
+    pub fn has(&self, node: NodeId) -> bool {
+        self.suspects.get(&node).is_some_and(|it| it.is_called)
+    }
+
+    /// For how long `node` has been awaited, if it has not answered since it was named.
+    pub fn silence(&self, now: Time, node: NodeId) -> Option<Duration> {
+        self.suspects.get(&node).map(|it| now - it.since)
+    }
+
+    /// Says whether the node was to be on leave.
+    pub fn acquit(&mut self, node: NodeId) -> bool {
+        self.suspects.remove(&node).is_some_and(|it| it.is_called)
+    }
+
+    pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
+        self.suspects.retain(|node, _| state.map.settings.isolation && state.map.is_alive(*node));
+        for (&node, suspect) in &mut self.suspects {
+            if !suspect.has_stopped_disk && now - suspect.last_pinged >= PING_AGAIN {
+                suspect.last_pinged = now;
+                ping(now, node, out);
+            }
+        }
+    }
+
+    fn suspect(&mut self, now: Time, node: NodeId, out: &mut Outbox) -> &mut Suspect {
+        self.suspects.entry(node).or_insert_with(|| {
+            ping(now, node, out);
+            Suspect {
+                first_pinged: now,
+                last_pinged: now,
+                since: now,
+                places: Vec::new(),
+                has_stopped_disk: false,
+                is_called: false,
+            }
+        })
+    }
+
+    /// Pays for the leaves of the hosts against which there is a case, those awaited longest first.
+    fn call(&mut self, now: Time, state: &State, least: Duration, out: &mut Outbox) {
+        let mut by_host: BTreeMap<&str, Vec<(NodeId, &Suspect)>> = BTreeMap::new();
+        for (&id, suspect) in self.suspects.iter().filter(|(_, it)| !it.is_called) {
+            let host = state.nodes.get(&id).map_or("", |node| &node.host);
+            by_host.entry(host).or_default().push((id, suspect));
+        }
+        let mut cases: Vec<_> = by_host.values().flat_map(|it| cases_against(it)).collect();
+        cases.sort_unstable();
+        for (since, accused) in cases.into_iter().filter(|(since, _)| now - *since >= least) {
+            let nodes = accused.nodes(state);
+            let cost = cost_of(state, &nodes);
+            if !self.budget.take(now, Price { cost, savings: savings(cost, now - since) }) {
+                return;
+            }
+            nodes.into_iter().for_each(|node| self.suspect(now, node, out).is_called = true);
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Accused {
+    Node(NodeId),
+    HostOf(NodeId),
+}
+
+impl Accused {
+    fn nodes(self, state: &State) -> Vec<NodeId> {
+        match self {
+            Self::Node(node) => vec![node],
+            Self::HostOf(node) => {
+                let host = state.nodes.get(&node).map(|it| &it.host);
+                let mates = state.nodes.iter().filter(|(_, it)| Some(&it.host) == host);
+                mates.map(|(id, _)| *id).filter(|id| state.map.is_alive(*id)).collect()
+            }
+        }
+    }
+}
+
+/// Whom there is a case against among one host's `suspects`, and since when they have been awaited.
+fn cases_against(suspects: &[(NodeId, &Suspect)]) -> Vec<(Time, Accused)> {
+    let silent = || suspects.iter().filter(|(_, it)| !it.has_stopped_disk);
+    let mut places = silent().flat_map(|(_, it)| &it.places);
+    let has_two_places = places.next().is_some_and(|first| places.any(|other| other != first));
+    match silent().map(|(node, it)| (it.since, Accused::HostOf(*node))).min() {
+        Some(case) if has_two_places && silent().count() > 1 => vec![case],
+        _ => {
+            let borne_out = suspects.iter().filter(|(_, it)| it.places.len() > 1);
+            borne_out.map(|(node, it)| (it.since, Accused::Node(*node))).collect()
+        }
+    }
+}
+
+/// How much of a budget may be spent for a wait of this length.
+pub(super) fn savings(cost: Duration, waited: Duration) -> Duration {
+    cost * BURST + waited * WAIT_IS_WORTH
+}
+
+/// What it costs to give these nodes a leave each.
+pub(super) fn cost_of(state: &State, nodes: &[NodeId]) -> Duration {
+    let fleet = state.nodes.len().max(1);
+    let witnesses: usize = nodes.iter().map(|node| 2 * state.map.groups_of(*node).len()).sum();
+    let share = nodes.len() as f64 / fleet as f64;
+    (PING * witnesses.min(fleet).clamped()).max(LEAVE_FOR_ALL.mul_f64(share))
+}
+
+fn ping(now: Time, node: NodeId, out: &mut Outbox) {
+    out.push_back((node.into(), Message::Ping { token: now.0 }));
+}
+
+impl Health {
+    /// `accuser` is waiting for each of these now.
+    pub fn handle_stragglers(
+        &mut self,
+        now: Time,
+        state: &State,
+        (accuser, report): (NodeId, Vec<Straggling>),
+        out: &mut Outbox,
+    ) {
+        let (map, place) = (&state.map, Place::of(state, accuser.into()));
+        for Straggling { node, waited } in report.into_iter().take(Delay::MAX_IN_REPORT) {
+            if !map.settings.isolation || !map.is_alive(node) {
+                continue;
+            }
+            let waited = waited.min(LONGEST_WAIT);
+            if node != accuser {
+                self.records.entry(node).and_modify(|it| it.case.hear_straggled(now, waited));
+                self.holds.hear(now, state, node, place, waited);
+                self.give_way(now, state, accuser, node);
+            }
+            let suspect = self.stops.suspect(now, node, out);
+            suspect.since = suspect.since.min(now - waited);
+            // One that is out already costs nothing more.
+            suspect.is_called |= self.holds.has(node) && !self.released.contains_key(&node);
+            self.has_news |= !suspect.is_called;
+            if node == accuser {
+                suspect.has_stopped_disk = true;
+                self.probes.start(now, state, node, out);
+            } else if suspect.places.len() < 2 && !suspect.places.contains(&place) {
+                suspect.places.push(place);
+            }
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, state: &State, node: NodeId, token: u64) {
+        let is_answer = |it: &Suspect| !it.has_stopped_disk && Time(token) >= it.first_pinged;
+        if self.stops.suspects.get(&node).is_some_and(is_answer)
+            && self.stops.acquit(node)
+            && self.records.contains_key(&node)
+        {
+            self.note_change(now, state, node);
+        }
+    }
+
+    /// Proposes the leaves of those that have stopped or are held, which the roll call then holds back.
+    pub fn decide_stops(
+        &mut self,
+        now: Time,
+        state: &State,
+        commands: &mut Vec<Command>,
+        out: &mut Outbox,
+    ) {
+        let least = (self.norms.ack * LEAST_WAIT.1).clamp(LEAST_WAIT.0, LONGEST_WAIT / 2);
+        self.stops.call(now, state, least, out);
+        let called = self.stops.suspects.keys().copied().filter(|node| self.stops.has(*node));
+        let due = called.chain(self.holds.nodes().filter(|node| !self.stops.has(*node)));
+        for node in due.filter(|node| self.change_of(now, state, *node) == Some(true)) {
+            commands.extend(Leave::of(&state.map, node).map(|it| Command::Leave(node, it)));
+        }
+    }
+}
