@@ -109,3 +109,39 @@ fn a_node_and_a_gateway_behind_ports_that_drop_long_packets_serve_and_are_named(
     });
     assert!(words.contains("MTU") && words.matches("host-").count() == 1, "{words}");
 }
+
+#[test]
+fn flows_that_have_died_are_left_by_datagrams_and_by_links() {
+    if !has_namespaces() {
+        return needs::skip("it needs a network of its own");
+    }
+    let cluster = start();
+    let uri = cluster.create_volume("disk", 32 * MIB).unwrap();
+    io(&uri, "write -P 5 0 32M");
+    let nodes = cluster.names("node");
+    let ends = |options: &str| {
+        let of = |node: &String| {
+            let host = cluster.process(node).unwrap().host;
+            let sockets = sh(&cluster, &format!("ss -Hn {options} src {host}"));
+            let own =
+                sockets.split_whitespace().filter_map(|it| it.strip_prefix(&format!("{host}:")));
+            Vec::from_iter(own.map(|port| format!("{host} . {port}")))
+        };
+        Vec::from_iter(nodes.iter().flat_map(of))
+    };
+    let (listeners, links) = (ends("-tl").join(", "), ends("-t state established"));
+    let between_nodes =
+        format!("ip saddr . th sport {{ {listeners} }} ip daddr . th dport {{ {listeners} }} drop");
+    cluster.filter(&nodes, &nodes, Hook::Input, &between_nodes).unwrap();
+    let to_monitors = format!("ip saddr . th sport {{ {} }} drop", links.join(", "));
+    cluster.filter(&nodes, &cluster.names("monitor"), Hook::Input, &to_monitors).unwrap();
+    io(&uri, "write -P 6 0 32M");
+    io(&uri, "read -P 6 0 32M");
+    for node in &nodes {
+        let log = cluster.dir().join(format!("logs/{node}.log"));
+        eventually("a new link", || {
+            fs::read_to_string(&log).ok().filter(|it| it.contains("dialled afresh"))
+        });
+    }
+    cluster.wait_healthy(LIMIT).unwrap();
+}

@@ -90,7 +90,12 @@ fn hasten_retransmission(stream: &Socket) -> bool {
 
 /// Whether the oldest packet has been lost so often that its next try may be long in coming.
 pub fn is_backing_off(stream: &TcpStream) -> bool {
-    info(stream).tcpi_retransmits >= 3
+    retransmissions(stream) >= 3
+}
+
+/// How often in a row the oldest packet has been sent again.
+pub fn retransmissions(stream: &TcpStream) -> u8 {
+    info(stream).tcpi_retransmits
 }
 
 /// What the kernel holds, with the packets that are on their way counted as full.

@@ -5,6 +5,7 @@
 //! so both stay and both are read, and each side sends on one.
 
 mod ration;
+mod scout;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::ration::Ration;
+use self::scout::Scouting;
 use super::connector::{Connector, Dial, Outcome};
 use super::link::{Direction, Link, LinkError, READ_AT_ONCE};
 use super::socket;
@@ -67,12 +69,17 @@ struct Open {
     is_ending: bool,
     /// How many sends there have been since the last read, and when the last was.
     unanswered: (u8, Time),
+    scouting: Scouting,
 }
 
 impl Open {
     fn send(&mut self, now: Time, frames: &[u8]) -> Result<(), LinkError> {
         self.unanswered = (self.unanswered.0.saturating_add(1), now);
         self.link.send(frames)
+    }
+
+    fn is_on_dead_flow(&mut self, now: Time) -> bool {
+        self.link.direction == Direction::Dialled && self.scouting.is_dead(now, &self.link.stream)
     }
 
     fn has_long_stalled(&self, now: Time) -> bool {
@@ -317,7 +324,11 @@ impl Links {
             return false;
         };
         let key = *key;
-        if self.open[key].has_long_stalled(now) {
+        let is_dead = self.open[key].is_on_dead_flow(now);
+        if is_dead {
+            tracing::warn!(%peer, "a link's packets are lost while others pass, so it is dialled afresh");
+        }
+        if is_dead || self.open[key].has_long_stalled(now) {
             self.close(key);
             return self.send(now, peer);
         }
@@ -381,6 +392,7 @@ impl Links {
             is_announced: false,
             is_ending: false,
             unanswered: (0, now),
+            scouting: Scouting::default(),
         });
         self.unread.push_back(key);
         if Endpoint::uses_datagrams(self.me, peer) {
