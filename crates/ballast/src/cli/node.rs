@@ -340,6 +340,11 @@ fn outlook(explanation: &Explanation) -> String {
         (Some(seconds), _) => {
             format!("on probation; returns after {} more without a fault", show_seconds(seconds))
         }
+        (None, NodeCondition::Up)
+            if explanation.node.reason.as_deref() == Some(NodeStatus::LEFT_OUT) =>
+        {
+            "out of its groups until its peers reach it, or it is rebuilt".into()
+        }
         (None, NodeCondition::Up) if explanation.suspect => {
             "being compared closely with its peers".into()
         }

@@ -194,7 +194,7 @@ fn one_copy(status: &Status) -> Option<Finding> {
 /// Whether nothing is amiss but the lags of a moment, which every healthy fleet has all day.
 fn has_only_hiccups(status: &Status) -> bool {
     let is_well = |node: &NodeStatus| match node.state {
-        NodeCondition::Up => true,
+        NodeCondition::Up => node.reason.as_deref() != Some(NodeStatus::LEFT_OUT),
         NodeCondition::Lagging => node.seconds_in_state < LONG_LAG_SECONDS,
         NodeCondition::Sidelined | NodeCondition::Down => false,
     };
@@ -284,7 +284,10 @@ fn replaced(status: &Status) -> Option<Finding> {
     let is_meant = |it: &NodeStatus| is_sidelined(it) && it.replaced;
     let is_needed = |it: &NodeStatus| !it.is_empty || it.keeps_lost_blocks;
     // Until the rebuild has read every block, nobody knows whether the other copies are good.
-    let advice = if status.nodes.iter().any(|it| is_meant(it) && is_needed(it)) {
+    let is_left_out = |it: &NodeStatus| it.reason.as_deref() == Some(NodeStatus::LEFT_OUT);
+    let advice = if status.nodes.iter().filter(|it| is_meant(it)).all(is_left_out) {
+        "Mend the network between it and the other nodes."
+    } else if status.nodes.iter().any(|it| is_meant(it) && is_needed(it)) {
         "Keep its disk for now, since some groups may yet need it. `ballast node drain NAME --wait` \
          ends when none does."
     } else {
@@ -349,7 +352,7 @@ fn sidelined(status: &Status) -> Option<Finding> {
     } else if is_any_out_as(NodeStatus::LACKED_SPACE) {
         "See why with `ballast node explain`. A disk that has only lacked space is sound."
     } else {
-        "See why with `ballast node explain`. If it recurs, drain the node and replace its disk."
+        "See why with `ballast node explain`. If its disk is slower than its peers', and it recurs, drain the node and replace the disk. If not, look at its link and its processors."
     };
     let is_meant = |it: &NodeStatus| is_sidelined(it) && !it.sidelined_by_operator && !it.replaced;
     Some(finding(

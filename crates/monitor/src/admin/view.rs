@@ -706,4 +706,6 @@ impl NodeStatus {
     pub const LACKS_SPACE: &str = "the file system or pool that holds its disk is full";
     /// The same, while it serves its probation afterwards.
     pub const LACKED_SPACE: &str = "the file system or pool that holds its disk has been full";
+    /// That of one which its groups have lacked for long, though it was up.
+    pub const LEFT_OUT: &str = "the monitors hear it, but its peers cannot work with it";
 }

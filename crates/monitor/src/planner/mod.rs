@@ -14,6 +14,7 @@ mod progress;
 mod queries;
 mod quotas;
 mod rebuild;
+mod shortfall;
 mod status;
 
 use std::collections::BTreeMap;
@@ -118,6 +119,7 @@ pub struct Planner {
     progress: progress::Progress,
     quotas: quotas::Quotas,
     rebuild: rebuild::Rebuild,
+    shortfall: shortfall::Shortfall,
     tenants: activity::Tenants,
 }
 
@@ -164,10 +166,11 @@ impl Planner {
         self.lost.review(world, &self.progress);
         self.originals.ask(world, &self.lost);
         self.tenants.sample(world);
+        self.shortfall.review(world);
     }
 
     fn decide(&mut self, world: &World, last_boot: Time, commands: &mut Vec<Command>) {
-        self.rebuild.decide(world, commands);
+        self.rebuild.decide(world, &self.shortfall, commands);
         commands.extend(growth::decide(world, last_boot, self.progress.counts()));
         self.quotas.decide(world.state, commands);
         self.originals.decide(world.state, &self.groups, &self.lost, commands);

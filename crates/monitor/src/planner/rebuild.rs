@@ -10,6 +10,8 @@ use std::time::Duration;
 use ballast_map::{NodeId, NodeState, Time};
 
 use super::World;
+use super::shortfall::Shortfall;
+use crate::admin::NodeStatus;
 use crate::state::{Command, Misfit, Node, NodeCommand, State};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -34,7 +36,7 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn decide(&mut self, world: &World, commands: &mut Vec<Command>) {
+    pub fn decide(&mut self, world: &World, shortfall: &Shortfall, commands: &mut Vec<Command>) {
         let (now, state) = (world.now, world.state);
         self.away_since.retain(|node, _| state.nodes.get(node).is_some_and(Node::is_away));
         if now - self.last_check < CHECK_EVERY {
@@ -51,11 +53,14 @@ impl Rebuild {
                 commands.push(world.about(id, NodeCommand::AwayFor(waited)));
             }
         }
-        if self.away_since.is_empty() {
+        let left_out = left_out_too_long(state, shortfall);
+        if self.away_since.is_empty() && left_out.is_empty() {
             return;
         }
-        self.refused.retain(|node, _| self.away_since.contains_key(node));
+        self.refused
+            .retain(|node, _| self.away_since.contains_key(node) || left_out.contains(node));
         let mut overdue = self.overdue(now, state);
+        overdue.extend(&left_out);
         overdue.sort_by_key(|node| self.refused.get(node));
         let mut room = None;
         for node in overdue.into_iter().take(max_at_once(state)) {
@@ -70,6 +75,10 @@ impl Rebuild {
                 room.get_or_insert_with(|| max_at_once(state).saturating_sub(under_way(state)));
             if let Some(left) = room.checked_sub(1) {
                 *room = left;
+                if left_out.contains(&node) {
+                    let reason = NodeStatus::LEFT_OUT.into();
+                    commands.push(world.about(node, NodeCommand::Sideline { reason }));
+                }
                 commands.push(world.about(node, NodeCommand::Rebuild));
             }
         }
@@ -93,6 +102,18 @@ impl Rebuild {
         });
         overdue.map(|(id, _)| *id).collect()
     }
+}
+
+/// Several at once are an outage of the network, like a rack that has gone silent.
+fn left_out_too_long(state: &State, shortfall: &Shortfall) -> Vec<NodeId> {
+    let is_up = |node| state.nodes.get(&node).is_some_and(|it| it.state() == NodeState::Up);
+    let hosts = BTreeSet::from_iter(
+        shortfall.left_out().filter_map(|it| Some(&state.nodes.get(&it.0)?.host)),
+    );
+    let patience = if hosts.len() >= MIN_RACK { OUTAGE_PATIENCE } else { 1 };
+    let wait = state.policy.rebuild_after.saturating_mul(patience);
+    let overdue = shortfall.left_out().filter(|(node, time)| *time >= wait && is_up(*node));
+    overdue.map(|(node, _)| node).filter(|_| state.map.settings.isolation).collect()
 }
 
 fn silent_racks(state: &State) -> BTreeSet<&str> {

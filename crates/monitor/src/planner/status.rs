@@ -85,6 +85,7 @@ impl Planner {
                 .chain(reserve_warnings(state))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
+                .chain(self.shortfall.warning(state))
                 .chain(self.rebuild.warning.clone())
                 .chain(Originals::warning(state).filter(|_| self.lacks_room(state)))
                 .collect(),
@@ -124,6 +125,9 @@ impl Planner {
             _ if state == NodeCondition::Down => Some("the monitors cannot reach it"),
             Presence::Leaving => Some("it is about to stop"),
             _ if state == NodeCondition::Lagging => Some("it is behind the others just now"),
+            _ if self.shortfall.is_left_out(id) && node.sideline.is_none() => {
+                Some(NodeStatus::LEFT_OUT)
+            }
             _ => node.sideline.as_ref().map(|sideline| sideline.reason.as_str()),
         };
         let is_lagging = state == NodeCondition::Lagging;

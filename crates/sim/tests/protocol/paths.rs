@@ -1,8 +1,9 @@
 //! A whole cluster on a network whose faults depend on a datagram's ports, or only reorder.
 
-use ballast_map::Time;
+use ballast_map::{NodeId, Peer, Time};
+use ballast_monitor::admin::{NodeOrder, Order, Setting};
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, Dice, Flaw, Harm, Spec, millis, seconds};
+use ballast_sim::world::{Cluster, Cut, Dice, Flaw, Harm, Route, Spec, millis, seconds};
 
 fn serving(seed: u64) -> (Cluster, Load) {
     let mut cluster = Cluster::serving(Spec { seed, datagrams: Some(1472), ..Spec::default() });
@@ -36,4 +37,28 @@ fn a_dead_or_lossy_link_is_left_before_anybody_is_accused_and_is_named() {
         assert_eq!((cluster.waiting().count() < 10, cluster.map().epoch), (true, changes));
         assert!(warnings(&mut cluster).contains("some flows lose packets"), "{seen}");
     }
+}
+
+#[test]
+fn a_node_that_only_the_monitors_reach_is_warned_of_and_rebuilt_in_its_time() {
+    let (mut cluster, mut load) = serving(1);
+    load.profile.requests_per_second = 50.0;
+    cluster.order(Order::Set(Setting::RebuildAfter(seconds(30))));
+    let node = NodeId(2);
+    for peer in Vec::from_iter(cluster.peers().filter(|it| !matches!(it, Peer::Monitor(_)))) {
+        cluster.cut(Route::between(peer, node), Cut::Drops);
+    }
+    let is_home = |cluster: &Cluster| cluster.map().groups.iter().any(|it| it.home.contains(&node));
+    let mut has_warned = false;
+    for _ in 0..25 {
+        load.run(&mut cluster, seconds(1));
+        has_warned |= warnings(&mut cluster).contains("groups have lacked");
+    }
+    assert!(has_warned && is_home(&cluster));
+    load.run(&mut cluster, seconds(35));
+    assert!(!is_home(&cluster) && cluster.map().groups.iter().all(|it| it.acting.is_full()));
+    cluster.mend_all();
+    cluster.order_node(node, NodeOrder::Readmit);
+    cluster.settle();
+    assert!(is_home(&cluster));
 }
