@@ -31,6 +31,7 @@ use std::{env, io, thread};
 use anyhow::ensure;
 use ballast_runtime::trust::Role;
 use ballast_runtime::{Keyring, raise_descriptor_limit};
+use nix::sys::signal::{SigSet, SigmaskHow};
 use serde::de::DeserializeOwned;
 
 use crate::config::{CrewConfig, LogConfig, MonitorConfig};
@@ -92,7 +93,9 @@ pub fn check_gateway(path: &Path, format: ballast_map::Format) -> anyhow::Result
     let setup = gateway::Setup::read(path)?;
     format.check()?;
     logging::start(&setup.config.log)?;
-    gateway::try_start(&setup)
+    let outcome = gateway::try_start(&setup);
+    logging::finish();
+    outcome
 }
 
 /// Tries for a moment: the kernel frees a killed process's ports and locks after the signal is sent.
@@ -134,9 +137,19 @@ fn load_keyring(path: &Path, role: Role) -> anyhow::Result<Keyring> {
 fn logged(log: &LogConfig, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     logging::start(log)?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), pid = std::process::id(), "starting");
-    run().inspect_err(|error| {
+    let outcome = run().inspect_err(|error| {
         if log.file.is_some() {
             tracing::error!("{error:#}");
         }
-    })
+    });
+    logging::finish();
+    outcome
+}
+
+/// Starts a thread that leaves every signal to the others, whatever they block later.
+fn spawn_without_signals(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
+    let spawned = thread::Builder::new().name(name.into()).spawn(run);
+    before.thread_set_mask()?;
+    spawned.map(drop)
 }

@@ -12,6 +12,7 @@ pub mod usage;
 
 use std::fmt::{Display, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -111,6 +112,8 @@ fn describe_daemon(page: &mut Page, credential: &Credential) {
         ("authorities", &fingerprints.collect::<Vec<_>>().join(",")),
     ];
     page.family("daemon_info", "Who this is, and which authorities it trusts.").sample(&labels, 1);
+    let dropped = crate::logging::DROPPED.load(Ordering::Relaxed);
+    page.single("log_lines_dropped_total", "Lines that its log was too slow to take.", dropped);
     let expiry = credential.expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
     page.single(
         "credential_expiry_timestamp_seconds",

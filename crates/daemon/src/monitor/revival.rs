@@ -44,6 +44,7 @@ pub fn start_again(error: anyhow::Error, stop: &StopSignal) -> anyhow::Result<()
     let program = env::current_exe().ok().filter(|it| it.exists());
     let mut words = env::args_os();
     let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    crate::logging::finish();
     Err(command.arg0(words.next().unwrap_or_default()).args(words).exec())
         .context("cannot start again")
 }

@@ -208,6 +208,7 @@ impl Kit {
             (own.witnesses, own.historian, own.register) = (witnesses, historian, register);
             if let Err(error) = own.run(&orders, &keyring, proof_file, may_get_help, &bell) {
                 tracing::error!(lane, "cannot go on: {error}");
+                crate::logging::finish();
                 process::exit(1);
             }
         })?;
