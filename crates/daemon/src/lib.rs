@@ -19,6 +19,7 @@ mod metrics;
 mod monitor;
 mod monitors_file;
 mod node;
+mod quota;
 pub mod renewal;
 mod switch_secret;
 pub mod units;
@@ -137,6 +138,7 @@ fn load_keyring(path: &Path, role: Role) -> anyhow::Result<Keyring> {
 fn logged(log: &LogConfig, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     logging::start(log)?;
     tracing::info!(version = env!("CARGO_PKG_VERSION"), pid = std::process::id(), "starting");
+    quota::follow()?;
     let outcome = run().inspect_err(|error| {
         if log.file.is_some() {
             tracing::error!("{error:#}");

@@ -33,7 +33,7 @@ pub use mailbox::{Mailbox, Sender, Waker};
 pub use marker::MarkerFile;
 pub use mio::Interest;
 pub use net::socket::use_short_packets;
-pub use poller::Ready;
+pub use poller::{Ready, allow_polling};
 pub use proofs::{ProofFile, ProofFiles};
 pub use reaches::ReachFile;
 pub use reactor::{Reactor, ReactorConfig, ReactorError, raise_descriptor_limit};

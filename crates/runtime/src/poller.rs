@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -24,6 +25,13 @@ pub const DISK: Token = Token(usize::MAX - 3);
 const EVENTS_AT_ONCE: usize = 1024;
 /// A thread that wakes this long after its deadline was paused or starved.
 const OVERSLEPT: Duration = Duration::from_millis(2);
+
+static MAY_POLL: AtomicBool = AtomicBool::new(true);
+
+/// While this is off, every thread of the process sleeps where it would have polled.
+pub fn allow_polling(is_allowed: bool) {
+    MAY_POLL.store(is_allowed, Ordering::Relaxed);
+}
 
 /// News of a descriptor that the daemon registered, which is then worth reading and writing.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +94,9 @@ impl Poller {
     ) -> io::Result<Time> {
         let mut has_events = false;
         match tempo {
-            Tempo::Poll { until } if until.min(deadline) > now() => {
+            Tempo::Poll { until }
+                if MAY_POLL.load(Ordering::Relaxed) && until.min(deadline) > now() =>
+            {
                 let before = cpu_time();
                 has_events = self.spin(until.min(deadline), &mut on_link)?;
                 self.polled += cpu_time() - before;

@@ -59,6 +59,8 @@ pub enum Blame {
     Gateway,
     /// Neither the gateway nor the node that it asked had the request, so far as either knows.
     Unknown(Option<NodeId>),
+    /// The gateway, which had used up its processor quota. It is said from format 10 on.
+    Throttled,
 }
 
 /// One volume's requests that ended in one second or one minute. Their times include any wait for its limit.

@@ -97,6 +97,9 @@ fn why(sample: &LatencySample) -> String {
             format!("a group that had stalled without {}", culprit("some of its members"))
         }
         Some(Cause::Gateway) => format!("its gateway, {}", sample.gateway),
+        Some(Cause::Throttled) => {
+            format!("its gateway, {}, which was throttled by its processor quota", sample.gateway)
+        }
         Some(Cause::Unknown) => {
             format!("something unknown between {} and {}", sample.gateway, culprit("the nodes"))
         }

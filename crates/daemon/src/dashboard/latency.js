@@ -15,6 +15,7 @@ function why({cause, culprit, gateway}) {
     repair: 'disks that repair kept busy',
     stalled: ['a group that had stalled without ', named('node', 'some of its members')],
     gateway: `its gateway, ${gateway}`,
+    throttled: `its gateway, ${gateway}, which was throttled by its processor quota`,
     unknown: [`something unknown between ${gateway} and `, named('node', 'the nodes')],
   }[cause]);
 }

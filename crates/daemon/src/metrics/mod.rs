@@ -114,6 +114,8 @@ fn describe_daemon(page: &mut Page, credential: &Credential) {
     page.family("daemon_info", "Who this is, and which authorities it trusts.").sample(&labels, 1);
     let dropped = crate::logging::DROPPED.load(Ordering::Relaxed);
     page.single("log_lines_dropped_total", "Lines that its log was too slow to take.", dropped);
+    let throttled = crate::quota::throttled_periods();
+    page.single("throttled_periods_total", "Times that its processor quota ran out.", throttled);
     let expiry = credential.expiry().duration_since(UNIX_EPOCH).unwrap_or_default();
     page.single(
         "credential_expiry_timestamp_seconds",

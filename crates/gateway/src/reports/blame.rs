@@ -14,7 +14,7 @@ use ballast_wire::delay::{Blame, Crowd, Holdup, Straggler};
 use crate::path::job::Job;
 use crate::path::piece::Piece;
 
-const CAUSES: usize = 7;
+const CAUSES: usize = 8;
 
 /// The time that late commands have lost, by cause.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,6 +39,7 @@ fn cause_of(blame: Blame) -> (usize, Blame) {
         Blame::Repair => (4, blame),
         Blame::Gateway => (5, blame),
         Blame::Limit => (6, blame),
+        Blame::Throttled => (7, blame),
     }
 }
 
@@ -86,6 +87,8 @@ pub(crate) struct Evidence {
     answer: Option<Answer>,
     /// When the lane last failed to run, from and until.
     standstill: (Time, Time),
+    /// That explains whatever nobody else accounts for.
+    pub is_throttled: bool,
 }
 
 /// What a node has said of a request.
@@ -177,6 +180,9 @@ impl Evidence {
                 spent = spent.saturating_sub(micros(late_us));
             }
             bill.charge(disk, spent);
+        }
+        if self.is_throttled {
+            bill.charge(Blame::Throttled, bill.left);
         }
         bill.charge(Blame::Gateway, self.stood_still(job.waits.since, now));
         bill.charge(Blame::Unknown(answer.map(|answer| answer.from)), bill.left);

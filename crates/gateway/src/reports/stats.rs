@@ -216,6 +216,11 @@ impl Gateway {
         self.lane.tell_monitor(FromGateway::Latencies { token, samples });
     }
 
+    /// Says whether its process has lately used up its processor quota.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        self.commands.meter.evidence.is_throttled = is_throttled && self.map().has_format_10();
+    }
+
     pub(crate) fn notice_standstill(&mut self, now: Time) {
         if let Some(due) = self.in_flight.overslept(now) {
             self.commands.meter.evidence.handle_standstill(due, now);

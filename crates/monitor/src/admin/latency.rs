@@ -66,6 +66,8 @@ pub enum Cause {
     Gateway,
     /// Nobody accounts for the time. It passed between the gateway and the node that is the culprit.
     Unknown,
+    /// The gateway had used up its processor quota.
+    Throttled,
 }
 
 impl LatencySample {

@@ -190,6 +190,7 @@ impl Lane {
             if self.gateway.map().epoch != epoch {
                 keyring.follow(self.gateway.map()).map_err(io::Error::other)?;
             }
+            self.gateway.set_throttled(crate::quota::is_throttled());
             self.take_readiness(now);
             self.take_written(now);
             while let Some(order) = orders.take() {

@@ -130,6 +130,7 @@ fn describe(state: &State, lane: GatewayId, sample: &Sample) -> LatencySample {
             Blame::Repair => (Cause::Repair, None),
             Blame::Stalled(id) => (Cause::Stalled, node(id)),
             Blame::Gateway => (Cause::Gateway, None),
+            Blame::Throttled => (Cause::Throttled, None),
             Blame::Unknown(id) => (Cause::Unknown, node(id)),
         })
         .unzip();
