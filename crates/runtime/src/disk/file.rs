@@ -98,9 +98,7 @@ impl Disk {
         let is_direct = medium != Medium::Memory && make_direct(&file);
         let sector_size = match medium {
             Medium::Memory => MIN_SECTOR_SIZE,
-            Medium::BlockDevice => {
-                device::sector_size(&file).map_err(|errno| failed(errno.into()))?
-            }
+            Medium::BlockDevice => device::sector_size(&file).map_err(failed)?,
             Medium::Extents | Medium::Other => BLOCK_SIZE,
         };
         forget_cached(&file).map_err(failed)?;
