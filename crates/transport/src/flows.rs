@@ -19,7 +19,8 @@ use ballast_map::Time;
 pub const FLOWS: u8 = 16;
 /// Each round trip that loses something adds this to a debt, of which each packet pays off one.
 const PRICE_OF_LOSS: u32 = 32;
-/// So a flow is left at the third such loss in about thirty packets.
+/// So a flow is left at the third such loss in about thirty packets. The main one is tried again with this
+/// debt, and is left at the first.
 const MAX_DEBT: u32 = 2 * PRICE_OF_LOSS;
 /// The time away from the main flow, which grows each time that that fails again.
 const STAYS: [Duration; 5] = [secs(2), secs(4), secs(16), secs(60), secs(240)];
@@ -56,6 +57,8 @@ pub(crate) struct Flows {
     /// The peer's choice is later than ours.
     follows: bool,
     own: u8,
+    /// The spare flow that was last in use, with which the next search begins.
+    last_spare: u8,
     /// Probes since the peer last showed that it hears us.
     probes: u8,
     /// How the peer's last probe came, until it is answered.
@@ -113,7 +116,7 @@ impl Flows {
     pub fn advance(&mut self, now: Time) {
         if self.is_away() && now >= self.return_at {
             self.carried_away = self.carried;
-            (self.own, self.debt, self.carried) = (0, 0, 0);
+            (self.last_spare, self.own, self.debt, self.carried) = (self.own, 0, MAX_DEBT, 0);
         }
     }
 
@@ -126,7 +129,7 @@ impl Flows {
         let step = self.probes % FLOWS;
         self.probes = if self.probes < 2 * FLOWS { self.probes + 1 } else { FLOWS + 1 };
         match self.listed {
-            Some(far) if step > 0 => Some(Path { flow: (self.own + step) % FLOWS, far }),
+            Some(far) if step > 0 => Some(Path { flow: self.other(step), far }),
             _ => self.path(),
         }
     }
@@ -175,7 +178,7 @@ impl Flows {
         }
         (self.debt, self.judged_from) = (self.debt + PRICE_OF_LOSS, next_number);
         if self.debt > MAX_DEBT {
-            self.move_to(now, self.own % (FLOWS - 1) + 1, next_number);
+            self.move_to(now, self.other(1), next_number);
         }
     }
 
@@ -184,16 +187,24 @@ impl Flows {
         (self.debt, self.contrasts) = (0, 0);
     }
 
+    /// The flow that comes so many places after the one in use.
+    fn other(&self, step: u8) -> u8 {
+        let before = if self.is_away() { self.own } else { self.last_spare.saturating_sub(1) };
+        (before + step - 1) % (FLOWS - 1) + 1
+    }
+
     fn move_to(&mut self, now: Time, flow: u8, next_number: u64) {
         if !self.is_away() && flow != 0 {
             let has_failed_again = self.carried_away > 0 && self.carried < SOUND_AFTER;
-            let is_contrast = has_failed_again && self.carried_away > CONTRAST * self.carried;
+            let is_contrast =
+                has_failed_again && self.carried_away > CONTRAST * self.carried.max(CONTRAST);
             self.contrasts = if is_contrast { self.contrasts.saturating_add(1) } else { 0 };
             self.has_news |= self.contrasts >= 2;
             self.stay = if has_failed_again { self.stay.saturating_add(1) } else { 0 };
             self.return_at = now + STAYS[usize::from(self.stay).min(STAYS.len() - 1)];
         }
         (self.own, self.follows) = (flow, false);
-        (self.debt, self.carried, self.judged_from) = (0, 0, next_number);
+        // One more loss may come to light that was the last flow's.
+        (self.debt, self.carried, self.judged_from) = (PRICE_OF_LOSS, 0, next_number);
     }
 }
