@@ -90,12 +90,13 @@ fn hasten_retransmission(stream: &Socket) -> bool {
 
 /// Whether the oldest packet has been lost so often that its next try may be long in coming.
 pub fn is_backing_off(stream: &TcpStream) -> bool {
-    retransmissions(stream) >= 3
+    info(stream).tcpi_retransmits >= 3
 }
 
-/// How often in a row the oldest packet has been sent again.
-pub fn retransmissions(stream: &TcpStream) -> u8 {
-    info(stream).tcpi_retransmits
+/// How often in a row the oldest packet has been sent again, and the usual round trip before that.
+pub fn retransmissions(stream: &TcpStream) -> (u8, Duration) {
+    let info = info(stream);
+    (info.tcpi_retransmits, Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 /// What the kernel holds, with the packets that are on their way counted as full.
