@@ -33,19 +33,19 @@ spec:
             - {name: cluster, mountPath: /etc/ballast, readOnly: true}
         # Each of these turns one kind of Kubernetes' objects into calls. An order may take the monitors 30 s.
         - name: provisioner
-          image: registry.k8s.io/sig-storage/csi-provisioner:v5.3.0
+          image: registry.k8s.io/sig-storage/csi-provisioner:v6.1.0
           args: [--csi-address=/run/csi/csi.sock, --leader-election, --timeout=60s, --default-fstype=ext4, --kube-api-qps=100, --kube-api-burst=200]
           volumeMounts: [*socket]
         - name: attacher
-          image: registry.k8s.io/sig-storage/csi-attacher:v4.9.0
+          image: registry.k8s.io/sig-storage/csi-attacher:v4.10.0
           args: [--csi-address=/run/csi/csi.sock, --leader-election, --timeout=60s]
           volumeMounts: [*socket]
         - name: resizer
-          image: registry.k8s.io/sig-storage/csi-resizer:v1.14.0
+          image: registry.k8s.io/sig-storage/csi-resizer:v2.0.0
           args: [--csi-address=/run/csi/csi.sock, --leader-election, --timeout=60s, --handle-volume-inuse-error=false]
           volumeMounts: [*socket]
         - name: snapshotter
-          image: registry.k8s.io/sig-storage/csi-snapshotter:v8.3.0
+          image: registry.k8s.io/sig-storage/csi-snapshotter:v8.4.0
           args: [--csi-address=/run/csi/csi.sock, --leader-election, --timeout=60s]
           volumeMounts: [*socket]
       volumes:

@@ -80,7 +80,7 @@ impl Host {
             let (own, earlier): (Vec<_>, Vec<_>) =
                 self.connections(volume)?.into_iter().partition(|it| it.export == export);
             let own = own.first().with_context(|| format!("the attachment {export} has ended"))?;
-            if let Some(device) = own.device()?.filter(|_| own.is_live()) {
+            if let Some(device) = own.device()?.filter(|it| it.exists() && own.is_live()) {
                 // A holder has one attachment at a time, so these have ended. Old kernels retry them for ever.
                 earlier.iter().filter(|it| !it.is_live()).try_for_each(Connection::cut)?;
                 return Ok(device);
@@ -148,13 +148,11 @@ impl Connection {
     pub fn device(&self) -> anyhow::Result<Option<PathBuf>> {
         let nqn = Some(subsystem_nqn(&self.export));
         // With multipath, each path has a hidden disk too.
-        let disks = entries("/sys/block")?.into_iter().filter(|disk| {
+        let mut disks = entries("/sys/block")?.into_iter().filter(|disk| {
             attribute(disk, "device/subsysnqn") == nqn
                 && attribute(disk, "hidden").is_some_and(|it| it == "0")
         });
-        Ok(disks
-            .filter_map(|it| Some(Path::new("/dev").join(it.file_name()?)))
-            .find(|it| it.exists()))
+        Ok(disks.find_map(|it| Some(Path::new("/dev").join(it.file_name()?))))
     }
 
     /// Disconnects, once all that has been written is saved. It refuses a disk that is mounted.

@@ -7,7 +7,7 @@ use std::thread;
 use ballast_verify::cluster::{Cluster, Options};
 use serde_json::{Value, json};
 
-use crate::driver::{Controller, claim_from, texts};
+use crate::driver::{Controller, claim, claim_from, texts};
 use crate::guest::{self, SERVERS};
 use crate::machine::{Machine, NO_ERRORS};
 use crate::{Background, HERE, MIB, command, eventually, options, sh};
@@ -174,7 +174,16 @@ fn a_pods_database_survives_the_loss_of_its_node_which_lives_on_and_tries_to_wri
                 ..request
             })
             .unwrap();
-        sh(&cluster, &format!("sed s/NAME/{disk}/ {HERE}/files/claim.yaml >>claims.yaml"));
+    }
+    for name in ["blank", "raw"] {
+        kubernetes.driver.create(claim(name, 256 * MIB)).unwrap();
+    }
+    for name in ["data", "wal", "blank", "raw"] {
+        let mode = if name == "raw" { "Block" } else { "Filesystem" };
+        sh(
+            &cluster,
+            &format!("sed 's/NAME/{name}/; s/MODE/{mode}/' {HERE}/files/claim.yaml >>claims.yaml"),
+        );
     }
     kubernetes.kubectl(&format!("apply --warnings-as-errors -k {HERE}/../../../../packaging/kubernetes --dry-run=client -o yaml >manifests.yaml"));
     sh(
@@ -182,6 +191,13 @@ fn a_pods_database_survives_the_loss_of_its_node_which_lives_on_and_tries_to_wri
         "sed -i 's/replicas: 2/replicas: 0/; s/value: 127.0.0.1:4420/value: $(BALLAST_NODE):4420/' manifests.yaml",
     );
     kubernetes.kubectl("apply --warnings-as-errors -f manifests.yaml -f claims.yaml");
+    sh(
+        &cluster,
+        &format!(
+            "sed -n '/^```yaml/,/^```$/ {{ /```/!p }}' {HERE}/../../../../docs/operating/kubernetes.md >manual.yaml"
+        ),
+    );
+    assert_eq!(kubernetes.kubectl("apply --dry-run=server -f manual.yaml").lines().count(), 2);
     let drivers = || kubernetes.kubectl("get csinodes -o 'jsonpath={..nodeID}'");
     kubernetes.wait("the drivers to register", || drivers() == NODES.join(" "));
     kubernetes.kubectl(&format!("cordon {}", NODES[1]));
@@ -221,6 +237,10 @@ fn a_pods_database_survives_the_loss_of_its_node_which_lives_on_and_tries_to_wri
         "[ $(ask \"select count(*) from ledger where node = '{node}' and n <= {last}\") = {last} ]"
     ));
     new.run(&format!("[ $(ask \"select max(n) from ledger where node = '{node}'\") -lt $(head -n 1 /pod/acknowledged) ]"));
+    new.run(&format!(
+        "[ $(cat /pod/raw) = {node} ] && [ \"$(xargs </pod/nodes)\" = '{}' ]",
+        NODES.join(" ")
+    ));
     let sums = "select sum(abalance) from pgbench_accounts union select sum(tbalance) from pgbench_tellers \
         union select sum(bbalance) from pgbench_branches union select sum(delta) from pgbench_history";
     new.run(&format!("[ $(ask '{sums}' | wc -l) = 1 ]"));

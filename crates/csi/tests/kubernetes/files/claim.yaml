@@ -6,6 +6,7 @@ spec:
   storageClassName: ballast
   capacity: {storage: 256Mi}
   accessModes: [ReadWriteOnce]
+  volumeMode: MODE
   mountOptions: [discard]
   claimRef: {namespace: default, name: NAME}
   csi: {driver: csi.ballast.local, volumeHandle: k-NAME, fsType: ext4}
@@ -16,5 +17,6 @@ metadata: {name: NAME}
 spec:
   storageClassName: ballast
   volumeName: k-NAME
+  volumeMode: MODE
   accessModes: [ReadWriteOnce]
   resources: {requests: {storage: 256Mi}}

@@ -23,6 +23,9 @@ spec:
               echo >>/pod/starts
               pg() { PATH=/pg/bin LD_LIBRARY_PATH=/pg/lib PGHOST=/etc PGUSER=postgres /bin/chroot /postgres /usr/bin/setpriv --reuid 65534 "$@"; }
               chown -R 65534 /postgres/data /postgres/wal
+              # Each node signs a volume that was blank, and a raw one.
+              echo $NODE >>/blank/nodes && cp /blank/nodes /pod && sync
+              head -c 10 /dev/raw >/pod/raw && echo $NODE | dd of=/dev/raw conv=fsync
               echo postgres:x:65534:65534::/tmp: >/pod/passwd
               rm -f /postgres/data/pg/postmaster.pid
               pg postgres -D /data/pg -k /etc &
@@ -36,10 +39,13 @@ spec:
             - {name: wal, mountPath: /postgres/wal}
             - {name: notes, mountPath: /postgres/etc}
             - {name: notes, mountPath: /pod}
-          securityContext: {privileged: true}
+            - {name: blank, mountPath: /blank}
+          volumeDevices: [{name: raw, devicePath: /dev/raw}]
       volumes:
         - {name: programs, hostPath: {path: /postgres}}
         - {name: devices, hostPath: {path: /dev}}
         - {name: notes, hostPath: {path: /pod}}
         - {name: data, persistentVolumeClaim: {claimName: data}}
+        - {name: blank, persistentVolumeClaim: {claimName: blank}}
+        - {name: raw, persistentVolumeClaim: {claimName: raw}}
         - {name: wal, persistentVolumeClaim: {claimName: wal}}
