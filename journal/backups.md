@@ -78,10 +78,52 @@ The limit is what fio gets through the same gateway, with as many bytes under wa
 | beside one with `--bandwidth 200M` | 2.9, 2.8, 2.7 | **missed** | |
 
 A backup waits for the gateway, one of whose lanes serves the whole volume. A restore waits for the nodes, and so misses 1 GiB/s. The first run's restore was not traced.
-The least weight did not protect the tenant. The guess is that requests of 1 MiB stand before its own in the gateway's lane, since a limit on the rate hardly helped. Smaller requests, and fewer at once, are the next trial.
+The least weight did not protect the tenant. The guess was that requests of 1 MiB stand before its own in the gateway's lane. [That was wrong](#smaller-requests-and-a-bucket).
 
-No quiet figure for a bucket exists. Each run was ended after 40 s, during its first backup to SeaweedFS, and three earlier runs with 3 GiB were ended after 100 s with their output lost.
-A new server later proved to take 13.6 s over its first writes, so the script now leaves those out. On four cores of a crowded machine, a development build moved 0.08 GiB/s each way, and the server
-used three times the client's processors during the backup. There, 128 small jobs ran at 51 a second, and each took 26 ms of the monitors' processors. A night of 60,000 has not been run, and each changes the map.
+The first runs with a bucket timed out, because a new SeaweedFS takes 14 to 20 s over its first writes, so the script now leaves those out.
+On four cores of a crowded machine, 128 small jobs ran at 51 a second, and each took 26 ms of the monitors' processors. A night of 60,000 has not been run, and each changes the map.
 
 SeaweedFS keeps sockets in `/tmp` that are named by its ports, so two of them on one machine may clash even in separate networks.
+
+## Smaller requests, and a bucket
+
+`journal/patches/backup-trials.patch` on b5419963, three runs on 32 quiet cores as above, with each setting in turn on one cluster. **None was kept.** The first table is from an earlier form of its `trial`, which looped backups beside the tenant.
+
+| a backup reads | tenant's p99 of writes, ms | the backup's GiB/s meanwhile |
+| --- | --- | --- |
+| nothing, before and after the rest | 1.4-2.0; 1.2-1.3 | |
+| 1 MiB on 8 connections, as it does | 3.4-4.6 | 0.32-0.53 |
+| the same through the other gateway | 4.3-4.9 | 0.57-0.69 |
+| 1 MiB on 2 | 2.6-3.1 | 0.23-0.25 |
+| 256 KiB on 8; on 4; on 2 | 4.6-4.8; 3.6-3.7; 2.8-3.0 | 0.74-0.78; 0.48-0.53; 0.32-0.35 |
+| 64 KiB on 8; on 4 | 3.2-3.3; 2.6-3.0 | 0.42-0.44; 0.32-0.34 |
+| 64 KiB on 4, at 200 MiB/s | 2.4-2.5 | |
+
+The harm follows the rate, whatever the size, and another gateway does not lessen it. So it is not in the lane. These controls point at the client's own threads, which share the benchmark's machine with the nodes:
+
+| beside | tenant's p99, ms |
+| --- | --- |
+| nothing, two seconds after a deletion | 1.9-2.1 |
+| fio, reading 64 KiB at a time through the other gateway | 1.3-1.6 |
+| copying the store with `cp` | 1.4-1.7 |
+| `backup verify`, **which never touches the cluster** | 3.8-4.1 |
+
+That is not proof, since `verify` waits for no gateway and so takes more cores than a backup. On four crowded cores, `chrt --idle 0` before the backup took the tenant's median from 4.2-6.7 to 3.3-3.4 ms (alone: 1.3-1.9).
+`nice -n 10`, which the package's timer has, did nothing, and the p99 was lost in the noise. **The target is still missed.** The next trial is the client on cores of its own, and then its workers at the idle priority.
+
+| a restore writes | alone, GiB/s | nodes' cores, of 6 | beside a tenant, GiB/s | that tenant's p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 MiB on 8 connections, as it does | 0.52-0.67 | 3.8-3.9 | 0.27-0.30 | 2.2-2.8 |
+| 1 MiB on 32 | 0.59-0.68 | 3.8-4.1 | 0.27-0.33 | 2.5-2.8 |
+| 256 KiB on 32 | 0.70-0.87, and once 0.27 | 4.5-4.9 | 0.30-0.32 | 2.6-4.5 |
+
+The last gains a quarter on an idle cluster, and costs tenants on a busy one, probably because the nodes do not at once take requests of that size for a flood's. In a cluster's first restore the usual setting got 0.20-0.43.
+A restore runs as fast as fio writes, 0.41-0.59 GiB/s, and each GiB costs the nodes about six processor seconds. **So six nodes cannot reach 1 GiB/s** unless their own writes get cheaper, and the client has nothing to gain.
+
+| with SeaweedFS on the same machine | three runs | cores busy |
+| --- | --- | --- |
+| first backup, GiB/s | 0.72, 0.78, 0.78 | server 12, client 3.4, gateway 1.1, nodes 1.4 |
+| restore, GiB/s | 0.50, 0.54, 0.56 | server 2.0, client 2.3, gateway 0.6, nodes 3.6 |
+| a clone's first backup, which stores 0 bytes, GiB/s | 0.72, 0.79, 0.75 | server 0.8, client 1.2 |
+| the client's peak memory, MiB | 123, 122, 123 | |
+| 4 KiB of a clone of 4 TiB, the slowest of five, ms | 260, 214, 229 | |
