@@ -61,6 +61,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [least-share](least-share.md) | repair's least share of the disk | in part, [own-harm](own-harm.md) |
 | | [own-harm](own-harm.md) | a brake that answers only to its own harm | in part, [late-requests](late-requests.md) |
 | | [late-requests](late-requests.md) | why that brake broke promise 5: small operations, and requests that are later than their disks | |
+| | [floods-owed](floods-owed.md) | what floods are owed beside a busy quiet volume, and a hot chunk's charge | |
 | | [even-checkpoints](even-checkpoints.md) | even checkpoints, and fewer appends | |
 | | [paid-merges](paid-merges.md) | writes pay for the merges that they outrun | |
 | | [one-queue](one-queue.md) | a first trial of one fair queue for all volumes | |

@@ -52,6 +52,8 @@ pub(crate) struct Turn {
     pub(super) class: Class,
     pub(super) claim: Claim,
     slot: Option<Slot>,
+    /// How much of its window it takes.
+    room: u32,
     pub(super) visit: Option<Visit>,
     /// Whether it started while the disk had no background work.
     pub(super) was_calm: bool,
@@ -89,6 +91,8 @@ pub(super) struct Intake {
 struct Lane {
     window: Window,
     baseline: Baseline,
+    /// The chunk of the last request that started.
+    last_chunk: ChunkKey,
     /// By arrival plus handicap, and then in order of arrival.
     waiting: BTreeMap<(Time, u64), Waiting>,
 }
@@ -112,6 +116,7 @@ impl Turn {
             class: request.demand.class,
             claim: request.demand.claim(),
             slot: None,
+            room: request.action.cost(),
             visit: None,
             was_calm: false,
         }
@@ -153,6 +158,7 @@ impl Default for Intake {
         let lane = || Lane {
             window: Window::new(FIRST_WINDOW, RESERVE..=AMPLE_WINDOW),
             baseline: Baseline::default(),
+            last_chunk: ChunkKey::default(),
             waiting: BTreeMap::new(),
         };
         let (throttle, allowance, waiting_bytes, arrivals) = Default::default();
@@ -236,9 +242,9 @@ impl Intake {
         let mut rest = Duration::ZERO;
         if let Some(allowance) = self.allowance.filter(|_| is_work) {
             let target = lane.baseline.get() + allowance;
-            lane.window.adjust(slot, turn.cost, latency, target);
+            lane.window.adjust(slot, turn.room, latency, target);
             // The way back counts too, and a window of less than one request is kept by resting.
-            let excess = (f64::from(turn.cost) / lane.window.size() - 1.0).max(0.0);
+            let excess = (f64::from(turn.room) / lane.window.size() - 1.0).max(0.0);
             rest = (turn.transit + latency.mul_f64(excess)).min(target * LATE);
         }
         lane.window.finish(now, slot, now + rest);
@@ -253,7 +259,8 @@ impl Intake {
         let lane = &self.lanes[turn.direction as usize];
         let window =
             if self.allowance.is_some() { lane.window.size() } else { turn.ample_window() };
-        let cost = (2.0 * window * part).max(window.min(SMALL_WINDOW));
+        let room = (2.0 * window * part).max(window.min(SMALL_WINDOW));
+        let cost = room * f64::from(turn.cost) / f64::from(turn.room);
         Credit::new(cost, share::blocks_for(window / 2.0))
     }
 
@@ -284,7 +291,11 @@ impl Intake {
             None => (ARREARS_ALONE, unloaded * LATE * LATE),
         };
         self.throttle.charge(now, turn.members(map, request.key), turn.cost, tolerated);
-        Turn { started: now, slot: Some(lane.window.start(now, turn.cost, patience)), ..turn }
+        // A run of writes to one chunk shares its appends, and its checkpoint's operations. So only its blocks count.
+        let is_same_chunk = std::mem::replace(&mut lane.last_chunk, request.key) == request.key;
+        let rides = is_same_chunk && turn.direction == Direction::Write && self.allowance.is_some();
+        let room = if rides { (turn.cost - share::cost(0)).max(1) } else { turn.cost };
+        Turn { started: now, slot: Some(lane.window.start(now, room, patience)), room, ..turn }
     }
 }
 

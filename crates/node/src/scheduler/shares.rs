@@ -1,8 +1,10 @@
 //! Who is using this node, and so how far floods may be held back.
 //!
 //! Floods give way to quiet volumes, but max-min fairness sets the limit: they are never held below
-//! the quiet ones, either together or one against one. So latency that floods do not cause cannot
-//! starve them, and a busy tenant that was taken for a flood works off its backlog.
+//! the quiet ones together, nor any of them below the average quiet one. So latency that floods do not cause
+//! cannot starve them, and a busy tenant that was taken for a flood works off its backlog.
+//!
+//! The busiest quiet volume is no measure. Every flood would be owed as much as it, and a few would fill the disks.
 
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use rustc_hash::FxHashMap;
 const REVIEW_EVERY: Duration = Duration::from_millis(10);
 /// How long one request shows that its tenant is there.
 const PRESENCE: Duration = Duration::from_secs(1);
-/// A flood is held back freely only while it gets this many times what any quiet volume does.
+/// A flood is held back freely only while it gets this many times what the average quiet volume does.
 const MARGIN: f64 = 1.75;
 /// Or, if it gets no more of the whole cluster, while it gets this many times that of this node.
 /// That is far more, since the luck of placement favours some of a crowd of equals.
@@ -62,12 +64,17 @@ struct Party {
     weight: f64,
     top_rank: f64,
     top_local_rank: f64,
+    /// The sums of each of those, times each volume's weight.
+    used: f64,
+    local_use: f64,
     seen: Option<Time>,
 }
 
 impl Party {
     fn note(&mut self, volume: &Volume, now: Time) {
         self.top_rank = self.top_rank.max(volume.rank * share::remembered(now - volume.seen));
+        self.used += volume.rank * volume.weight;
+        self.local_use += volume.local_rank * volume.weight;
         self.top_local_rank = self.top_local_rank.max(volume.local_rank);
         self.weight += volume.weight;
         self.seen = self.seen.max(Some(volume.seen));
@@ -122,8 +129,9 @@ impl Shares {
         }
         let (quiet, floods) = (&self.quiet, &self.floods);
         let together = self.steady / self.excess.max(1.0);
-        let singly = (MARGIN * quiet.top_rank / floods.top_rank)
-            .min(LOCAL_MARGIN * quiet.top_local_rank / floods.top_local_rank);
+        let singly = (MARGIN * quiet.used / floods.top_rank)
+            .min(LOCAL_MARGIN * quiet.local_use / floods.top_local_rank)
+            / quiet.weight.max(1.0);
         libm::pow(together, 4.0).max(libm::pow(singly, 12.0)).clamp(1.0, MAX_LEEWAY)
     }
 
@@ -236,6 +244,12 @@ mod tests {
     #[test]
     fn nor_are_the_equals_of_a_quiet_volume_however_many() {
         assert_eq!(leeway(&[Crowd(Class::Quiet, 1, 20), Crowd(Class::Excess, 15, 20)]), None);
+    }
+
+    #[test]
+    fn one_busy_quiet_volume_does_not_set_floods_free() {
+        let [busy, modest] = [Crowd(Class::Quiet, 1, 20), Crowd(Class::Quiet, 16, 1)];
+        assert_eq!(leeway(&[busy, modest, Crowd(Class::Excess, 8, 20)]), Some(1.0));
     }
 
     #[test]

@@ -1,6 +1,6 @@
-//! Promise 5 beside the repair of a big group, on disks that serve in turn and have few operations to spare.
+//! Quiet tenants beside the repair of a big group, and beside floods, on disks that serve in turn and have few operations to spare.
 //!
-//! The limits are tighter than the promise, since real processes come out up to a fifth higher.
+//! The limits for repair are tighter than promise 5, since real processes come out up to a fifth higher.
 
 use ballast_sim::busy::{Case, Outcome, Trial};
 use ballast_sim::repair::Hardware;
@@ -22,4 +22,17 @@ fn a_last_copy_on_weak_disks() {
 fn a_last_copy_on_flash() {
     let outcome = run(Case::LastCopy, Hardware::Flash, 48.0, 448);
     assert!(outcome.during < 1.75 && outcome.mib_per_second() > 80.0, "{outcome}");
+}
+
+/// The busiest quiet volume asks for more than each of them gets, which once set them all free.
+#[test]
+fn small_floods_on_flash() {
+    let outcome = run(Case::SmallFloods, Hardware::Flash, 48.0, 0);
+    assert!(outcome.during < 2.0 && outcome.blocks_per_second > 3500.0, "{outcome}");
+}
+
+#[test]
+fn a_hot_chunk_on_weak_disks() {
+    let outcome = run(Case::HotChunk, Hardware::Weak, 40.0, 0);
+    assert!(outcome.during < 2.0 && outcome.blocks_per_second > 1000.0, "{outcome}");
 }

@@ -1,0 +1,28 @@
+# What floods are owed
+
+**The problem.** Beside floods on flash, quiet tenants' p99 was 5 to 9 times its baseline, while one hot chunk on weak disks was held to a fortieth of what it could have had.
+We expected that floods were charged too little for the disk's time. Counted in that time, a large flood is charged too much.
+
+**The cause was fairness.** A flood was held back freely only while it got 1.75 times what the *busiest* quiet volume did. Under skewed load that volume has a quarter of all quiet requests, so each flood was owed more than the disks had.
+The floods' brake sat at its floor, and their leeway undid it. They are now compared with the average quiet volume. A busy tenant that is taken for a flood still has twice its usual rate, and the rule for all floods together.
+
+**A hot chunk** paid for an operation with each write, though its writes share their appends and their checkpoint's runs. A write to the same chunk as the last now takes only its blocks of the window, and of its gateway's credit.
+
+These are **simulated,** one draw each of 4 to 6 s, by `examples/busy`. Each is what the floods got, and quiet p99 against its baseline. The chosen rows are bold.
+
+| | eight floods of 4 KiB on flash at 48% | four of 1 MiB | one hot chunk on weak disks at 40% |
+| --- | --- | --- | --- |
+| as it was | 9,454 a second; 37 | 98 MiB/s; 5.9 | 672 a second; 1.18 |
+| **against the average quiet volume** | 5,654; 1.68 | 44; 1.68 | |
+| **a run pays for its blocks** | | | 1,189; 1.27, and over 30 s 1,865; 1.54 |
+| a least window of 16 small writes | | | 2,569; 1.66 |
+| one of 8, and an eighth of the old margin | 6,908; 3.0 | | |
+| segments are never cut | | 114; 4.5 | |
+| that, and an eighth of the old margin | | 91; 2.10 | |
+| target | 2 | 190; 2 | 2,000; 2 |
+
+A least window suits the hot chunk best, but scattered floods then cannot be held. The hot chunk gains slowly because the brake rises with each quiet request, and a weak disk has few.
+
+**Large floods now get less than half of what they did,** and a quarter of the target. Their pieces are cut small and so are written twice, and checkpoints then take 61% of the disk.
+Whole segments are written once, but the journal holds back every later record until one is in its place, so they passed twice the baseline even at the brake's floor.
+The next step is to write a segment to its extent before its record is made, in the background's slices, so that only its own group waits.
