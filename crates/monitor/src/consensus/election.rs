@@ -49,8 +49,14 @@ impl Consensus {
     }
 
     pub(super) fn campaign_soon(&mut self, now: Time) {
-        let rank = self.addresses.range(..self.id).count().exact::<u32>();
-        self.campaign_at = now + STAGGER * rank + TICK / 2;
+        let rank = self.addresses.range(..self.id).count() + self.turns_given_up(now);
+        self.campaign_at = now + STAGGER * rank.exact::<u32>() + TICK / 2;
+    }
+
+    /// A monitor that has lately stalled lets every other stand first.
+    fn turns_given_up(&self, now: Time) -> usize {
+        let has_stalled = self.handover.has_stalled(now, self.id);
+        if has_stalled { self.raft.raft.prs().conf().voters().ids().iter().count() } else { 0 }
     }
 
     /// Another monitor, whose log ends at `its_last`, has given up on the leader. Ticks are not in
@@ -97,7 +103,7 @@ impl Consensus {
     }
 
     fn tick_raft(&mut self, now: Time) {
-        let may_stand = self.may_stand(now);
+        let (may_stand, given_up) = (self.may_stand(now), self.turns_given_up(now));
         let (leader, raft) = (self.leader(), &mut self.raft.raft);
         // Followers of a silent leader stand in turn. After that it is by chance, which the library
         // would draw from the operating system, and a simulation could not replay.
@@ -108,7 +114,10 @@ impl Consensus {
             }
             None => mix(self.seed ^ raft.term).exact::<usize>(),
         };
-        raft.set_randomized_election_timeout(ELECTION_TICKS + jitter % ELECTION_TICKS);
+        let late = (given_up * STAGGER_TICKS).min(ELECTION_TICKS / 2);
+        raft.set_randomized_election_timeout(
+            ELECTION_TICKS + late + jitter % (ELECTION_TICKS - late),
+        );
         if !may_stand
             && raft.state != StateRole::Leader
             && raft.election_elapsed + 1 >= ELECTION_TICKS

@@ -2,8 +2,12 @@
 //!
 //! Every message says how its sender is doing. A slow leader hands over to a quick follower, and a
 //! slow follower stands for election only once the others have had their chance.
+//!
+//! A starved machine may also stop for long, and run well in between. That is no reason to hand over, but
+//! such a monitor is the last to be offered the lead, and the last to stand.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{MonitorId, Time};
@@ -21,6 +25,9 @@ const MEMORY: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(2);
 /// A slow monitor stands after so long without a leader, as only its log may be able to win.
 const LAST_RESORT: Duration = Duration::from_secs(1);
+
+/// One wait of this length is remembered against a monitor. Twice as long would have cost it the lead.
+const STALL: Duration = Duration::from_millis(200);
 
 /// How a monitor is doing, by its own account.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -45,12 +52,23 @@ pub struct Handover {
     /// When it last gave up the lead, and with what delay.
     resigned: Option<(Time, Duration)>,
     last_led: Time,
+    /// When each monitor was last known to have stalled, this one included.
+    stalled: BTreeMap<MonitorId, Time>,
 }
 
 impl Handover {
     /// Takes note of another monitor's account.
-    pub fn hear(&mut self, fitness: Fitness) {
+    pub fn hear(&mut self, now: Time, from: MonitorId, fitness: Fitness) {
         self.usual = fitness.usual.or(self.usual);
+        self.note_wait(now, from, fitness.latest);
+    }
+
+    pub fn has_stalled(&self, now: Time, id: MonitorId) -> bool {
+        self.stalled.get(&id).is_some_and(|at| now - *at < MEMORY)
+    }
+
+    fn note_wait(&mut self, now: Time, id: MonitorId, wait: Duration) {
+        self.stalled.extend((wait >= STALL).then_some((id, now)));
     }
 }
 
@@ -91,6 +109,7 @@ impl Consensus {
         }
         let resigned = self.handover.resigned.filter(|(at, _)| now - *at < MEMORY);
         let latest = self.meter.latest();
+        self.handover.note_wait(now, self.id, latest);
         let as_leader = resigned.map_or(Duration::ZERO, |(_, delay)| delay).max(latest);
         self.handover.fitness =
             Fitness { delays, latest, as_leader, usual: None, ..self.handover.fitness };
@@ -107,6 +126,7 @@ impl Consensus {
         if self.is_slow() && resigned.is_none_or(|(at, _)| now - at >= RETRY) {
             let is_better = |other: Fitness| delay::is_slow(delays.worst(), other.as_leader);
             if let Some(to) = self.resign(now, delays.processor, is_better) {
+                self.handover.stalled.insert(self.id, now);
                 tracing::warn!(?delays, ?usual, %to, "this monitor is slow, and hands over");
             }
         }
@@ -130,7 +150,7 @@ impl Consensus {
         self.contacts.get(&id).filter(|_| self.is_in_touch(now, id)).map(|it| it.fitness)
     }
 
-    /// Followers take their turns by number, with the slow ones last.
+    /// Followers take their turns by number, with those that are slow or have stalled last.
     fn resign(
         &mut self,
         now: Time,
@@ -140,7 +160,10 @@ impl Consensus {
         let followers = self.contacts.iter().filter(|(id, contact)| {
             self.state_of(now, **id) == MonitorState::Follower && is_eligible(contact.fitness)
         });
-        let turn = |id: &MonitorId| (self.bottleneck_of(now, *id).is_some(), *id < self.id, *id);
+        let turn = |id: &MonitorId| {
+            let is_slow = self.bottleneck_of(now, *id).is_some();
+            (is_slow, self.handover.has_stalled(now, *id), *id < self.id, *id)
+        };
         let successor = followers.map(|(id, _)| *id).min_by_key(turn)?;
         self.handover.resigned = Some((now, delay));
         self.raft.transfer_leader(successor.0);

@@ -320,7 +320,7 @@ impl Consensus {
             return None;
         }
         self.lost.remove(&from);
-        self.handover.hear(fitness);
+        self.handover.hear(now, from, fitness);
         self.learn_lives(now, &lives);
         let is_current = |id| lives.get(&id).copied().unwrap_or(0) == self.life_of(id);
         let (knows_itself, knows_me) = (is_current(from), is_current(self.id));
