@@ -95,19 +95,30 @@ impl Applier {
     }
 
     pub fn apply(&mut self, state: &mut State, entry: &[u8]) -> Applied {
+        self.apply_unless(state, entry, |_, _| false).expect("nothing is put off")
+    }
+
+    /// Does nothing with a proposal that `is_put_off`.
+    pub fn apply_unless(
+        &mut self,
+        state: &mut State,
+        entry: &[u8],
+        is_put_off: fn(&State, &Proposal) -> bool,
+    ) -> Option<Applied> {
         const CHECKED: &str = "an entry is checked as it arrives";
         let Some(old) = &mut self.old else {
             // A leader may have proposed it in format 8, just behind the entry that ended that.
-            return Applied::Step(state.apply(decode_message(entry).expect(CHECKED)));
+            let proposal = decode_message(entry).expect(CHECKED);
+            return (!is_put_off(state, &proposal)).then(|| Applied::Step(state.apply(proposal)));
         };
         old.apply(format_of(entry).0, unseal(entry).expect(CHECKED)).expect(CHECKED);
         self.is_view_behind = true;
         if Format(old.format()) < Format::OLDEST {
-            return Applied::Step(None);
+            return Some(Applied::Step(None));
         }
         let snapshot = self.encode(state);
         self.load(state, &snapshot);
-        Applied::Conversion
+        Some(Applied::Conversion)
     }
 
     /// A monitor needs to know the other monitors, and who is revoked, before it can convert. This

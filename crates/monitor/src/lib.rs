@@ -20,6 +20,7 @@ mod front;
 mod fronts;
 mod health;
 mod leader;
+mod long_entry;
 mod monitor;
 mod outflow;
 mod packer;

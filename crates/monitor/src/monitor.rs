@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ballast_map::{Change, Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
+use ballast_map::{Delta, Epoch, Format, Map, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::FromNode;
 use ballast_wire::{Machine, MapMessage, Marker, Message, Outbox, Ring, Signer};
 
@@ -17,6 +17,7 @@ use crate::forward::{AdminMessage, Forwarder};
 use crate::front::{Dispatch, Front, Intake, Standing};
 use crate::fronts::Fronts;
 use crate::leader::{Leader, World};
+use crate::long_entry::{LongEntry, is_long};
 use crate::outflow::Outflow;
 use crate::referred::Referred;
 use crate::seekers::Seekers;
@@ -27,8 +28,6 @@ use crate::{Config, Save, Stored, StoredError};
 
 /// How often a monitor asks for its name or its address, for as long as the state has another.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
-/// So many changes take longer than a tick to make.
-const LONG_DELTA: usize = 8192;
 
 /// The thread that orders a monitor's work: its part in the consensus, the state that is agreed, and
 /// while it leads, the decisions. Its own links are those to the other monitors.
@@ -42,6 +41,8 @@ pub struct Sequencer {
     state: State,
     applier: Applier,
     shadow: Shadow,
+    /// Nothing later is applied before it.
+    long_entry: Option<LongEntry>,
     signer: Signer,
     history: Ring,
     /// Those who keep a quiet link to this monitor, to hear if it is elected.
@@ -116,6 +117,7 @@ impl Sequencer {
             state: State::default(),
             applier: Applier::default(),
             shadow: Shadow::default(),
+            long_entry: None,
             signer: Signer::new(Default::default()),
             history: Ring::default(),
             standbys: BTreeSet::new(),
@@ -175,6 +177,14 @@ impl Sequencer {
         if !self.may_fold() || !self.shadow.is_free() {
             return None;
         }
+        if let Some(entry) = &mut self.long_entry {
+            entry.is_away = self.shadow.can_apply(&self.consensus, entry);
+            return entry.is_away.then(|| self.shadow.begin_entry(&self.consensus, entry));
+        }
+        // The copy must not pass an entry that may turn out to be long.
+        if self.consensus.has_more_committed() {
+            return None;
+        }
         self.shadow.poll_fold(&self.consensus).or_else(|| {
             let mut errand = None;
             self.lead(now, |leader, world| errand = leader.poll_errand(world));
@@ -184,6 +194,10 @@ impl Sequencer {
 
     /// The last job has been run.
     pub fn handle_finished(&mut self, now: Time, mut finished: Finished) {
+        if let Some(applied) = finished.take_applied(&mut self.state) {
+            (self.long_entry, self.has_news) = (None, true);
+            self.handle_applied(applied);
+        }
         if let Some((planner, found)) = finished.found.take() {
             self.lead(now, |leader, world| leader.handle_findings(world, planner, found));
         }
@@ -302,33 +316,40 @@ impl Sequencer {
     }
 
     fn apply_committed(&mut self, now: Time) {
-        while let Some(committed) = self.consensus.poll_committed(now) {
+        let is_stuck = |it: &mut LongEntry| {
+            it.is_overdue(now) || !it.is_away && !self.shadow.can_apply(&self.consensus, it)
+        };
+        if let Some(entry) = self.long_entry.take_if(is_stuck) {
+            let applied = self.applier.apply(&mut self.state, &entry.bytes);
+            self.handle_applied(applied);
+        }
+        while self.long_entry.is_none()
+            && let Some(committed) = self.consensus.poll_committed(now)
+        {
             match committed {
                 Committed::Snapshot(bytes) => {
                     self.applier.load(&mut self.state, &bytes);
                     self.shadow.start_over();
                     self.restart_history();
+                    self.follow_members();
                 }
-                Committed::Entry(bytes) => {
-                    match self.applier.apply(&mut self.state, &bytes) {
-                        Applied::Step(None) => {}
-                        Applied::Step(Some(delta)) => self.handle_delta(now, &delta),
-                        Applied::Conversion => {
-                            tracing::info!("the state has been converted to format 9");
-                            self.restart_history();
+                Committed::Entry(index, bytes) => {
+                    match self.applier.apply_unless(&mut self.state, &bytes, is_long) {
+                        Some(applied) => self.handle_applied(applied),
+                        None => {
+                            self.long_entry =
+                                Some(LongEntry { index, bytes, since: now, is_away: false });
                         }
                     }
-                    self.leader.iter_mut().for_each(Leader::handle_applied);
                 }
                 Committed::Confirmed(round) => {
                     self.lead(now, |leader, world| leader.handle_confirmed(world, round));
                 }
             }
-            if !self.consensus.has_more_committed() {
-                self.applier.update_view(&mut self.state);
-            }
-            self.consensus.learn_addresses(&self.state.map.monitors);
-            self.consensus.learn_removed(self.state.retired_monitors());
+        }
+        if self.long_entry.is_some() {
+            self.consensus.collect();
+            return self.follow_role(now);
         }
         self.consensus.review_soundness(self.state.policy.trust_disks);
         self.consensus.note_outdated(self.state.outdated_by.is_some(), &self.state.stops);
@@ -337,6 +358,27 @@ impl Sequencer {
             self.consensus.compact_if_small(|| self.applier.encode(&self.state));
         }
         self.follow_role(now);
+    }
+
+    fn handle_applied(&mut self, applied: Applied) {
+        match applied {
+            Applied::Step(None) => {}
+            Applied::Step(Some(delta)) => self.handle_delta(&delta),
+            Applied::Conversion => {
+                tracing::info!("the state has been converted to format 9");
+                self.restart_history();
+            }
+        }
+        self.leader.iter_mut().for_each(Leader::handle_applied);
+        self.follow_members();
+    }
+
+    fn follow_members(&mut self) {
+        if !self.consensus.has_more_committed() {
+            self.applier.update_view(&mut self.state);
+        }
+        self.consensus.learn_addresses(&self.state.map.monitors);
+        self.consensus.learn_removed(self.state.retired_monitors());
     }
 
     /// Not once the log has raised the format beyond this program, whose rules may then have given
@@ -350,6 +392,8 @@ impl Sequencer {
         if term == self.leader.as_ref().map(Leader::term) {
             return;
         }
+        // A leader begins with all that its forerunners committed.
+        let term = term.filter(|_| self.long_entry.is_none());
         if let Some(leader) = self.leader.take() {
             tracing::info!("no longer leading");
             let redirect = self.redirect();
@@ -388,8 +432,15 @@ impl Sequencer {
         }
     }
 
+    /// Whether the state has everything that was proposed.
+    fn is_idle(&self) -> bool {
+        self.consensus.is_idle()
+            && self.long_entry.is_none()
+            && !self.consensus.has_more_committed()
+    }
+
     fn propose(&mut self, now: Time) {
-        let is_idle = self.consensus.is_idle();
+        let is_idle = self.is_idle();
         let (mut proposal, mut round) = (Proposal::default(), None);
         self.lead(now, |leader, world| {
             if is_idle {
@@ -414,10 +465,7 @@ impl Sequencer {
         self.history.push(&fresh_start(&self.signer, &self.state), 0);
     }
 
-    fn handle_delta(&mut self, now: Time, delta: &Delta) {
-        if delta.changes.len() >= LONG_DELTA || delta.changes.iter().any(Change::adds_groups) {
-            self.consensus.long_entry.note(now);
-        }
+    fn handle_delta(&mut self, delta: &Delta) {
         let Announcement { steps, audience } = Announcement::of(&self.signer, delta, &self.state);
         self.history.push(&steps, Ring::capacity_for(&self.state.map));
         self.leader.iter_mut().for_each(|it| it.handle_delta(&self.state, delta, &audience));
@@ -445,7 +493,7 @@ impl Sequencer {
             self.consensus.hand_over(now);
         }
         self.claim_name_and_address(now);
-        if self.leader.is_some() && self.consensus.is_idle() {
+        if self.leader.is_some() && self.is_idle() {
             self.consensus.reconcile(now, &self.state.monitors.keys().copied().collect::<Vec<_>>());
         }
         self.consensus.tell_seekers(self.seekers.reach(now, self.consensus.leader(), &self.state));
@@ -586,7 +634,7 @@ impl Machine for Sequencer {
     }
 
     fn poll_timeout(&self) -> Time {
-        let is_idle = self.consensus.is_idle();
+        let is_idle = self.is_idle();
         let has_work = self.leader.as_ref().is_some_and(|leader| {
             leader.has_work(is_idle) || leader.has_bulk() && self.outflow.has_room()
         });

@@ -3,15 +3,16 @@
 //! A snapshot of the log and a backup each encode the whole state, which with millions of snapshots
 //! takes longer than an election's timeout. So would a clone of it. Instead a second copy follows the
 //! log, and the driver works on that in another thread, one [`Job`] at a time. While the monitor leads,
-//! the [planner](crate::planner) takes its turns there too.
+//! the [planner](crate::planner) takes its turns there too. So does a [long entry](crate::long_entry).
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
 use crate::admin::Key;
-use crate::applier::Applier;
+use crate::applier::{Applied, Applier};
 use crate::consensus::{Committed, Consensus, Fold, Folded};
+use crate::long_entry::LongEntry;
 use crate::planner::{Brief, Findings, Planner};
 use crate::state::State;
 
@@ -32,6 +33,7 @@ pub struct Shadow {
 pub struct Job {
     copy: Box<(Applier, State)>,
     news: Vec<Committed>,
+    long_entry: Option<Bytes>,
     fold: Option<Fold>,
     backups: Vec<Key>,
     errand: Option<(Box<Planner>, Brief)>,
@@ -40,6 +42,8 @@ pub struct Job {
 /// What a [`Job`] has made.
 pub struct Finished {
     copy: Box<(Applier, State)>,
+    /// What a long entry has done to that.
+    applied: Option<Applied>,
     folded: Option<Folded>,
     backups: Vec<(Key, Bytes)>,
     pub(crate) found: Option<(Box<Planner>, Findings)>,
@@ -70,6 +74,17 @@ impl Shadow {
         self.copy.is_some()
     }
 
+    /// Whether the copy can be brought to just before `entry`.
+    pub fn can_apply(&self, consensus: &Consensus, entry: &LongEntry) -> bool {
+        self.index < entry.index && consensus.leads_to(entry.index, &entry.bytes)
+    }
+
+    /// Afterwards the copy is the sequencer's present state, which is just before the entry.
+    pub fn begin_entry(&mut self, consensus: &Consensus, entry: &LongEntry) -> Job {
+        let job = self.begin(consensus, entry.index - 1);
+        Job { long_entry: Some(entry.bytes.clone()), backups: Vec::new(), ..job }
+    }
+
     /// The copy may be ahead of what this monitor's disk has, and then the fold waits.
     pub fn poll_fold(&mut self, consensus: &Consensus) -> Option<Job> {
         let index = consensus.settled().filter(|it| *it >= self.index && consensus.is_large())?;
@@ -96,6 +111,7 @@ impl Shadow {
             copy: self.copy.take().expect("one job at a time"),
             backups: due.map(|(key, _)| *key).collect(),
             news: consensus.between(std::mem::replace(&mut self.index, index), index),
+            long_entry: None,
             fold: None,
             errand: None,
         }
@@ -109,18 +125,26 @@ impl Shadow {
     }
 }
 
+impl Finished {
+    /// If the job has applied a long entry, its copy changes places with `state`.
+    pub(crate) fn take_applied(&mut self, state: &mut State) -> Option<Applied> {
+        self.applied.take().inspect(|_| std::mem::swap(state, &mut self.copy.1))
+    }
+}
+
 impl Job {
     /// The outcome goes to [`Sequencer::handle_finished`](crate::Sequencer::handle_finished).
     pub fn run(self) -> Finished {
-        let Self { mut copy, news, fold, backups, errand } = self;
+        let Self { mut copy, news, long_entry, fold, backups, errand } = self;
         let (applier, state) = &mut *copy;
         for committed in news {
             match committed {
                 Committed::Snapshot(bytes) => applier.load(state, &bytes),
-                Committed::Entry(bytes) => _ = applier.apply(state, &bytes),
+                Committed::Entry(_, bytes) => _ = applier.apply(state, &bytes),
                 Committed::Confirmed(_) => {}
             }
         }
+        let applied = long_entry.map(|entry| applier.apply(state, &entry));
         let is_wanted = fold.is_some() || !backups.is_empty();
         let bytes = if is_wanted { applier.encode(state) } else { Bytes::new() };
         let backups = backups.into_iter().map(|key| (key, bytes.clone())).collect();
@@ -128,6 +152,6 @@ impl Job {
             let findings = planner.run(state, brief);
             (planner, findings)
         });
-        Finished { copy, folded: fold.map(|fold| fold.complete(bytes)), backups, found }
+        Finished { copy, applied, folded: fold.map(|fold| fold.complete(bytes)), backups, found }
     }
 }

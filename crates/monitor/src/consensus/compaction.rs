@@ -34,7 +34,18 @@ impl Consensus {
         let entries = log.after(index).iter().take_while(|it| it.index <= last);
         let entries =
             entries.filter(|it| it.entry_type == EntryType::EntryNormal && !it.data.is_empty());
-        snapshot.into_iter().chain(entries.map(|it| Committed::Entry(it.data.clone()))).collect()
+        snapshot
+            .into_iter()
+            .chain(entries.map(|it| Committed::Entry(it.index, it.data.clone())))
+            .collect()
+    }
+
+    /// Whether the log still leads to this entry, which has been given out. A snapshot may have replaced it.
+    pub fn leads_to(&self, index: u64, entry: &Bytes) -> bool {
+        let log = self.raft.store();
+        log.base() < index
+            && log.after(index - 1).first().is_some_and(|it| it.data == entry)
+            && !self.committed.iter().any(|it| matches!(it, Committed::Snapshot(_)))
     }
 
     /// The snapshot that is due, of the state that is settled. A change of members calls for one,

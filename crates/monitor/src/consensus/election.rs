@@ -11,29 +11,6 @@ use super::{Consensus, ELECTION_TICKS, TICK};
 /// When there is known to be no leader, the monitors stand in turn, this far apart.
 const STAGGER: Duration = Duration::from_millis(50);
 const STAGGER_TICKS: usize = STAGGER.as_millis().div_ceil(TICK.as_millis()) as usize;
-/// After a long entry the others are given so many times as long as it took here, up to this.
-const AFTER_LONG_ENTRY: (u32, Duration) = (3, Duration::from_secs(3));
-
-/// Every monitor must apply a long entry, and says nothing meanwhile. The quickest must not take the rest for dead.
-#[derive(Default)]
-pub struct LongEntry {
-    began: Option<Time>,
-    excuses_until: Time,
-}
-
-impl LongEntry {
-    /// This turn has applied one.
-    pub fn note(&mut self, now: Time) {
-        self.began.get_or_insert(now);
-    }
-
-    fn tick(&mut self, due: Time, now: Time) {
-        if let Some(began) = self.began.take_if(|began| *began < now) {
-            let (times, most) = AFTER_LONG_ENTRY;
-            self.excuses_until = now + ((now - began.max(due)) * times).min(most);
-        }
-    }
-}
 
 impl Consensus {
     /// A leader whose link has closed is most likely dead, so there is no need to wait and see.
@@ -83,10 +60,6 @@ impl Consensus {
     pub fn tick(&mut self, due: Time, now: Time) {
         self.ticks += 1;
         self.meter.tick(due, now);
-        self.long_entry.tick(due, now);
-        if now < self.long_entry.excuses_until {
-            self.raft.raft.election_elapsed = 0;
-        }
         if self.meter.wants_write(now) {
             self.raft.mut_store().touch();
         }

@@ -78,7 +78,8 @@ enum Body {
 pub enum Committed {
     /// Replaces the state.
     Snapshot(Bytes),
-    Entry(Bytes),
+    /// With its index.
+    Entry(u64, Bytes),
     /// This monitor still led after [`Consensus::confirm`] was called with this number, and every
     /// entry committed before then has been given out.
     Confirmed(u64),
@@ -93,7 +94,6 @@ pub struct Consensus {
     applied: u64,
     disk: disk::Disk,
     meter: delay::Meter,
-    pub long_entry: election::LongEntry,
     handover: handover::Handover,
     /// With the mark of the last write that is durable.
     marker: Marker,
@@ -191,7 +191,6 @@ impl Consensus {
             format: Format::default(),
             disk: disk::Disk::default(),
             meter: delay::Meter::default(),
-            long_entry: Default::default(),
             handover: handover::Handover::default(),
             marker: Marker { lineage: lineage.unwrap_or(Lineage(seed)), mark },
             was_behind_marker: config.marker.is_some() && lineage.is_none(),
@@ -374,7 +373,7 @@ impl Consensus {
     }
 
     /// Takes in whatever Raft has to save, send or apply.
-    fn collect(&mut self) {
+    pub fn collect(&mut self) {
         while self.raft.has_ready() {
             let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
@@ -422,7 +421,7 @@ impl Consensus {
             self.applied = entry.index;
             if !entry.data.is_empty() {
                 self.is_change_known = true;
-                self.committed.push_back(Committed::Entry(entry.data.clone()));
+                self.committed.push_back(Committed::Entry(entry.index, entry.data.clone()));
             }
         }
     }
@@ -441,7 +440,7 @@ impl Consensus {
             }
         } else if !entry.data.is_empty() && entry.index > self.applied {
             self.is_change_known = true;
-            self.committed.push_back(Committed::Entry(entry.data));
+            self.committed.push_back(Committed::Entry(entry.index, entry.data));
         }
         self.applied = self.applied.max(entry.index);
         self.raft.advance_apply_to(entry.index);
