@@ -91,6 +91,7 @@ impl Applier {
         self.is_view_behind = self.old.is_some();
         if self.old.is_none() {
             *state = decode_record(snapshot).expect(CHECKED);
+            state.restless_groups();
         }
     }
 

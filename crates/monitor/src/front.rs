@@ -22,6 +22,8 @@ use crate::share::Shares;
 
 /// What it costs to wake the sequencer for routine messages. A small fleet never has to wait.
 const ROUTINE: Price = Price::one_in(Duration::from_millis(10), 16);
+/// The same for the others. In a flood of them, larger batches leave the sequencer more time.
+const URGENT: Price = Price::one_in(Duration::from_millis(1), 64);
 /// The sequencer may have so many of one front's intakes unread. Further messages wait here.
 const MAX_UNREAD: usize = 8;
 /// No event says that it has read one.
@@ -88,7 +90,8 @@ pub struct Front {
     is_urgent: bool,
     /// See [`Dispatch::asks`].
     asked: Option<Time>,
-    budget: Budget,
+    routine_budget: Budget,
+    urgent_budget: Budget,
     blocked_until: Time,
     unread: Arc<()>,
     outbox: Outbox,
@@ -118,8 +121,10 @@ impl Front {
             self.blocked_until = now + LOOK_AGAIN;
             return None;
         }
-        if !std::mem::take(&mut self.is_urgent) && self.asked.is_none() {
-            self.budget.spend(now, ROUTINE);
+        if std::mem::take(&mut self.is_urgent) {
+            self.urgent_budget.spend(now, URGENT);
+        } else if self.asked.is_none() {
+            self.routine_budget.spend(now, ROUTINE);
         }
         self.asked.take_if(|asked| *asked <= now);
         let (inputs, flow) = (std::mem::take(&mut self.inputs), self.loads.take_flow());
@@ -128,11 +133,11 @@ impl Front {
 
     fn intake_due(&self) -> Time {
         let due = if self.is_urgent {
-            Time(0)
+            self.urgent_budget.ready_at(URGENT)
         } else if self.inputs.is_empty() {
             Time::NEVER
         } else {
-            self.budget.ready_at(ROUTINE)
+            self.routine_budget.ready_at(ROUTINE)
         };
         due.min(self.asked.unwrap_or(Time::NEVER)).max(self.blocked_until)
     }

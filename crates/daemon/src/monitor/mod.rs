@@ -246,7 +246,8 @@ impl MonitorDaemon {
     fn turn(&mut self) -> anyhow::Result<()> {
         let epoch = self.monitor.map().epoch;
         let now = self.reactor.wait(&mut self.monitor, Time::NEVER)?;
-        self.monitor.handle_cpu_time(self.reactor.working_time());
+        let worked = self.reactor.working_time();
+        self.monitor.handle_cpu_time(worked);
         self.monitor.handle_wall_clock(unix_ms_at(Time(0)));
         while let Some(outcome) = self.saved.take() {
             outcome.context("cannot write the monitor's state")?;
@@ -293,7 +294,12 @@ impl MonitorDaemon {
         self.backups.advance(now, self.monitor.map())?;
         let took = ballast_runtime::now() - now;
         if took >= LONG_TURN {
-            tracing::warn!(ms = took.as_millis(), "a long turn has kept everyone waiting");
+            let working_ms = (self.reactor.working_time() - worked).as_millis();
+            tracing::warn!(
+                ms = took.as_millis(),
+                working_ms,
+                "a long turn has kept everyone waiting"
+            );
         }
         Ok(())
     }

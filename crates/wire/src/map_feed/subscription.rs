@@ -209,7 +209,9 @@ impl Subscription {
     pub fn poll_timeout(&self, map: &Map) -> Time {
         let after = |wait| self.last_poll.map_or(Time(0), |last| last + wait);
         if self.term.is_none() {
-            after(self.retry).max(self.allowance.next_turn())
+            // A large fleet asks less often. Whoever is elected tells those who have asked.
+            let least = if map.nodes.is_empty() { Duration::ZERO } else { Allowance::gap(map) / 2 };
+            after(self.retry.max(least)).max(self.allowance.next_turn())
         } else if self.is_behind(map) {
             let early = after(RETRY).max(self.behind_since + RETRY).max(self.allowance.next_turn());
             early.min(after(POLL))

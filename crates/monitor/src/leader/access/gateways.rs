@@ -562,7 +562,9 @@ impl Gateways {
     /// Ends the lanes that seem to have gone for good. One that has not only has to boot again.
     pub fn retire_idle(&mut self, world: &World, commands: &mut Vec<Command>) {
         let lives = world.state.map.gateways.iter().map(|(id, life)| (*id, *life));
-        self.last_arrivals.retain(|volume, _| world.state.catalogue.get(*volume).is_some());
+        if self.last_arrivals.len() > 2 * world.state.catalogue.count() {
+            self.last_arrivals.retain(|volume, _| world.state.catalogue.get(*volume).is_some());
+        }
         self.welcomed.retain(|_, at| world.now - *at < RETIRE_AFTER);
         let is_new = |life| self.welcomed.contains_key(&life);
         let gone = std::mem::take(&mut self.gone);

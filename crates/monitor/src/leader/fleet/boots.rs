@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{Epoch, GatewayId, NodeId, Time, VolumeSet};
+use ballast_map::{GatewayId, Incarnation, NodeId, Time, VolumeSet};
 use ballast_wire::control::{Boot, ToNode};
 use postcard::experimental::serialized_size;
 
@@ -42,8 +42,8 @@ pub struct Boots {
     welcomed: BTreeMap<NodeId, Time>,
     /// When this leader last proposed each node's boot.
     started: BTreeMap<NodeId, Time>,
-    /// Found once for all the welcomes of an epoch, since it takes a look at every open volume.
-    writers: (Epoch, Arc<[(GatewayId, VolumeSet)]>),
+    /// It takes a look at every open volume, so it is found once for all who had booted by then.
+    writers: (Incarnation, Arc<[(GatewayId, VolumeSet)]>),
     writers_bytes: usize,
     /// When a node last booted.
     pub latest: Time,
@@ -58,7 +58,7 @@ impl Boots {
             return liveness.hear_boot_again(world.now, node);
         }
         let has_booted = world.state.nodes.get(&node).is_some_and(|it| it.nonce == nonce);
-        if has_booted && self.is_welcome_large(world) {
+        if has_booted && self.is_welcome_large(world, node) {
             let is_on_its_way =
                 self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
             if !is_on_its_way {
@@ -143,7 +143,7 @@ impl Boots {
     /// All earlier proposals have been applied.
     pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
         for (node, nonce) in std::mem::take(&mut self.proposed) {
-            if self.is_welcome_large(world) {
+            if self.is_welcome_large(world, node) {
                 self.owed.insert(node, nonce);
             } else if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
@@ -167,14 +167,14 @@ impl Boots {
         }
     }
 
-    fn is_welcome_large(&mut self, world: &World) -> bool {
-        self.find_writers(world.state);
+    fn is_welcome_large(&mut self, world: &World, node: NodeId) -> bool {
+        self.find_writers(world.state, node);
         self.writers_bytes >= LARGE_WELCOME
     }
 
-    fn find_writers(&mut self, state: &State) {
-        if self.writers.0 != state.map.epoch {
-            self.writers = (state.map.epoch, state.writers());
+    fn find_writers(&mut self, state: &State, node: NodeId) {
+        if state.incarnation_of(node) > Some(self.writers.0) {
+            self.writers = (state.last_incarnation(), state.writers());
             self.writers_bytes = serialized_size(&self.writers.1).expect("messages serialize");
         }
     }
@@ -188,7 +188,7 @@ impl Boots {
         let incarnation = state.map.nodes[&node].incarnation;
         let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
         let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
-        self.find_writers(state);
+        self.find_writers(state, node);
         world.tell_node(
             node,
             ToNode::Welcome {

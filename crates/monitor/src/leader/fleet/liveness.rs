@@ -239,7 +239,7 @@ impl Liveness {
     /// `is_behind` with its peering and heartbeats are not yet steady, as in a cold start.
     pub fn watch_for_starvation(&mut self, world: &World, is_behind: bool) {
         let (now, state) = (world.now, world.state);
-        let alive = || self.watches.iter().filter(|(node, _)| state.map.is_alive(**node));
+        let alive = || self.alive(state);
         let late = alive().filter(|(_, it)| {
             it.has_resumed_within(now, STEADY) || is_behind && !it.is_steady(now)
         });
@@ -249,12 +249,12 @@ impl Liveness {
         }
         let spell = self.breaks.filter(|(_, last)| now - *last < SPREAD.1);
         let began = spell.map_or(now, |(began, _)| began);
-        self.breaks = Some((began, now));
         let affected = alive().filter(|(_, it)| it.has_resumed_within(now, SPREAD.1)).count();
         let is_starved =
             is_behind || now - began < SPREADS_WITHIN || affected * SPREAD.0 > alive().count();
         let recent = alive().filter_map(|(_, it)| it.resumed).filter(|(at, _)| now - *at < STEADY);
         let usual = longest_but(STARVED.1 - 1, recent.map(|(_, length)| length));
+        self.breaks = Some((began, now));
         self.starvation = match is_starved {
             true if is_behind => 1.0,
             true => usual.div_duration_f64(UTTER_BREAK).min(1.0),
@@ -301,10 +301,22 @@ impl Liveness {
 
     /// Whether more than a few nodes have yet to make themselves known, as in a cold start.
     pub fn awaits_many(&self, world: &World) -> bool {
-        let map = &world.state.map;
-        let is_heard = |node| self.watches.get(node).is_some_and(|watch| watch.heard.is_some());
-        let unheard = map.nodes.keys().filter(|node| map.is_alive(**node) && !is_heard(*node));
-        unheard.count() > (map.nodes.len() / 50).max(2)
+        let nodes = &world.state.map.nodes;
+        let heard = self.alive(world.state).filter(|(_, watch)| watch.heard.is_some()).count();
+        nodes.values().filter(|it| it.state.is_alive()).count() - heard > (nodes.len() / 50).max(2)
+    }
+
+    /// Both lists are in order. A search of one for each of the other, several times in each tick, would
+    /// be most of a calm leader's work.
+    fn alive<'a>(
+        &'a self,
+        state: &'a State,
+    ) -> impl Iterator<Item = (&'a NodeId, &'a Watch)> + Clone {
+        let mut nodes = state.map.nodes.iter().peekable();
+        self.watches.iter().filter(move |(node, _)| {
+            while nodes.next_if(|(other, _)| other < node).is_some() {}
+            nodes.next_if(|(other, _)| other == node).is_some_and(|(_, it)| it.state.is_alive())
+        })
     }
 
     pub fn decide(
@@ -326,7 +338,7 @@ impl Liveness {
         let acting = LazyCell::new(|| acting_nodes(world.state));
         let faulty = self.watches.iter().filter(|(_, watch)| watch.is_faulty);
         let faulty: Vec<_> = faulty.map(|(node, _)| *node).collect();
-        for (&node, watch) in &mut self.watches {
+        for (&node, watch) in self.watches.iter_mut().filter(|(_, it)| !it.is_calm(now)) {
             let Some(record) = nodes.get(&node) else { continue };
             let news = match watch.news(now, record, || acting.contains(&node)) {
                 Some(NodeCommand::Faulty) if watch.lacks_space => {
@@ -388,7 +400,7 @@ impl Liveness {
     }
 
     fn climate(&self, world: &World, storm: Option<u32>, lag: Duration) -> Climate {
-        let alive = || self.watches.iter().filter(|(node, _)| world.state.map.is_alive(**node));
+        let alive = || self.alive(world.state);
         let is_silent = |watch: &Watch| watch.heard.is_none_or(|at| world.now - at > UNACCUSED.0);
         let (up, silent) = (alive().count(), alive().filter(|(_, it)| is_silent(it)).count());
         let storm = storm.filter(|_| {
@@ -449,6 +461,15 @@ impl Watch {
             self.inquired = Some(now);
             world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
         }
+    }
+
+    /// There is no [news](Self::news) of it and no [cause of death](Self::cause_of_death), in any climate.
+    fn is_calm(&self, now: Time) -> bool {
+        let has_news = self.is_faulty || self.is_leaving || self.has_returned;
+        !has_news
+            && self.inquiry.is_none()
+            && self.link_closed.is_none()
+            && self.is_heard_lately(now)
     }
 
     fn is_heard_lately(&self, now: Time) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ballast_map::{Incarnation, NodeId, Time};
 use ballast_wire::control::Heartbeat;
+use rustc_hash::FxHashMap;
 
 use crate::leader::World;
 use crate::state::{Command, NodeCommand, Progress, State};
@@ -20,7 +21,7 @@ const MAX_IN_ENTRY: usize = 512;
 pub struct Marks {
     /// The furthest that each node's latest incarnation has shown.
     heard: BTreeMap<NodeId, (Incarnation, Progress)>,
-    heard_at: BTreeMap<NodeId, Time>,
+    heard_at: FxHashMap<NodeId, Time>,
     next_round: Time,
     /// Where the present round goes on.
     next_node: Option<NodeId>,

@@ -19,6 +19,10 @@ pub struct Remnants {
 
 impl Remnants {
     pub fn ask(&mut self, world: &mut World) {
+        // Looking for stranded groups takes a pass over them all.
+        if self.asked.is_empty() && world.state.is_at_rest() {
+            return;
+        }
         self.asked = questions(world.state);
         for (node, groups) in &self.asked {
             world.tell_node(*node, ToNode::AskRemnants(groups.clone()));

@@ -84,6 +84,12 @@ impl State {
         down >= 4 && down * 5 >= homes().count() * 2
     }
 
+    /// Whether every group is known to be plain or at rest, which takes no search.
+    pub fn is_at_rest(&self) -> bool {
+        let is_plain = |id: &GroupId| self.map.groups[*id].is_plain();
+        self.restless.0.as_ref().is_some_and(|ids| ids.iter().all(is_plain))
+    }
+
     /// A group that is not at rest may be waiting for any node, so any news concerns it.
     pub(crate) fn restless_groups(&mut self) -> &BTreeSet<GroupId> {
         let is_restless = |id: &GroupId| {
