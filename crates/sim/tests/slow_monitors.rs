@@ -6,7 +6,9 @@ use ballast_map::{Epoch, MonitorId, NodeId};
 use ballast_monitor::Monitor;
 use ballast_monitor::admin::Bottleneck;
 use ballast_sim::load::{Load, Profile};
-use ballast_sim::world::{Cluster, DiskFault, Latency, Spec, millis, seconds};
+use ballast_sim::world::{
+    Cluster, ConnectionState, DiskFault, Latency, Spec, gateway, millis, seconds,
+};
 
 type Fault = fn(&mut Cluster, MonitorId);
 
@@ -193,5 +195,55 @@ fn a_leader_with_a_hung_front_hands_over_and_a_dead_node_is_then_dropped() {
         assert_eq!(down, [NodeId(2)]);
         load.drain(&mut cluster);
         cluster.history.check();
+    }
+}
+
+/// Runs for `length`, in which `starved` stops for 700 ms in every 2 s. Says whether it ever led.
+fn stutter(cluster: &mut Cluster, starved: MonitorId, length: Duration) -> bool {
+    let (end, mut has_led) = (cluster.now() + length, false);
+    while cluster.now() < end {
+        has_led |= cluster.run_until(millis(1300), |it| it.leader() == Some(starved));
+        cluster.pause(starved);
+        cluster.run_for(millis(700));
+        cluster.resume(starved);
+        cluster.run_for(millis(20));
+    }
+    has_led
+}
+
+/// It is never slow for a whole second, and has the lowest number, with which it would stand first.
+#[test]
+fn a_monitor_on_a_machine_that_keeps_stopping_is_the_last_to_take_the_lead() {
+    let faults: [Fault; 3] = [Cluster::kill, Cluster::power_off, STARVED];
+    for monitors in [3, 5] {
+        let (mut cluster, starved) = (cluster(0, monitors).0, MonitorId(1));
+        stutter(&mut cluster, starved, seconds(4));
+        for (round, fault) in faults.into_iter().cycle().take(9).enumerate() {
+            let leader = cluster.leader().expect("there is one");
+            fault(&mut cluster, leader);
+            assert!(!stutter(&mut cluster, starved, seconds(6)), "{monitors}, round {round}");
+            *cluster.cpu(leader) = Spec::default().cpu;
+            if !cluster.is_up(leader) {
+                cluster.start(leader);
+            }
+            assert!(!stutter(&mut cluster, starved, seconds(4)), "{monitors}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn an_open_waits_through_one_election_after_another() {
+    for stop in [Cluster::kill, Cluster::power_off] {
+        let (mut cluster, _) = cluster(0, 7);
+        cluster.create_volume("v", 1 << 30, false);
+        let open = cluster.connect(gateway(0), "v");
+        for _ in 0..3 {
+            assert!(cluster.run_until(seconds(2), |it| it.leader().is_some()));
+            let leader = cluster.leader().expect("there is one");
+            stop(&mut cluster, leader);
+            assert_eq!(cluster.state_of(open), &ConnectionState::Opening);
+        }
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.state_of(open), &ConnectionState::Open);
     }
 }

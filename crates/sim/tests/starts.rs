@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ballast_map::{Epoch, MonitorId, NodeId, Peer, Time};
-use ballast_sim::world::{Cluster, Port, Spec, Trace, gateway, millis, seconds};
+use ballast_sim::world::{Cluster, Port, Spec, Trace, Traffic, gateway, millis, seconds};
 
 const NODES: u32 = 144;
 const GATEWAYS: u32 = 240;
@@ -122,4 +122,36 @@ fn a_node_that_dies_while_it_waits_for_its_map_is_dropped() {
     let down = |it: &Cluster| Vec::from_iter(it.nodes().filter(|id| !it.map().is_alive(*id)));
     assert!(cluster.run_until(seconds(6), |it| down(it).len() >= 2));
     assert_eq!(down(&cluster), [killed, silent]);
+}
+
+/// What is sent in the second after `event`, for each node and gateway.
+fn messages_for_each(cluster: &mut Cluster, event: impl FnOnce(&mut Cluster)) -> f64 {
+    cluster.traffic = Traffic { ignored: vec!["Consensus"], ..Traffic::default() };
+    event(cluster);
+    cluster.run_for(seconds(1));
+    let kinds = cluster.traffic.by_kind.iter().map(|(kind, it)| (kind, it.messages));
+    println!("{:?}", std::collections::BTreeMap::from_iter(kinds));
+    cluster.traffic.total().messages as f64 / f64::from(NODES + GATEWAYS)
+}
+
+#[test]
+fn a_change_of_leader_costs_each_process_a_few_messages_and_changes_no_group() {
+    let mut cluster = fleet();
+    Start::of(&mut cluster);
+    Vec::from_iter(cluster.monitors())
+        .into_iter()
+        .for_each(|it| *cluster.network.port(it) = Port::default());
+    cluster.run_for(seconds(6));
+    let (calm, epoch) = (messages_for_each(&mut cluster, |_| {}), cluster.map().epoch);
+    for stop in [Cluster::kill, Cluster::power_off] {
+        let leader = cluster.leader().expect("there is one");
+        let change = messages_for_each(&mut cluster, |it| stop(it, leader));
+        let absence = messages_for_each(&mut cluster, |_| {});
+        let back = messages_for_each(&mut cluster, |it| it.start(leader));
+        cluster.run_for(seconds(2));
+        let costs = [change, absence, back].map(|it| it - calm);
+        println!("{costs:?} beyond {calm}");
+        assert!(costs[0] < 80.0 && costs[1..].iter().all(|it| *it < 20.0), "{costs:?}");
+        assert!(cluster.map().epoch == epoch && cluster.is_clean());
+    }
 }

@@ -63,6 +63,8 @@ pub struct Quorum {
     pub awaits_order: bool,
     /// What each configuration has drawn. The cluster's keys come from one of these.
     pub drawn: Vec<[u8; 32]>,
+    /// For monitors that start from now on, in place of the usual number of copies for a node.
+    pub max_copies: Option<u32>,
     /// The format in which the cluster is founded, if that is not the newest.
     format: Option<Format>,
     seed: u64,
@@ -109,6 +111,9 @@ impl Quorum {
             founding: Founding {
                 awaits_order: self.awaits_order,
                 format: self.format.unwrap_or(Format::NEWEST),
+                max_copies_per_node: self
+                    .max_copies
+                    .unwrap_or(Founding::default().max_copies_per_node),
                 ..Founding::default()
             },
         }

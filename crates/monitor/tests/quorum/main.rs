@@ -10,6 +10,7 @@ mod holders;
 mod intake;
 mod large_state;
 mod leases;
+mod long_entries;
 mod old_disks;
 mod orders;
 mod restores;

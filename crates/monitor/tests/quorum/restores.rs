@@ -145,7 +145,7 @@ fn an_order_to_found_a_cluster_is_refused_once_a_node_has_shown_that_there_is_on
 }
 
 /// A node with a blank disk boots, is sent the map, and shows its signature.
-fn join_blank_node(quorum: &mut Quorum, number: u32) {
+pub fn join_blank_node(quorum: &mut Quorum, number: u32) {
     let (leader, node) = (quorum.leader().unwrap(), Peer::Node(NodeId(number)));
     for _ in 0..2 {
         let inquiry = quorum.sent.iter().rev().find_map(|sent| match sent {
