@@ -26,6 +26,8 @@ const SPAN: u32 = 2;
 const LEAST: usize = 256 << 10;
 /// The fronts are given no more than this to seal and write at a time, which takes a few milliseconds.
 const MOST_IN_A_TURN: usize = 4 << 20;
+/// Nor more than this part of what has lately been carried, so that a quick link is not flooded from rest.
+const GROWTH: usize = 8;
 /// What may wait for all receivers, including those that do not read. It is a quarter of the links' limit.
 const MOST_HELD: usize = 64 << 20;
 /// A receiver that acknowledges nothing for this long has gone.
@@ -138,7 +140,7 @@ impl Outflow {
         let with_untaken = |part: fn(&Waiting) -> usize| {
             self.untaken + self.waiting.values().map(part).sum::<usize>()
         };
-        self.untaken < MOST_IN_A_TURN
+        self.untaken < (self.lately / GROWTH).clamp(LEAST, MOST_IN_A_TURN)
             && with_untaken(|it| it.moving) < (self.lately / SPAN.exact::<usize>()).max(LEAST)
             && with_untaken(|it| it.all) < MOST_HELD
     }
