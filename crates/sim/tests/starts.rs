@@ -151,7 +151,7 @@ fn a_change_of_leader_costs_each_process_a_few_messages_and_changes_no_group() {
         cluster.run_for(seconds(2));
         let costs = [change, absence, back].map(|it| it - calm);
         println!("{costs:?} beyond {calm}");
-        assert!(costs[0] < 80.0 && costs[1..].iter().all(|it| *it < 20.0), "{costs:?}");
+        assert!(costs[0] < 13.0 && costs[1..].iter().all(|it| *it < 3.0), "{costs:?}");
         assert!(cluster.map().epoch == epoch && cluster.is_clean());
     }
 }

@@ -52,6 +52,24 @@ impl Consensus {
         }
     }
 
+    /// Stands in place of a `candidate` that has lately stalled, and says so. Only once in an election,
+    /// since that one may be the only one that can win.
+    pub(super) fn stands_instead(
+        &mut self,
+        now: Time,
+        candidate: MonitorId,
+        its_last: (u64, u64),
+    ) -> bool {
+        let stands = self.leader().is_none()
+            && self.handover.has_stalled(now, candidate)
+            && !self.handover.has_stalled(now, self.id)
+            && self.last_entry() >= its_last
+            && self.raft.raft.state != StateRole::Candidate
+            && self.may_stand(now)
+            && !std::mem::replace(&mut self.handover.has_stood_instead, true);
+        stands && self.raft.campaign().is_ok()
+    }
+
     fn may_stand(&self, now: Time) -> bool {
         self.is_caught_up() && self.raft.raft.promotable() && !self.stands_back(now)
     }

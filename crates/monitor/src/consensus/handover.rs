@@ -52,6 +52,8 @@ pub struct Handover {
     /// When it last gave up the lead, and with what delay.
     resigned: Option<(Time, Duration)>,
     last_led: Time,
+    /// It has stood in another's place since then.
+    pub has_stood_instead: bool,
     /// When each monitor was last known to have stalled, this one included.
     stalled: BTreeMap<MonitorId, Time>,
 }
@@ -114,7 +116,7 @@ impl Consensus {
         self.handover.fitness =
             Fitness { delays, latest, as_leader, usual: None, ..self.handover.fitness };
         if self.leader().is_some() {
-            self.handover.last_led = now;
+            (self.handover.last_led, self.handover.has_stood_instead) = (now, false);
         }
         if !is_leader {
             return;

@@ -334,7 +334,11 @@ impl Consensus {
                     message.mut_snapshot().data = attachment;
                 }
                 if message.msg_type == MessageType::MsgRequestPreVote {
-                    self.handle_candidate(now, (message.log_term, message.index));
+                    let its_last = (message.log_term, message.index);
+                    self.handle_candidate(now, its_last);
+                    if self.stands_instead(now, from, its_last) {
+                        return None;
+                    }
                 }
                 self.step(from, message);
             }

@@ -59,10 +59,9 @@ fn a_long_entry_does_not_wait_for_a_thread_that_has_other_work() {
     assert_agreed(&mut quorum);
     quorum.seat(leader).is_worker_busy = true;
     quorum.run(seconds(1));
-    let before = map_of(&quorum, leader).groups.clone();
     let order = Order::Node { name: "n1".into(), order: NodeOrder::Sideline };
     quorum.submit(leader, Key(1), Request::Order(order));
     quorum.run(seconds(4));
-    assert!(map_of(&quorum, leader).groups != before);
+    assert!(matches!(quorum.answer(Key(1)), Some(Ok(_))));
     assert_agreed(&mut quorum);
 }
