@@ -18,7 +18,6 @@ pub use fleet::roll_call::absentees;
 
 use std::time::Duration;
 
-use ballast_cast::Cast;
 use ballast_map::{Change, Delta, MonitorId, NodeId, Peer, Time};
 use ballast_wire::control::{FromGateway, FromNode, Rejection, ToGateway, ToNode};
 use ballast_wire::{MapMessage, Message, Outbox, Ring};
@@ -40,10 +39,6 @@ const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// A change of one node has every unsettled group planned again, and sent to the fleet. So the more
 /// there are, the longer the leader rests between changes, and the more it gathers into each.
 const REST_FOR_EACH_UNSETTLED: Duration = Duration::from_micros(10);
-
-/// Every process turns to a new leader at once, and that has yet to learn what is usual. So for this long
-/// for each of them, few nodes begin to lag, and it is held against none.
-const NEW_FOR_EACH: Duration = Duration::from_millis(2);
 
 /// What the leader's parts may look at and send to.
 pub struct World<'a> {
@@ -333,14 +328,11 @@ impl Leader {
         }
         self.errands.is_due = true;
         self.fleet.deposits.tick(world, &self.fleet.liveness, &self.access.gateways);
-        let processes = world.state.nodes.len() + world.state.map.gateways.len();
-        let is_new = world.now - Time(0) < NEW_FOR_EACH * processes.clamped::<u32>();
-        self.fleet.steps.is_crowded = is_new || self.fleet.lag.is_crowded();
+        self.fleet.steps.is_crowded = self.fleet.lag.is_crowded();
         self.fleet.liveness.watch_for_starvation(world, self.fleet.steps.is_behind());
         self.fleet.steps.starvation = self.fleet.liveness.starvation();
         // Probes that wait in the leader's own queue, or for a processor, say little of the nodes.
-        if is_new
-            || self.fleet.steps.is_behind()
+        if self.fleet.steps.is_behind()
             || self.fleet.start.is_under_way()
             || self.fleet.liveness.is_starved()
             || !self.fleet.lag.get(world.now).is_zero()
