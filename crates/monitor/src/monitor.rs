@@ -28,6 +28,8 @@ use crate::{Config, Save, Stored, StoredError};
 
 /// How often a monitor asks for its name or its address, for as long as the state has another.
 const CLAIM_INTERVAL: Duration = Duration::from_secs(5);
+/// So many bytes of entries take about a tick to apply. A monitor that has just started has seconds' worth.
+const APPLIED_IN_A_TURN: usize = 128 << 10;
 
 /// The thread that orders a monitor's work: its part in the consensus, the state that is agreed, and
 /// while it leads, the decisions. Its own links are those to the other monitors.
@@ -323,7 +325,9 @@ impl Sequencer {
             let applied = self.applier.apply(&mut self.state, &entry.bytes);
             self.handle_applied(applied);
         }
+        let mut applied_bytes = 0;
         while self.long_entry.is_none()
+            && (applied_bytes < APPLIED_IN_A_TURN || self.is_up_to_date())
             && let Some(committed) = self.consensus.poll_committed(now)
         {
             match committed {
@@ -334,6 +338,7 @@ impl Sequencer {
                     self.follow_members();
                 }
                 Committed::Entry(index, bytes) => {
+                    applied_bytes += bytes.len();
                     match self.applier.apply_unless(&mut self.state, &bytes, is_long) {
                         Some(applied) => self.handle_applied(applied),
                         None => {
@@ -347,7 +352,8 @@ impl Sequencer {
                 }
             }
         }
-        if self.long_entry.is_some() {
+        if !self.is_up_to_date() {
+            self.has_news |= self.long_entry.is_none();
             self.consensus.collect();
             return self.follow_role(now);
         }
@@ -393,7 +399,7 @@ impl Sequencer {
             return;
         }
         // A leader begins with all that its forerunners committed.
-        let term = term.filter(|_| self.long_entry.is_none());
+        let term = term.filter(|_| self.is_up_to_date());
         if let Some(leader) = self.leader.take() {
             tracing::info!("no longer leading");
             let redirect = self.redirect();
@@ -432,11 +438,14 @@ impl Sequencer {
         }
     }
 
-    /// Whether the state has everything that was proposed.
+    /// Whether the state has every entry that the consensus has given out.
+    fn is_up_to_date(&self) -> bool {
+        self.long_entry.is_none() && !self.consensus.has_more_committed()
+    }
+
+    /// Whether it has everything that was proposed.
     fn is_idle(&self) -> bool {
-        self.consensus.is_idle()
-            && self.long_entry.is_none()
-            && !self.consensus.has_more_committed()
+        self.consensus.is_idle() && self.is_up_to_date()
     }
 
     fn propose(&mut self, now: Time) {
