@@ -215,18 +215,18 @@ fn stutter(cluster: &mut Cluster, starved: MonitorId, length: Duration) -> bool 
 #[test]
 fn a_monitor_on_a_machine_that_keeps_stopping_is_the_last_to_take_the_lead() {
     let faults: [Fault; 3] = [Cluster::kill, Cluster::power_off, STARVED];
-    for monitors in [3, 5] {
-        let (mut cluster, starved) = (cluster(0, monitors).0, MonitorId(1));
+    for (seed, monitors) in (0..6).zip([3, 5].into_iter().cycle()) {
+        let (mut cluster, starved) = (cluster(seed, monitors).0, MonitorId(1));
         stutter(&mut cluster, starved, seconds(4));
-        for (round, fault) in faults.into_iter().cycle().take(9).enumerate() {
+        for (round, fault) in faults.into_iter().enumerate() {
             let leader = cluster.leader().expect("there is one");
             fault(&mut cluster, leader);
-            assert!(!stutter(&mut cluster, starved, seconds(6)), "{monitors}, round {round}");
+            assert!(!stutter(&mut cluster, starved, seconds(6)), "seed {seed}, round {round}");
             *cluster.cpu(leader) = Spec::default().cpu;
             if !cluster.is_up(leader) {
                 cluster.start(leader);
             }
-            assert!(!stutter(&mut cluster, starved, seconds(4)), "{monitors}, round {round}");
+            assert!(!stutter(&mut cluster, starved, seconds(4)), "seed {seed}, round {round}");
         }
     }
 }

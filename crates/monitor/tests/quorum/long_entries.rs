@@ -1,7 +1,7 @@
 //! An entry that takes longer to apply than an election does.
 
 use ballast_map::Map;
-use ballast_monitor::admin::{Key, NodeOrder, Order, Query, Request};
+use ballast_monitor::admin::{Key, NodeOrder, Order, Query, Reply, Request};
 
 use crate::harness::Quorum;
 use crate::restores::join_blank_node;
@@ -59,9 +59,9 @@ fn a_long_entry_does_not_wait_for_a_thread_that_has_other_work() {
     assert_agreed(&mut quorum);
     quorum.seat(leader).is_worker_busy = true;
     quorum.run(seconds(1));
-    let order = Order::Node { name: "n1".into(), order: NodeOrder::Sideline };
+    let order = Order::Node { name: "n1".into(), order: NodeOrder::Reweight(90) };
     quorum.submit(leader, Key(1), Request::Order(order));
     quorum.run(seconds(4));
-    assert!(matches!(quorum.answer(Key(1)), Some(Ok(_))));
+    assert_eq!(quorum.answer(Key(1)), Some(Ok(Reply::Done)));
     assert_agreed(&mut quorum);
 }

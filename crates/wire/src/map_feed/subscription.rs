@@ -9,7 +9,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Map, MonitorId, Peer, Time};
+use ballast_cast::Cast;
+use ballast_map::{Epoch, Map, MonitorId, Peer, Time, mix};
 
 use crate::{Allowance, MapMessage, Message, Outbox, Signature};
 
@@ -27,6 +28,8 @@ const PATIENCE: Duration = Duration::from_millis(600);
 pub(super) const ADRIFT: Duration = Duration::from_secs(5);
 /// A quiet link can die unnoticed, so it is used once in so many check-ins.
 const POLLS_FOR_EACH_STANDBY: u8 = 20;
+/// A large fleet dials a lost monitor at odd times, or all would shake hands with it the moment it was back.
+const DIALS_IN_A_POLL: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Subscription {
@@ -158,7 +161,9 @@ impl Subscription {
             self.dialled_as_seeded.insert(monitor);
         }
         self.leader.take_if(|leader| *leader == monitor);
-        self.stand_by_soon();
+        let spread = ((map.nodes.len() + map.gateways.len()) / DIALS_IN_A_POLL).max(1) as u64;
+        let polls = 1 + mix(self.last_poll.unwrap_or_default().0) % spread;
+        self.polls_to_standby = self.polls_to_standby.min(polls.clamped());
         if monitor == self.monitor {
             self.try_next(map);
         }
