@@ -50,5 +50,8 @@ pub fn is_long(state: &State, proposal: &Proposal) -> bool {
         Command::Group(..) => 1,
         _ => 0,
     };
-    proposal.commands.iter().map(groups).sum::<usize>() >= LONG
+    // Any change of a node has every restless group planned again.
+    let replans = |it: &Command| !matches!(it, Command::Group(..)) && groups(it) > 0;
+    let restless = if proposal.commands.iter().any(replans) { state.most_restless() } else { 0 };
+    restless + proposal.commands.iter().map(groups).sum::<usize>() >= LONG
 }

@@ -24,6 +24,9 @@ const QUEUE: Duration = Duration::from_millis(150);
 const SPAN: u32 = 2;
 /// So much may always be on its way.
 const LEAST: usize = 256 << 10;
+/// Nor fewer messages than these. TCP begins slowly, so on a network with long delays one at a time would
+/// never show that the link has room.
+const FEWEST: usize = 3;
 /// The fronts are given no more than this to seal and write at a time, which takes a few milliseconds.
 const MOST_IN_A_TURN: usize = 4 << 20;
 /// Nor more than this part of what has lately been carried, so that a quick link is not flooded from rest.
@@ -132,22 +135,24 @@ pub struct Outflow {
     /// What each report has found acknowledged, oldest first, and the sum of those.
     carried: VecDeque<(Time, usize)>,
     lately: usize,
+    last_size: usize,
 }
 
 impl Outflow {
     /// Whether another message may go, however long it is.
     pub fn has_room(&self) -> bool {
+        let least = LEAST.max((FEWEST - 1) * self.last_size + 1);
         let with_untaken = |part: fn(&Waiting) -> usize| {
             self.untaken + self.waiting.values().map(part).sum::<usize>()
         };
         self.untaken < (self.lately / GROWTH).clamp(LEAST, MOST_IN_A_TURN)
-            && with_untaken(|it| it.moving) < (self.lately / SPAN.exact::<usize>()).max(LEAST)
+            && with_untaken(|it| it.moving) < (self.lately / SPAN.exact::<usize>()).max(least)
             && with_untaken(|it| it.all) < MOST_HELD
     }
 
     pub fn note_sent(&mut self, to: Peer, bytes: usize) {
         self.sent.push((to, bytes));
-        self.untaken += bytes;
+        (self.untaken, self.last_size) = (self.untaken + bytes, bytes);
     }
 
     pub fn drain_sent(&mut self) -> impl Iterator<Item = (Peer, usize)> {

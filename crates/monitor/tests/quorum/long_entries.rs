@@ -1,7 +1,7 @@
 //! An entry that takes longer to apply than an election does.
 
 use ballast_map::Map;
-use ballast_monitor::admin::{Key, NodeOrder, Order, Query, Reply, Request};
+use ballast_monitor::admin::{Key, NodeOrder, Order, Query, Request};
 
 use crate::harness::Quorum;
 use crate::restores::join_blank_node;
@@ -61,7 +61,9 @@ fn a_long_entry_does_not_wait_for_a_thread_that_has_other_work() {
     quorum.run(seconds(1));
     let order = Order::Node { name: "n1".into(), order: NodeOrder::Reweight(90) };
     quorum.submit(leader, Key(1), Request::Order(order));
-    quorum.run(seconds(4));
-    assert_eq!(quorum.answer(Key(1)), Some(Ok(Reply::Done)));
+    quorum.run(seconds(7));
+    // No node has confirmed it, since none is running.
+    let answer = format!("{:?}", quorum.answer(Key(1)));
+    assert!(answer.contains("carried out"), "{answer}");
     assert_agreed(&mut quorum);
 }

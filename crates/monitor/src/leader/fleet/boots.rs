@@ -5,18 +5,17 @@
 //! old.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ballast_map::{GatewayId, Incarnation, NodeId, Time, VolumeSet};
+use ballast_map::{NodeId, Time};
 use ballast_wire::control::{Boot, ToNode};
-use postcard::experimental::serialized_size;
 
 use super::liveness::Liveness;
 use super::marks::Marks;
 use super::twins::{Applicant, Twins};
+use super::welcomes::Welcomes;
 use crate::leader::World;
-use crate::state::{Command, State};
+use crate::state::Command;
 
 /// In a cold start boots are gathered until they pause for this long, so that each group begins one
 /// interval instead of three; but not once the leader is this old.
@@ -25,10 +24,6 @@ const GATHER: (Duration, Duration) = (Duration::from_millis(700), Duration::from
 const MAX_FOUNDERS: usize = 256;
 /// Several times as long as a node waits for writers after its start.
 const LATELY: Duration = Duration::from_secs(30);
-/// A welcome names every open volume. One of so many bytes waits its turn as a whole map does, and is
-/// not repeated while it may still be on its way.
-const LARGE_WELCOME: usize = 16_000;
-const ON_ITS_WAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Boots {
@@ -36,15 +31,9 @@ pub struct Boots {
     believed: BTreeMap<NodeId, Boot>,
     /// Those that are to be welcomed, if the state has them by then.
     proposed: Vec<(NodeId, u64)>,
-    /// Those whose welcomes wait for room on the link.
-    owed: BTreeMap<NodeId, u64>,
-    /// When each was last sent a large welcome.
-    welcomed: BTreeMap<NodeId, Time>,
+    welcomes: Welcomes,
     /// When this leader last proposed each node's boot.
     started: BTreeMap<NodeId, Time>,
-    /// It takes a look at every open volume, so it is found once for all who had booted by then.
-    writers: (Incarnation, Arc<[(GatewayId, VolumeSet)]>),
-    writers_bytes: usize,
     /// When a node last booted.
     pub latest: Time,
     pub twins: Twins,
@@ -58,11 +47,9 @@ impl Boots {
             return liveness.hear_boot_again(world.now, node);
         }
         let has_booted = world.state.nodes.get(&node).is_some_and(|it| it.nonce == nonce);
-        if has_booted && self.is_welcome_large(world, node) {
-            let is_on_its_way =
-                self.welcomed.get(&node).is_some_and(|at| world.now - *at < ON_ITS_WAY);
-            if !is_on_its_way {
-                self.owed.insert(node, nonce);
+        if has_booted && self.welcomes.is_large(world.state, node) {
+            if !self.welcomes.is_on_its_way(world.now, node) {
+                self.welcomes.owe(node, nonce);
             }
             return liveness.hear_boot_again(world.now, node);
         }
@@ -143,8 +130,8 @@ impl Boots {
     /// All earlier proposals have been applied.
     pub fn welcome(&mut self, world: &mut World, liveness: &mut Liveness) {
         for (node, nonce) in std::mem::take(&mut self.proposed) {
-            if self.is_welcome_large(world, node) {
-                self.owed.insert(node, nonce);
+            if self.welcomes.is_large(world.state, node) {
+                self.welcomes.owe(node, nonce);
             } else if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
             }
@@ -152,30 +139,19 @@ impl Boots {
     }
 
     pub fn owes_welcomes(&self) -> bool {
-        !self.owed.is_empty()
+        !self.welcomes.is_empty()
     }
 
     pub fn send_large_welcomes(&mut self, world: &mut World, liveness: &mut Liveness) {
         while world.outflow.has_room()
-            && let Some((node, nonce)) = self.owed.pop_first()
+            && let Some((node, nonce)) = self.welcomes.take(world.now)
         {
             if self.welcome_one(world, node, nonce) {
                 liveness.hear_boot(world.now, node);
-                world.outflow.note_sent(node.into(), self.writers_bytes);
-                self.welcomed.insert(node, world.now);
+                world
+                    .outflow
+                    .note_sent(node.into(), self.welcomes.writers(world.state, node).bytes);
             }
-        }
-    }
-
-    fn is_welcome_large(&mut self, world: &World, node: NodeId) -> bool {
-        self.find_writers(world.state, node);
-        self.writers_bytes >= LARGE_WELCOME
-    }
-
-    fn find_writers(&mut self, state: &State, node: NodeId) {
-        if state.incarnation_of(node) > Some(self.writers.0) {
-            self.writers = (state.last_incarnation(), state.writers());
-            self.writers_bytes = serialized_size(&self.writers.1).expect("messages serialize");
         }
     }
 
@@ -188,7 +164,6 @@ impl Boots {
         let incarnation = state.map.nodes[&node].incarnation;
         let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
         let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
-        self.find_writers(state, node);
         world.tell_node(
             node,
             ToNode::Welcome {
@@ -200,7 +175,7 @@ impl Boots {
                 scrubbed: record.progress.scrubbed,
                 key,
                 checksum_key,
-                writers: self.writers.1.clone(),
+                writers: self.welcomes.writers(state, node).list.clone(),
                 proofs: state.deposits_for(node),
             },
         );

@@ -21,6 +21,7 @@ pub(super) mod steps;
 pub(super) mod strain;
 pub(super) mod twins;
 pub(super) mod waits;
+mod welcomes;
 
 use ballast_wire::relay::Carrier;
 

@@ -90,6 +90,11 @@ impl State {
         self.restless.0.as_ref().is_some_and(|ids| ids.iter().all(is_plain))
     }
 
+    /// No more groups than these are restless.
+    pub fn most_restless(&self) -> usize {
+        self.restless.0.as_ref().map_or(self.map.groups.len(), BTreeSet::len)
+    }
+
     /// A group that is not at rest may be waiting for any node, so any news concerns it.
     pub(crate) fn restless_groups(&mut self) -> &BTreeSet<GroupId> {
         let is_restless = |id: &GroupId| {
