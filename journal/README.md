@@ -31,6 +31,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | **monitors** | [raft-library](raft-library.md) | Raft inside a state machine | |
 | | [monitor-restart](monitor-restart.md) | a monitor that may have forgotten | |
 | | [slow-monitor](slow-monitor.md) | a leader whose disk hangs | |
+| | [monitor-threads](monitor-threads.md) | who has the links, and long entries | |
+| | [changes-of-leader](changes-of-leader.md) | who stands first, and what a change costs the fleet | |
 | | [restore](restore.md) | restoring them from a backup | |
 | | [own-backups](own-backups.md) | the monitors back themselves up, as often as a restore needs | |
 | | [encrypted-drives](encrypted-drives.md) | LUKS2 beneath the store, with a label that says whose drive it is | |
