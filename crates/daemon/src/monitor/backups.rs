@@ -20,7 +20,7 @@ const PREFIX: &str = "backup-";
 const MAX_CHANGES: usize = MAX_ATTACHMENT_CHANGES / 4;
 const MAX_DELETIONS: usize = ORDERED_DELETIONS / 2;
 /// A restore loses the volumes and snapshots that were made since its backup.
-const MAX_AGE: Duration = Duration::from_secs(600);
+const MAX_AGE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// The last so many are kept, and the first of each of so many hours.
