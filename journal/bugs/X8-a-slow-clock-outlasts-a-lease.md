@@ -17,6 +17,8 @@ A later check froze a machine that had a gateway and a node for 40 s, as a pause
 
 **Tests.** `a_frozen_machine_reads_nothing_from_its_own_node`, and `a_read_goes_to_another_machine_rather_than_wait_for_a_confirmation`.
 
+The check's own script was run once more in each of two ways. With the gateway at its node's address, none of 32 reads was old. With the separate addresses that `ballast up` gives, which play at being two machines that freeze together, nine were.
+
 **A lease for nodes was worked through, and not built.** The monitors drop a silent node within a second, so a node could be cut off just before the takeover and still have most of its lease.
 Either each takeover would wait for a second lease after the first, or each failover would wait for the node's.
 

@@ -73,7 +73,9 @@ impl Roster {
             name: kit.keyring.identity().name.clone(),
             monitors: kit.config.monitors.clone(),
             machine_boot: *origin::BOOT,
-            address: kit.config.address,
+            address: kit.config.address.or_else(|| {
+                kit.config.monitors.values().find_map(|it| crate::source_towards(*it).ok())
+            }),
             nonce: rand::random(),
             proofs: proofs.unwrap_or_default(),
             lanes: 1,
