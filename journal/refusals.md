@@ -34,9 +34,22 @@ So the rule covers it too, with a setting of its own, `trust-loopback`. `ballast
 We hoped to delete what the refusals made needless. But each has a setting that allows the old use, and release 0.4's guests go on until they end. Both need the old guards, so those stay.
 So the change added about six lines for each that it removed, tests and pages included.
 
-## Not yet tried
+We looked again once loopback was covered too, and the four folders that decide who may write still had about 10,100 lines. Each candidate has a user.
 
-| bug | the refusal to try | what it must not break |
+| candidate | who still needs it |
+| --- | --- |
+| the search for a TCP client's process | It is now what lets a visible client on loopback write at all. |
+| closing an older connection, and the probe of a dead client | Tokens rely on both, since a VM and its restarted self have one token. |
+| knowing a client by its address or its control group | The two settings, and guests from 0.4 until their machines reboot. Without it those would lose data that 0.4 kept. |
+| bars and their proofs | Every bare name on a Unix socket. |
+
+Only refusing every bare writer would free that code, and scripts and the manual's first steps write bare names.
+
+## What is left
+
+| bug | the refusal | why it was not built |
 | --- | --- | --- |
-| k-60 | Let a detach by hand free no target without `confirm`, and know an image by its content. | Every script that migrates with `attach --migrating` and `detach`. |
-| core5-1 | Let the returning copy vote. No fault that we know of makes two sound copies disagree. | A stale copy that equals the wrong one must not outvote the right one. |
+| k-60, a failed migration's source is detached first | Let that detach free no target without `volume confirm`. | The orders are those of a completed migration, so every script that migrates with `attach --migrating` and `detach` would leave its guest waiting. It needs a release that may break those. |
+| k-60, an old image with a new time | Know an image by its content. | libvirt shows a hook neither the name nor the bytes of what it saves, [as a trial found](saved-images.md#the-options). |
+| core5-1 | Let the returning copy vote. | [It could outvote the right copy](bugs/core5-1-a-catch-up-leaves-a-dispute-unsettled.md). |
+| X8, with two faults or a cached clone | Give nodes a lease, or confirm every read. | [Every takeover or every read would wait](bugs/X8-a-slow-clock-outlasts-a-lease.md). |

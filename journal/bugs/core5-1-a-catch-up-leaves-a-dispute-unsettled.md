@@ -11,6 +11,7 @@ We know of no ordinary fault that makes two copies disagree while both pass thei
 **Cause,** by reading. Members show a disputed checksum only for another member's vote (`node/src/group/repair/source.rs`). So the catch-up is told that the block is damaged on both, and veils its own copy, which nothing shows to be current.
 Once the node is a member it has no vote on that block, and the block is given up.
 
-**What was tried.** Nothing. A catch-up could keep its block if that equals one of the disputed two, but a stale copy that equals the wrong one must not outvote the right one.
+**Why it stays.** A catch-up could keep its block if that equals one of the disputed two. But the likeliest way for two sound copies to differ is that one disk has lost a write, and a node that missed the same write has those very bytes.
+It cannot resume the log, so it cannot know which writes it has missed. Its vote would turn an error into a wrong answer, so that was not built.
 
 **Test.** `rescue/a-catch-up-leaves-a-dispute-unsettled.py` reports it.

@@ -25,6 +25,7 @@ To pass both, QEMU must learn of those pages in the middle of a pass. It reads i
 - *Having QEMU read its log early.* This works, but only from QEMU's monitor. `calc-dirty-rate` in the mode `dirty-bitmap` collects the marks, and the migration still sends their pages. It was repeated every 0.12 s under QEMU 10.0, in a stalled first pass.
   The longest read was 0.14 to 2.6 s on an overloaded machine, where without it none was answered in 15 s. The gateway and the keeper were then killed, and the target had the right bytes in seven runs of seven.
   A gateway does not do that itself, since the monitor gives full control of the VM. And under emulation the command crashes QEMU 7.2. It has not been run under KVM or libvirt, and the suite, which has only QEMU 7.2, cannot test it.
+  Nor could libvirt's hook do it, since none runs on the source when a migration begins. It would take a process beside each domain.
 
 **What was ruled out from QEMU's source,** and not built.
 
