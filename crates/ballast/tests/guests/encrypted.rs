@@ -24,7 +24,7 @@ fn prepare(cluster: &Cluster) {
         "mkdir -p tools/bin tools/lib; cp {PROGRAM} tools/bin; cp $(ldd {PROGRAM} | grep -o '/lib/[^ ]*') tools/lib
         head -c 32 /dev/urandom >tools/key; head -c 32 /dev/urandom >tools/wrong; chmod 600 tools/key tools/wrong
         echo {} >tools/token; /sbin/mke2fs -q -t ext4 -d tools tools.img 1G; rm -r tools
-        truncate -s 1G drive.img; yes confidential | head -c 1M | dd of=drive.img bs=1M seek=900 conv=notrunc
+        truncate -s 256M drive.img; yes confidential | head -c 1M | dd of=drive.img bs=1M seek=240 conv=notrunc
         ip tuntap add tap0 mode tap; ip address add 10.0.2.2/24 dev tap0; ip link set tap0 up
         echo 1 >/proc/sys/net/ipv4/conf/tap0/route_localnet",
         token.trim()
@@ -142,6 +142,8 @@ fn an_encrypted_drive_outlasts_a_reboot_and_a_power_cut_and_is_left_alone_while_
     });
     await_absence(cluster);
     let mut machine = boot(cluster);
+    // The unit's first step unlocks the drive, so the node itself needs no key.
+    machine.run(&format!("{NODE} --give-disk-to 0 && chmod -x /mnt/get"));
     start_node(cluster, &mut machine);
     assert_replicas_agree(cluster);
     (0..64).for_each(|at| disk.assert_holds(at * 4096, &text(at)));
@@ -150,11 +152,23 @@ fn an_encrypted_drive_outlasts_a_reboot_and_a_power_cut_and_is_left_alone_while_
     assert!(has_plain_text(cluster, &cluster.storage("node-1").unwrap()));
     assert!(!has_plain_text(cluster, &cluster.scratch("drive.img")));
 
+    // The drive is pulled, and comes back under another name beneath its old mapping.
+    machine.run(
+        "chmod +x /mnt/get; drive=$(basename $(readlink /sys/block/vdb/device)); cd /sys/bus/virtio/drivers/virtio_blk; \
+        echo $drive >unbind; echo $drive >bind; cd /; ln -sf /dev/vdc /mnt/vault.luks; [ -e /mnt/vault.disk ]",
+    );
+    start_node(cluster, &mut machine);
+
     for order in ["undrain node-0", "drain vault --wait", "remove vault"] {
-        machine.run(&format!("pidof ballast || {{ {NODE} >/log 2>&1 & }}"));
         cluster.run(&format!("node {order}")).unwrap();
     }
-    let try_key = format!("cryptsetup open --test-passphrase --key-file /mnt/right {DRIVE}");
-    machine.run(&format!("wait; {try_key} && ballast node erase {DRIVE} --yes"));
+    let try_key = "cryptsetup open --test-passphrase --key-file /mnt/right /dev/vdc";
+    machine.run(&format!("wait; {try_key} && ballast node erase /dev/vdc --yes"));
     machine.run(&format!("! {try_key} && [ ! -e /mnt/vault.disk ]"));
+
+    machine.run(&format!("{} {ENCRYPT} --force --crew 2", JOIN.replace(DRIVE, "/dev/vdc")));
+    machine.run("cryptsetup close $(readlink /mnt/vault.disk); ballast daemon node /mnt/crew-*.toml >/crew 2>&1 &");
+    machine.run("until grep -q starting /crew; do sleep 0.1; done");
+    start_node(cluster, &mut machine);
+    machine.run("grep 'runs in its crew' /log");
 }
