@@ -40,6 +40,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [salvage-ranking](salvage-ranking.md) | choosing among old copies | |
 | | [vouching](vouching.md) | giving nothing out until nodes have confirmed their history | |
 | | [placement](placement.md) | quotas and tickets | |
+| | [pools](pools.md) | several kinds of disk in one cluster | |
 | | [machines](machines.md) | knowing a machine by more than its name | |
 | | [liveness](liveness.md) | who is down | |
 | | [twins](twins.md) | telling a twin from a move | |

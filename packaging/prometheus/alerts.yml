@@ -25,7 +25,7 @@ groups:
       - alert: BallastFull
         expr: max by (job) (ballast_findings{kind="full"}) > 0
         labels: {severity: critical}
-        annotations: {summary: "The cluster is full, and writes that need new space get ENOSPC.", runbook: full-cluster}
+        annotations: {summary: "The cluster or one of its pools is full, and writes that need new space get ENOSPC.", runbook: full-cluster}
       - alert: BallastMonitorAbsent
         expr: max by (job) (ballast_monitors_absent{ordered!="true"}) > 0
         for: 5m

@@ -101,6 +101,9 @@ pub struct SavedVolume {
     pub shared: bool,
     /// Its limits.
     pub limits: Limits,
+    /// The pool that it was in, unless that was the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
     /// Its size and its bytes.
     pub tree: Tree,
 }

@@ -70,6 +70,7 @@ impl Disk {
         Ok((
             1_800_000_000_000,
             vec![SavedVolume {
+                pool: None,
                 name: "secret-disk".into(),
                 snapshot: 7,
                 shared: true,

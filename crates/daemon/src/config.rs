@@ -134,6 +134,8 @@ pub struct NodeConfig {
     pub host: String,
     /// The rack that the machine is in, which matters if the failure domain is `rack`.
     pub rack: String,
+    /// The pool that it joins at its first start, and stays in. With none, that is the default pool.
+    pub pool: Option<String>,
     /// Turns on the fault injector beneath the store, which takes its orders from this path.
     // Off by default. Gain: tests and demonstrations can make a healthy disk slow, stall or fail;
     // there is no gain to measure. No reason for the default is recorded, but whoever can write to

@@ -17,7 +17,7 @@ pub struct Lane {
     pub feed: MapFeed,
     pub session: Session,
     pub volumes: Volumes,
-    pub batch_timer: BatchTimer,
+    pub batch_timer: ballast_map::ByPool<BatchTimer>,
     pub counters: Counters,
     /// For the cluster.
     pub out: Outbox,

@@ -551,7 +551,7 @@ impl Machine for Gateway {
     }
 
     fn tempo(&self) -> Tempo {
-        self.lane.batch_timer.tempo(!self.commands.is_empty())
+        tempo::of_lane(&self.lane.batch_timer, !self.commands.is_empty())
     }
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::Time;
+use ballast_map::{ByPool, Time};
 use ballast_wire::Tempo;
 use ballast_wire::client::Haste;
 
@@ -52,7 +52,7 @@ impl Depth {
     }
 }
 
-/// Chooses a lane's tempo, and what it advises the nodes.
+/// Chooses the tempo that suits one pool's volumes, and what it advises the nodes.
 #[derive(Default)]
 pub(crate) struct BatchTimer {
     last_answer: Time,
@@ -96,8 +96,22 @@ impl Answers {
     }
 }
 
+/// A lane batches only if every pool that it has lately used can afford that.
+pub(crate) fn of_lane(timers: &ByPool<BatchTimer>, is_awaiting_answer: bool) -> Tempo {
+    let latest = timers.iter().map(|it| it.last_event).max().unwrap_or_default();
+    let in_use = timers.iter().filter(|it| {
+        it.last_event == latest || it.last_event > Time(0) && latest - it.last_event < SHALLOW.1
+    });
+    let leisure = |tempo: &Tempo| match *tempo {
+        Tempo::Poll { until } => (0, u64::MAX - until.0),
+        Tempo::Batch { period } => (2, period.as_nanos().clamped()),
+        _ => (1, 0),
+    };
+    in_use.map(|it| it.tempo(is_awaiting_answer)).min_by_key(leisure).expect("one is the latest")
+}
+
 impl BatchTimer {
-    /// A volume of this depth has a request, which `is_alone` if the lane has no other.
+    /// A volume of this depth has a request, which `is_alone` if the lane has no other for the pool.
     pub fn handle_request(&mut self, now: Time, is_alone: bool, volume: Depth) {
         let is_in_step = is_alone && now - self.last_answer <= PROMPT;
         self.lockstep = if is_in_step { self.lockstep.saturating_add(1) } else { self.stumble() };

@@ -133,6 +133,11 @@ pub enum State {
 }
 
 impl Volume {
+    /// The pool that holds its own layers, once it is attached.
+    pub fn pool(&self) -> ballast_map::PoolId {
+        self.grant().map(|grant| grant.pool()).unwrap_or_default()
+    }
+
     pub fn grant(&self) -> Option<&Grant> {
         match &self.state {
             State::Attached(grant) => Some(grant),

@@ -38,7 +38,7 @@ pub use layers::{LayerSet, Reclaim, ReclaimPlan};
 pub use leaves::{Leaves, Lineup};
 pub use map::{COPIES, Group, Learner, Map, Members, NodeInfo, NodeState, PublicKey, Settings};
 pub use placement::FailureDomain;
-pub use pools::{GroupBits, PoolChange, Pools};
+pub use pools::{ByPool, GroupBits, PoolChange, Pools};
 pub use rewrites::{
     Hold, ImportBase, MAX_ATTACHMENT_CHANGES, MAX_REWRITES, Rewrite, Rewrites, Standing,
 };

@@ -134,6 +134,39 @@ impl Change {
     }
 }
 
+/// One value for each pool. That of a pool which has not been used yet is made when it is first changed.
+#[derive(Clone, Debug, Default)]
+pub struct ByPool<T> {
+    default: T,
+    named: Vec<T>,
+}
+
+impl<T: Default> ByPool<T> {
+    /// The pool's, or else the default pool's.
+    #[inline]
+    pub fn of(&self, pool: PoolId) -> &T {
+        self.named.get(usize::from(pool.0).wrapping_sub(1)).unwrap_or(&self.default)
+    }
+
+    /// The pool's.
+    #[inline]
+    pub fn of_mut(&mut self, pool: PoolId) -> &mut T {
+        let Some(at) = usize::from(pool.0).checked_sub(1) else { return &mut self.default };
+        self.named.resize_with(self.named.len().max(at + 1), T::default);
+        &mut self.named[at]
+    }
+
+    /// Every value.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        std::iter::once(&self.default).chain(&self.named)
+    }
+
+    /// Every value.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        std::iter::once(&mut self.default).chain(&mut self.named)
+    }
+}
+
 /// The [`Map::group_bits`] of every pool at one time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct GroupBits([u8; PoolId::COUNT as usize]);
@@ -156,6 +189,11 @@ impl Map {
     /// The pool that the node has joined.
     pub fn pool_of(&self, node: NodeId) -> PoolId {
         self.ten.pools.of_nodes.get(&node).copied().unwrap_or_default()
+    }
+
+    /// Whether the two may be compared, as to how quick they are. One pool may be far slower than the next.
+    pub fn are_peers(&self, one: NodeId, other: NodeId) -> bool {
+        self.pool_of(one) == self.pool_of(other)
     }
 
     /// Whether the pool has its groups, which it gets once enough nodes have joined it.

@@ -33,7 +33,8 @@ impl Announcement {
     pub fn of(signer: &Signer, delta: &Delta, state: &State) -> Self {
         let mut steps = fresh_start(signer, state);
         // The first groups travel in a whole map, so that nobody keeps them twice.
-        if !delta.changes.iter().any(|change| matches!(change, Change::Found(_))) {
+        let founded = delta.changes.iter().filter_map(Change::founds).count();
+        if founded == 0 || founded < state.map.groups.pools().count() {
             (steps.after, steps.bytes) = (Epoch(delta.epoch.0 - 1), state.stamps.last_step());
         }
         Self { steps, audience: Audience::of(delta, state) }

@@ -10,7 +10,7 @@ use ballast_map::{COPIES, Time};
 use bytes::Bytes;
 
 use crate::admin::Order;
-use crate::state::{Command, NodeCommand, Proposal, State};
+use crate::state::{Command, NodeCommand, PoolCommand, Proposal, State};
 
 /// Planning so many groups takes a tick or two.
 const LONG: usize = 8192;
@@ -37,9 +37,11 @@ impl LongEntry {
 pub fn is_long(state: &State, proposal: &Proposal) -> bool {
     let (map, all) = (&state.map, state.map.groups.len());
     let groups = |command: &Command| match command {
-        Command::Found => state.groups_wanted(),
+        Command::Found => state.groups_wanted(ballast_map::PoolId::DEFAULT),
+        Command::Pool(PoolCommand::Found(pool)) => state.groups_wanted(*pool),
         // These may have every home placed again.
         Command::Split { .. }
+        | Command::Pool(PoolCommand::Split(..))
         | Command::Order(_, Order::Node { .. }, _)
         | Command::Node(.., NodeCommand::Rebuild) => all,
         Command::Boot(node, _) if !state.nodes.contains_key(node) => all,

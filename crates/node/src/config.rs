@@ -17,6 +17,8 @@ pub struct Config {
     pub host: String,
     /// The rack that the machine is in.
     pub rack: String,
+    /// The pool that it is to be in. With none, a new node joins the default.
+    pub pool: Option<String>,
     /// It is only shown to operators.
     pub drive: ballast_wire::control::Drive,
     /// Where it listens.

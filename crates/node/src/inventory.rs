@@ -42,5 +42,6 @@ pub fn inventory(store: &Store, boot: Boot, serial: Option<u64>) -> Inventory {
         top_layers,
         serial,
         has_blank_copies,
+        pool: None,
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Session {
     leaving: bool,
     rejection: Option<Rejection>,
     inquiry: u64,
+    /// The number of the pool that it names, once the leader has given it that.
+    pool: Option<ballast_map::PoolId>,
     notary: Notary,
     /// The leader's term, and whether the disk was faulty, at the last heartbeat.
     last_told: (Option<u64>, bool),
@@ -71,6 +73,7 @@ impl Session {
             leaving: false,
             rejection: None,
             inquiry: 0,
+            pool: None,
             notary: Notary::default(),
             last_told: (None, false),
             next_heartbeat: Time(0),
@@ -164,6 +167,10 @@ impl Session {
             ToNode::Rejected { nonce, reason } if self.awaits(nonce) => {
                 self.rejection = Some(reason)
             }
+            ToNode::InPool { nonce, pool } if self.awaits(nonce) && self.pool != Some(pool) => {
+                (self.pool, self.rejection, self.next_heartbeat) = (Some(pool), None, cx.now)
+            }
+            ToNode::InPool { .. } => {}
             ToNode::Welcome { .. } | ToNode::Rejected { .. } | ToNode::MayOpen { .. } => {}
             ToNode::Inquire { inquiry } => (self.inquiry, self.next_heartbeat) = (inquiry, cx.now),
             ToNode::Quotas(quotas) => {
@@ -227,6 +234,11 @@ impl Session {
         let named = |cx: &Context| cx.map().nodes.get(&cx.id).map(|info| info.incarnation);
         match self.stage {
             Stage::Welcomed(checksum_key, age, _) if named(cx) == Some(cx.incarnation) => {
+                let pool = cx.map().pool_of(cx.id);
+                if cx.store.groups().map(GroupId::pool).chain(self.pool).any(|it| it != pool) {
+                    (self.stage, self.rejection) = (Stage::Ended, Some(Rejection::OtherPool));
+                    return false;
+                }
                 // An older program must refuse the disk before it holds anything of the new format.
                 let format = cx.map().settings.format;
                 cx.store.use_format(format);
@@ -289,7 +301,7 @@ impl Session {
             cx.feed.ride_along(cx.now, &mut cx.out);
             self.next_heartbeat = cx.now + HEARTBEAT;
             match self.stage {
-                Stage::Booting => cx.tell_monitor(FromNode::Boot(self.boot(cx))),
+                Stage::Booting => self.ask_to_boot(cx),
                 Stage::Stopping(_) | Stage::Ended => {}
                 _ => {
                     let heartbeat = self.heartbeat(cx, groups);
@@ -322,6 +334,15 @@ impl Session {
 
     fn awaits(&self, nonce: u64) -> bool {
         matches!(self.stage, Stage::Booting) && nonce == self.config.nonce
+    }
+
+    fn ask_to_boot(&self, cx: &mut Context) {
+        if let Some(name) = self.config.pool.clone() {
+            cx.tell_monitor(FromNode::AskForPool { nonce: self.config.nonce, name });
+        }
+        if self.config.pool.is_none() || self.pool.is_some() {
+            cx.tell_monitor(FromNode::Boot(self.boot(cx)));
+        }
     }
 
     fn boot(&self, cx: &Context) -> Boot {

@@ -47,6 +47,9 @@ pub struct Inventory {
     /// It has nothing yet of some of its groups. Release 0.3 did not say.
     #[serde(default)]
     pub has_blank_copies: bool,
+    /// The pool that its file names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<String>,
 }
 
 /// The highest layer that each volume is known to have had.
@@ -63,6 +66,12 @@ impl Extend<(VolumeId, u32)> for TopLayers {
 }
 
 impl Inventory {
+    /// The pool of each of its copies and remnants.
+    pub fn pools_on_disk(&self) -> impl Iterator<Item = ballast_map::PoolId> {
+        let copies = self.copies.iter().map(|(group, _)| group.pool());
+        copies.chain(self.remnants.iter().map(|(group, ..)| group.pool()))
+    }
+
     /// Collects them for a restore. Their deletions and layers are many and mostly the same, so the
     /// first is given them all.
     pub fn gather<E>(each: impl Iterator<Item = Result<Self, E>>) -> Result<Vec<Self>, E> {

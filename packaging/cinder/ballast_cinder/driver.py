@@ -37,6 +37,7 @@ OPTIONS = [
         default="credentials/admin.pem",
         help="An admin credential. A relative path starts from ballast_cluster.",
     ),
+    cfg.StrOpt("ballast_pool", help="The pool that holds this backend's volumes, in a cluster that has several."),
     cfg.IPOpt(
         "ballast_gateway_address",
         default="127.0.0.1",
@@ -98,11 +99,25 @@ class BallastDriver(driver.VolumeDriver):
 
     @_translated
     def check_for_setup_error(self):
-        self._client.get("status")
+        self._pool_status()
+
+    def _pool_status(self) -> dict:
+        """The room and the volumes of this backend's pool, or of a cluster that has only one."""
+        status = self._client.get("status")
+        pools = {pool["name"]: pool for pool in status.get("pools", [])} or {"default": status}
+        name = self.configuration.ballast_pool or (next(iter(pools)) if len(pools) == 1 else "default")
+        if name not in pools:
+            raise client.NotFound(f"there is no pool {name}; set ballast_pool to one of {', '.join(pools)}")
+        return pools[name]
+
+    def _placed(self, volume: objects.Volume) -> str:
+        """The name under which a volume is made."""
+        pool = self.configuration.ballast_pool
+        return f"{pool}/{volume.name}" if pool else volume.name
 
     @_translated
     def _update_volume_stats(self):
-        status = self._client.get("status")
+        status = self._pool_status()
         stored, writable = status["space"]["stored_bytes"], status["space"]["writable_bytes"]
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "ballast",
@@ -132,7 +147,7 @@ class BallastDriver(driver.VolumeDriver):
     @_translated
     def create_volume(self, volume):
         limits = _limits(volume.volume_type_id)
-        new = {"name": volume.name, "size": volume.size * units.Gi, "shared": False}
+        new = {"name": self._placed(volume), "size": volume.size * units.Gi, "shared": False}
         self._client.post("volumes", body=[new])
         self._order(volume, {"limit": limits})
 
@@ -230,7 +245,7 @@ class BallastDriver(driver.VolumeDriver):
             clone.destroy()
 
     def _clone(self, source, snapshot, volume):
-        limits, order = _limits(volume.volume_type_id), {"clone": [volume.name]}
+        limits, order = _limits(volume.volume_type_id), {"clone": [self._placed(volume)]}
         try:
             self._order_snapshot(source, snapshot, order)
         except client.Conflict as error:

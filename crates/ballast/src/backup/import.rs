@@ -57,6 +57,7 @@ struct Import<'a> {
 }
 
 /// Returns the snapshots that were taken. `name` is for the last, in place of the stream's own.
+/// A volume that is to be made may be given as `POOL/NAME`.
 pub fn import(
     route: Route,
     (volume, name): (&str, Option<&str>),
@@ -64,6 +65,7 @@ pub fn import(
     format: Format,
     matching: Match,
 ) -> anyhow::Result<Vec<String>> {
+    let (placed, (pool, volume)) = (volume, ballast_monitor::admin::split_pool(volume));
     let mut source = recognise(input, format)?;
     let first = source.next_section()?.context("the stream holds nothing")?;
     name.map_or(Ok(()), check_name)?;
@@ -81,6 +83,10 @@ pub fn import(
             ImportStep::Create { size }
         }
         Some(from) => {
+            ensure!(
+                pool.is_none(),
+                "an increment goes to the pool that {volume} is in, so name none"
+            );
             let detail = import.wait_until_closed()?;
             let base = import.check_builds_on(&detail, &from, name.or(first.to.as_deref()))?;
             if matching == Match::Contents {
@@ -90,7 +96,7 @@ pub fn import(
             ImportStep::Begin { base, uses: detail.uses }
         }
     };
-    import.order(&beginning)?;
+    route.client.order(&["imports", placed, &import.token.to_string()], &beginning)?;
     let Err(error) = import.apply_all(&mut *source, first, name) else { return Ok(import.taken) };
     let Err(why) = import.close(&ImportStep::Undo) else { bail!("{error:#}. Nothing was changed") };
     bail!(

@@ -1,19 +1,25 @@
 //! `ballast df`: what tenants can still write, and where the rest of the disks has gone.
 
+use ballast_daemon::api::Report;
 use ballast_daemon::units::show_size;
-use ballast_monitor::admin::{Loss, LossOutcome, Space, Status};
+use ballast_monitor::admin::{Loss, LossOutcome, Pool, Space, Status};
 
 use super::Options;
 use super::output::fields;
 
 pub fn df(options: &Options) -> anyhow::Result<()> {
-    let status = options.client()?.status()?;
+    let Report { status, pools, .. } = options.client()?.get(&["status"])?;
     let Status { capacity_bytes, used_bytes, provisioned_bytes, space, .. } = &status;
-    let json = serde_json::json!({
+    let mut json = serde_json::json!({
         "capacity_bytes": capacity_bytes, "used_bytes": used_bytes, "space": space,
         "provisioned_bytes": provisioned_bytes, "free_for_data_bytes": space.writable_bytes,
     });
-    options.show(&json, |_| describe(&status))
+    if pools.is_empty() {
+        return options.show(&json, |_| describe(&Pool::of_whole(&status)));
+    }
+    json["pools"] = serde_json::to_value(&pools)?;
+    let each = pools.iter().map(|pool| format!("pool {}\n{}", pool.name, describe(pool)));
+    options.show(&json, |_| Vec::from_iter(each).join("\n"))
 }
 
 pub fn summary(space: &Space) -> String {
@@ -21,11 +27,11 @@ pub fn summary(space: &Space) -> String {
     format!("{stored} stored, and {writable} more can be written ({}% full)", space.percent_full())
 }
 
-fn describe(status: &Status) -> String {
-    let space = &status.space;
+fn describe(pool: &Pool) -> String {
+    let space = &pool.space;
     let [kept, stranded] = [space.kept_bytes, space.stranded_bytes].map(show_size);
     let [capacity, used, provisioned] =
-        [status.capacity_bytes, status.used_bytes, status.provisioned_bytes].map(show_size);
+        [pool.capacity_bytes, pool.used_bytes, pool.provisioned_bytes].map(show_size);
     let mut lines = vec![
         ("data", summary(space)),
         ("kept back", format!("{kept}, for repair and in case two nodes die")),

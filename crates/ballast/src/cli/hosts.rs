@@ -155,7 +155,19 @@ pub fn tree(options: &Options, names: &[String]) -> anyhow::Result<()> {
     for node in &nodes {
         racks.entry(&node.rack).or_default().entry(&node.host).or_default().push(node);
     }
-    options.show(&racks, draw_tree)
+    let pools = super::pool::named(&options.client()?)?;
+    if pools.is_empty() || options.json {
+        return options.show(&racks, draw_tree);
+    }
+    let draw = |pool: &ballast_monitor::admin::Pool| {
+        let (mut own, members) =
+            (Tree::new(), std::collections::BTreeSet::from_iter(&pool.members));
+        for node in nodes.iter().filter(|node| members.contains(&node.name)) {
+            own.entry(&node.rack).or_default().entry(&node.host).or_default().push(node);
+        }
+        (!own.is_empty()).then(|| format!("pool {}\n{}\n", pool.name, draw_tree(&own)))
+    };
+    options.show(&racks, |_| Vec::from_iter(pools.iter().filter_map(draw)).join("\n"))
 }
 
 fn draw_tree(racks: &Tree) -> String {

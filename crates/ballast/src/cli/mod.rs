@@ -21,6 +21,7 @@ mod monitor;
 mod node;
 mod nvme;
 mod output;
+pub(crate) mod pool;
 mod report;
 mod scrub;
 mod settings;
@@ -140,6 +141,9 @@ enum Command {
     },
     /// Show what tenants can still write, and whether the loss of a host would fit
     Df,
+    /// Show the pools: sets of disks, such as fast and cheap ones
+    #[command(subcommand)]
+    Pool(pool::PoolCommand),
     /// Watch nodes and volumes, live; q leaves
     Top(top::Top),
     /// List verdicts, failovers, and orders with who gave them
@@ -244,6 +248,7 @@ impl Cli {
             }
             Command::Health => return status::health(options),
             Command::Tree { names } => hosts::tree(options, &names),
+            Command::Pool(command) => command.run(options),
             Command::Df => df::df(options),
             Command::Maintenance(command) => command.run(options),
             Command::Gateway(command) => command.run(options),

@@ -106,6 +106,9 @@ pub struct Import {
     /// and for others it saves reading that snapshot
     #[arg(long, conflicts_with = "raw")]
     by_name: bool,
+    /// The pool for a new volume [default: `default`, or the only one]
+    #[arg(long, value_parser = super::pool::parse_name)]
+    pool: Option<String>,
     #[command(flatten)]
     gateway: Gateway,
 }
@@ -314,7 +317,9 @@ impl Import {
             (self.gateway.uri(options)?, wait::transfer_bar(self.size.or(length))?);
         let input = BufReader::new(bar.wrap_read(input));
         let route = options.route(client, &gateway)?;
-        let taken = backup::import(route, target, input, format, matching(self.by_name));
+        let placed = ballast_monitor::admin::with_pool(self.pool.as_deref(), target.0);
+        let taken =
+            backup::import(route, (&placed, target.1), input, format, matching(self.by_name));
         bar.finish_and_clear();
         options.done(match &taken?[..] {
             [] => format!("Imported {}.", target.0),

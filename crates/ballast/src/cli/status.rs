@@ -20,7 +20,11 @@ pub fn status(options: &Options, wait: bool) -> anyhow::Result<()> {
         wait::until_clean(&client)?;
     }
     let report: Report = client.get(&["status"])?;
-    options.show(&report, |report| verdict(report) + "\n" + &summary(&report.status))
+    options.show(&report, |report| {
+        let pools =
+            if report.pools.is_empty() { String::new() } else { super::pool::list(&report.pools) };
+        format!("{}\n{}\n{pools}", verdict(report), summary(&report.status))
+    })
 }
 
 pub fn health(options: &Options) -> anyhow::Result<ExitCode> {
@@ -36,7 +40,7 @@ pub fn health(options: &Options) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn verdict(Report { findings, status, health }: &Report) -> String {
+fn verdict(Report { findings, status, health, .. }: &Report) -> String {
     let headline = match health {
         Health::Healthy if status.groups.degraded == 0 => {
             "Healthy: all data is served, and has three copies."

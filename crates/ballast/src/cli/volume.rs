@@ -10,8 +10,9 @@ use anyhow::{Context, bail, ensure};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_daemon::units::{SizeError, count, parse_size, show_size};
 use ballast_monitor::admin::{
-    Error, FoundSnapshot, Location, NewVolume, SnapshotFilter, SnapshotOrder, SomeLimits, Usage,
-    VolumeDetail, VolumeFilter, VolumeOrder, VolumeSummary, VolumeUsage, check_name, with_number,
+    DEFAULT_POOL, Error, FoundSnapshot, Location, NewVolume, SnapshotFilter, SnapshotOrder,
+    SomeLimits, Usage, VolumeDetail, VolumeFilter, VolumeOrder, VolumeSummary, VolumeUsage,
+    check_name, with_number, with_pool,
 };
 use ballast_wire::control::Limits;
 use ballast_wire::share::MAX_WEIGHT;
@@ -44,6 +45,9 @@ pub enum Volume {
         /// Make this many, named NEW-0, NEW-1 and so on
         #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
         count: Option<u32>,
+        /// The pool for what is written to them [default: the snapshot's]
+        #[arg(long, value_parser = super::pool::parse_name)]
+        pool: Option<String>,
     },
     /// Make a clone independent of its parent, even while it is open
     Flatten {
@@ -81,6 +85,9 @@ pub enum Volume {
         /// No more than so many
         #[arg(long, value_name = "COUNT")]
         limit: Option<u32>,
+        /// Only those in this pool
+        #[arg(long, value_parser = super::pool::parse_name, conflicts_with_all = ["prefix", "holder", "parent", "after", "limit"])]
+        pool: Option<String>,
     },
     /// Show one volume, and where it is open
     #[command(visible_alias = "show")]
@@ -225,6 +232,9 @@ pub struct Create {
     /// Make this many, named NAME-0, NAME-1 and so on
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     count: Option<u32>,
+    /// The pool to put it in [default: `default`, or the only one]
+    #[arg(long, value_parser = super::pool::parse_name)]
+    pool: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -253,10 +263,15 @@ impl Volume {
         };
         match self {
             Self::Create(create) => create.run(options, &client),
-            Self::Clone { snapshot, names, count: each } => {
+            Self::Clone { snapshot, names, count: each, pool } => {
                 let names = numbered(&names, each);
                 make(&client, &names, |names| {
-                    snapshot.order(&client, &SnapshotOrder::Clone(names.to_vec()))
+                    snapshot.order(
+                        &client,
+                        &SnapshotOrder::Clone(
+                            names.iter().map(|it| with_pool(pool.as_deref(), it)).collect(),
+                        ),
+                    )
                 })?;
                 options.done(format!("Created {} of {snapshot}.", count(names.len(), "clone")))
             }
@@ -274,7 +289,10 @@ impl Volume {
             }
             Self::AcceptOld(accept) => accept.run(options, &client),
             Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
-            Self::List { prefix, holder, parent, after, limit } => {
+            Self::List { pool: Some(pool), .. } => {
+                options.show(&client.get(&["pools", &pool, "volumes"])?, |all: &Vec<_>| list(all))
+            }
+            Self::List { prefix, holder, parent, after, limit, pool: None } => {
                 let filter = VolumeFilter { prefix, holder, parent, after, limit };
                 if filter != VolumeFilter::default() {
                     // A monitor of release 0.4 would ignore the filter, but it refuses this.
@@ -287,7 +305,14 @@ impl Volume {
                 }
                 options.show(&client.find("volumes", &filter)?, |all| list(all))
             }
-            Self::Info { name } => options.show(&client.get(&["volumes", &name])?, describe),
+            Self::Info { name } => {
+                let volume: VolumeDetail = client.get(&["volumes", &name])?;
+                let (pool, mut json) =
+                    (super::pool::of_volume(&client, volume.id)?, serde_json::to_value(&volume)?);
+                let pool = (pool != DEFAULT_POOL).then_some(pool);
+                pool.iter().for_each(|pool| json["pool"] = pool.as_str().into());
+                options.show(&json, |_| describe(&volume, pool))
+            }
             Self::Attach(attach) => attach.run(options, &client),
             Self::Detach { name, holder } => detach(options, &client, &name, &holder),
             Self::Map { mapping, force } => mapping.map(options, &client, force),
@@ -424,8 +449,11 @@ pub fn patiently<T>(order: impl Fn() -> Result<T, ClientError>) -> Result<T, Cli
 impl Create {
     fn run(&self, options: &Options, client: &Client) -> anyhow::Result<()> {
         let volumes = numbered(&self.names, self.count);
-        let new =
-            |name: &String| NewVolume { name: name.clone(), size: self.size, shared: self.shared };
+        let new = |name: &String| NewVolume {
+            name: with_pool(self.pool.as_deref(), name),
+            size: self.size,
+            shared: self.shared,
+        };
         make(client, &volumes, |names| {
             client.order(&["volumes"], &Vec::from_iter(names.iter().map(new)))
         })?;
@@ -436,7 +464,7 @@ impl Create {
                 self.size
             ));
         }
-        if !options.json {
+        if !options.json && self.pool.is_none() {
             self.remark_on_room(client, volumes.len());
         }
         options.done(match &volumes[..] {
@@ -478,8 +506,8 @@ fn list(volumes: &[VolumeSummary]) -> String {
     table(["NAME", "SIZE", "SHARED", "OPEN", "ATTACHED TO"], volumes.iter().map(row))
 }
 
-fn describe(volume: &VolumeDetail) -> String {
-    let described = fields(&[
+fn describe(volume: &VolumeDetail, pool: Option<String>) -> String {
+    let mut lines = vec![
         ("name", volume.name.clone()),
         ("size", format!("{} ({} bytes)", show_size(volume.size), volume.size)),
         ("shared", yes_or_no(volume.shared)),
@@ -491,7 +519,9 @@ fn describe(volume: &VolumeDetail) -> String {
         ("NVMe hosts", names_or(&volume.nvme_hosts, "none")),
         ("attached to", names_or(&holders(&volume.attachments), "nobody")),
         ("open on", names_or(&volume.open_on, "no gateway")),
-    ]);
+    ];
+    lines.extend(pool.map(|pool| ("pool", pool)));
+    let described = fields(&lines);
     let Some(remedy) = &volume.import_remedy else { return described };
     format!("{described}\nIt cannot be opened: {}.", Error::unfinished_import(&volume.name, remedy))
 }

@@ -78,6 +78,9 @@ pub struct JoinArgs {
     rack: Option<String>,
     #[command(flatten)]
     encryption: EncryptArgs,
+    /// The pool that the new nodes join, which is made if it is new [default: `default`]
+    #[arg(long, requires = "node", value_parser = crate::cli::pool::parse_name)]
+    pool: Option<String>,
     /// The names that a dry run has counted on so far, each with a use of the token.
     #[arg(skip)]
     trials: Mutex<Vec<String>>,
@@ -466,6 +469,7 @@ impl JoinArgs {
             never_segment: false,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
+            pool: self.pool.clone(),
             rack: self.rack.clone().unwrap_or(admin::NO_RACK.into()),
             faults: None,
             metrics: Some(ports.metrics()),

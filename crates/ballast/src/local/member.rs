@@ -253,6 +253,7 @@ impl Member<'_> {
             never_segment: false,
             checksum_cache_bytes: self.plan.checksum_cache.map(|bytes| bytes.exact::<usize>()),
             host: format!("host-{host}"),
+            pool: self.plan.pool_of(self.index),
             rack: format!("rack-{}", host % self.plan.racks.unwrap_or(1)),
             faults: self.plan.faults.then(|| self.path("", "faults")),
             metrics: Some(self.ports().metrics()),

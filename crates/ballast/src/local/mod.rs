@@ -3,6 +3,7 @@
 mod layout;
 mod member;
 mod plan;
+mod pools;
 mod preflight;
 mod process;
 mod readiness;

@@ -12,6 +12,7 @@ use clap::value_parser;
 use serde::{Deserialize, Serialize};
 
 use super::layout::Layout;
+use super::pools::{self, Share};
 use crate::cluster_dir::ClusterDir;
 
 pub const FILE: &str = "plan.toml";
@@ -45,6 +46,9 @@ pub struct UpArgs {
     // journal/placement.md covers placement.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     racks: Option<u32>,
+    /// Deal the nodes out to pools, in order. Any that are left over are in `default`
+    #[arg(long, value_name = "NAME=COUNT", value_delimiter = ',')]
+    pools: Vec<Share>,
     /// Run this many nodes of a host in each process, on one thread [default: 1]
     // Off by default, since scripts signal a node by its process. It saves processor time, and a crash
     // then takes the whole crew. Use it for many nodes on few cores. See journal/crews.md.
@@ -116,6 +120,8 @@ pub struct Plan {
     pub faults: bool,
     disk_size: u64,
     pub layout: Layout,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pools: Vec<Share>,
     /// One for each node.
     pub disks: Vec<Disk>,
     /// Another release's, which must still find them if this one cannot run the cluster.
@@ -183,7 +189,9 @@ impl Plan {
         plan.disk_size = args.disks.disk_size.unwrap_or(plan.disk_size);
 
         let given = args.disks.given()?;
-        let fewest = if plan.disks.is_empty() && given.is_empty() { 6 } else { 0 };
+        let present = if plan.founded { plan.disks.len() } else { 0 };
+        let is_bare = plan.disks.is_empty() && given.is_empty() && args.pools.is_empty();
+        let fewest = if is_bare { 6 } else { pools::count(&args.pools) };
         let nodes = if given.is_empty() { args.nodes.unwrap_or(fewest) } else { given.len() };
         plan.grow_to(nodes)?;
         for (disk, given) in plan.disks.iter_mut().zip(given) {
@@ -193,6 +201,7 @@ impl Plan {
             }
         }
         plan.check_failure_domains()?;
+        plan.deal_pools(&args.pools, present)?;
         plan.crew = args.crew.or(plan.crew);
         plan.crewed = plan.crew.map(|_| plan.disks.len().exact());
         let on_a_host = plan.nodes_per_host.unwrap_or(1);
@@ -236,6 +245,7 @@ impl Plan {
             faults: false,
             disk_size: 4 << 30,
             layout: if args.any_ports { Layout::unused()? } else { Layout::STANDARD },
+            pools: Vec::new(),
             disks: Vec::new(),
             unknown: toml::Table::new(),
         })

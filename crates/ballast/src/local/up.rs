@@ -149,8 +149,12 @@ fn wait_for_groups(client: &Client, nodes: usize, founded: bool) -> usize {
         (Progress::default(), Instant::now(), Instant::now());
     while !last.is_enough(nodes, founded, changed.elapsed()) {
         thread::sleep(POLL * (1 + nodes.clamped::<u32>() / 100));
-        let status = client.status();
-        let now = status.as_ref().map(Progress::of).unwrap_or_default();
+        let status = client.get::<ballast_daemon::api::Report>(&["status"]);
+        let mut now = status.as_ref().map(|it| Progress::of(&it.status)).unwrap_or_default();
+        // A pool that is new gets its groups a moment after its nodes have come up.
+        if status.iter().flat_map(|it| &it.pools).any(|pool| pool.groups.total == 0) {
+            (now.groups, now.stalled) = (now.groups + 1, now.stalled + 1);
+        }
         if now != last {
             (last, changed) = (now, Instant::now());
         }

@@ -1,6 +1,8 @@
 //! What the credentials of backup jobs and drivers may do. Their name is what their volumes' names must begin with.
 
-use ballast_monitor::admin::{AttachMode, Order, Query, Request, SnapshotOrder, VolumeOrder};
+use ballast_monitor::admin::{
+    AttachMode, Order, Query, Request, SnapshotOrder, VolumeOrder, split_pool,
+};
 use ballast_runtime::trust::{Identity, Role};
 
 use super::error::ApiError;
@@ -48,7 +50,7 @@ fn of_drivers_query(query: &Query) -> Option<Vec<&str>> {
 fn of_drivers_order(order: &Order) -> Option<Vec<&str>> {
     Some(match order {
         Order::CreateVolumes(all) if all.iter().all(|it| !it.shared) => {
-            all.iter().map(|it| it.name.as_str()).collect()
+            all.iter().map(|it| split_pool(&it.name).1).collect()
         }
         Order::Volume {
             name,
@@ -66,7 +68,7 @@ fn of_drivers_order(order: &Order) -> Option<Vec<&str>> {
             vec![volume]
         }
         Order::Snapshot { volume, order: SnapshotOrder::Clone(names), .. } => {
-            names.iter().chain([volume]).map(String::as_str).collect()
+            names.iter().map(|it| split_pool(it).1).chain([volume.as_str()]).collect()
         }
         _ => return None,
     })

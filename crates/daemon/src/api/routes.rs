@@ -18,7 +18,7 @@ use super::members;
 use super::server::Api;
 use super::session::{Answer, Session, respond};
 use crate::config::Ports;
-use crate::diagnosis::{Finding, Health, diagnose};
+use crate::diagnosis::{Finding, Health, diagnose_with_pools};
 
 const INTRODUCTION: &str = "Served by every monitor, on the port after its own, over TLS with a \
     client certificate. Any monitor answers any request, and never from stale state. Send \
@@ -37,6 +37,8 @@ struct Description;
 fn all() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(status))
+        .routes(routes!(list_pools))
+        .routes(routes!(pool_volumes))
         .routes(routes!(activity))
         .routes(routes!(events))
         .routes(routes!(find_events))
@@ -94,6 +96,9 @@ pub struct Report {
     /// The facts that the diagnosis rests on.
     #[serde(flatten)]
     pub status: Status,
+    /// Left out unless some node has named a pool.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pools: Vec<Pool>,
     /// What is wrong, the worst first.
     pub findings: Vec<Finding>,
     /// What the worst of them makes of the cluster.
@@ -101,17 +106,35 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn of(status: Status) -> Self {
-        let findings = diagnose(&status);
+    pub(crate) fn of(status: Status, pools: Vec<Pool>) -> Self {
+        let findings = diagnose_with_pools(&status, &pools);
         let health = findings.first().map_or(Health::Healthy, |worst| worst.health);
-        Self { status, findings, health }
+        Self { status, pools, findings, health }
     }
 }
 
 /// The state of the whole cluster
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Report)))]
 async fn status(session: Session) -> Answer {
-    session.query(Query::Status).await
+    let status = session.status().await?;
+    let pools = session.pools(&status).await?;
+    Ok(axum::Json(Report::of(status, pools)).into_response())
+}
+
+/// The pools, in name order. A cluster that has never named one has just `default`
+#[utoipa::path(get, path = "/v1/pools", responses((status = OK, body = Vec<Pool>)))]
+async fn list_pools(session: Session) -> Answer {
+    let status = session.status().await?;
+    let mut pools = session.pools(&status).await?;
+    pools.extend(pools.is_empty().then(|| Pool::of_whole(&status)));
+    Ok(axum::Json(pools).into_response())
+}
+
+/// The volumes of one pool, in name order
+#[utoipa::path(get, path = "/v1/pools/{pool}/volumes", responses((status = OK, body = Vec<VolumeSummary>)))]
+async fn pool_volumes(session: Session, Path(pool): Path<String>) -> Answer {
+    session.check_format_10().await?;
+    session.query(Query::VolumesIn { pool }).await
 }
 
 /// What tenants see: their latency over the last minutes, and the busiest and slowest volumes

@@ -254,6 +254,17 @@ impl Session {
         }
     }
 
+    /// None unless some node has named one. A leader of release 0.4 could not read the question.
+    pub async fn pools(&self, status: &Status) -> Result<Vec<admin::Pool>, ApiError> {
+        if status.format < ballast_map::Format::TEN.0 {
+            return Ok(Vec::new());
+        }
+        match self.ask(super::new_key(), Request::Query(Query::Pools)).await? {
+            Reply::Pools(pools) => Ok(pools),
+            other => unreachable!("the pools were answered with {other:?}"),
+        }
+    }
+
     /// The number that names it.
     async fn last_restore(&self) -> Result<u64, ApiError> {
         match self.ask(super::new_key(), Request::Query(Query::LastRestore)).await? {
@@ -306,7 +317,8 @@ fn is_secret(query: &Query) -> bool {
 pub(super) fn respond(reply: Reply) -> Response {
     match reply {
         Reply::Done | Reply::Enrolled(_) => Json(json!({})).into_response(),
-        Reply::Status(status) => Json(Report::of(*status)).into_response(),
+        Reply::Status(status) => Json(Report::of(*status, Vec::new())).into_response(),
+        Reply::Pools(pools) => Json(pools).into_response(),
         Reply::Activity(activity) => Json(activity).into_response(),
         Reply::Certificates(certificates) => Json(certificates).into_response(),
         Reply::Tokens(tokens) => Json(tokens).into_response(),

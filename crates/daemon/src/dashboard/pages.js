@@ -63,6 +63,10 @@ function health({health, findings, nodes, monitors, gateways, groups, volumes, s
     ]));
 }
 
+const poolTable = pools => table(['Pool', 'Nodes', 'Groups clean', 'Volumes', 'Provisioned', 'Stored', 'Can still be written'],
+  pools.map(it => [it.name, number(it.nodes), `${number(it.groups.clean)} of ${number(it.groups.total)}`, number(it.volumes),
+    size(it.provisioned_bytes), size(it.space.stored_bytes), size(it.usable_bytes)]));
+
 function repair({groups, repair: {bytes_done, bytes_left, bytes_per_second, seconds_left}, bytes_copied}) {
   if (!groups.moving) return soft(`Nothing to copy. ${size(bytes_copied)} copied in all.`);
   const left = seconds_left === null ? '' : `, ${duration(seconds_left)} left`;
@@ -78,6 +82,7 @@ async function overview() {
   const slowest = status.nodes.filter(node => node.state !== 'down').sort((a, b) => diskTail(b) - diskTail(a));
   return [
     health(status, activity.now),
+    ...status.pools ? [card('', 'Pools', poolTable(status.pools))] : [],
     card('', 'Disk latency by rack (p99)', heatMap(status.nodes)),
     card('wide', 'Tenant latency', chart(LATENCY, activity.history, {p50: 'p50_us', p99: 'p99_us', 'p99.9': 'p999_us'}, marked(events))),
     card('third', 'Slowest disks',

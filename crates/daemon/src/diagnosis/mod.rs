@@ -69,7 +69,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("awaited", awaited),
     ("stalled", stalled),
     ("one_copy", one_copy),
-    ("full", space::full),
+    ("full", |it| space::full(space::CLUSTER, &it.space)),
     ("rack_down", outages::racks),
     ("host_down", outages::hosts),
     ("gateway_silent", gateways),
@@ -81,7 +81,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("maintenance", maintenance),
     ("lagging", lagging),
     ("two_copies", degraded),
-    ("nearly_full", space::nearly_full),
+    ("nearly_full", |it| space::nearly_full(space::CLUSTER, &it.space)),
     ("narrow_path", network::narrow_paths),
     ("monitor_absent", monitors),
     ("monitor_slow", slow_monitors),
@@ -101,6 +101,18 @@ pub fn diagnose(status: &Status) -> Vec<Finding> {
         .filter_map(|&(kind, check)| Some(Finding { kind: kind.into(), ..check(status)? }));
     let notes = status.warnings.iter().map(|warning| finding(format!("Note: {warning}."), "", ""));
     let mut findings: Vec<_> = checked.chain(notes).collect();
+    findings.sort_by_key(|finding| Reverse(finding.health));
+    findings
+}
+
+/// Where there are `pools`, each is full or not by itself.
+pub fn diagnose_with_pools(
+    status: &Status,
+    pools: &[ballast_monitor::admin::Pool],
+) -> Vec<Finding> {
+    let mut findings = diagnose(status);
+    findings.retain(|it| pools.is_empty() || !space::is_for_each_pool(&it.kind));
+    findings.extend(pools.iter().flat_map(space::of_pool));
     findings.sort_by_key(|finding| Reverse(finding.health));
     findings
 }

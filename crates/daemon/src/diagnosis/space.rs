@@ -1,6 +1,6 @@
 //! Findings about room. They go by what tenants can still write, and not by how full the disks look.
 
-use ballast_monitor::admin::{LossOutcome, Space, Status};
+use ballast_monitor::admin::{LossOutcome, Pool, Space, Status};
 
 use super::{Finding, finding, notice, urgent};
 use crate::units::show_size;
@@ -8,22 +8,37 @@ use crate::units::show_size;
 /// Of what tenants can store in all.
 const NEARLY_FULL_PERCENT: u64 = 85;
 
-pub(super) fn full(Status { space, .. }: &Status) -> Option<Finding> {
+pub(super) const CLUSTER: &str = "The cluster";
+
+type Check = fn(&str, &Space) -> Option<Finding>;
+const FOR_EACH_POOL: [(&str, Check); 2] = [("full", full), ("nearly_full", nearly_full)];
+
+pub(super) fn is_for_each_pool(kind: &str) -> bool {
+    FOR_EACH_POOL.iter().any(|(it, _)| *it == kind)
+}
+
+pub(super) fn of_pool(pool: &Pool) -> impl Iterator<Item = Finding> {
+    FOR_EACH_POOL.into_iter().filter_map(|(kind, check)| {
+        Some(Finding { kind: kind.into(), ..check(&format!("Pool {}", pool.name), &pool.space)? })
+    })
+}
+
+pub(super) fn full(subject: &str, space: &Space) -> Option<Finding> {
     let node = space.first_to_fill.as_ref().filter(|_| space.writable_bytes == 0)?;
     Some(urgent(
-        format!("The cluster is full: {node} has no room left for tenants."),
+        format!("{subject} is full: {node} has no room left for tenants."),
         "Writes that need new space there get ENOSPC, which pauses a VM or gives it an I/O error. \
          Reads and trims go on, and so do overwrites of what no snapshot holds.",
         remedy(space),
     ))
 }
 
-pub(super) fn nearly_full(Status { space, .. }: &Status) -> Option<Finding> {
+pub(super) fn nearly_full(subject: &str, space: &Space) -> Option<Finding> {
     let (percent, left) = (space.percent_full(), space.writable_bytes);
     let node =
         space.first_to_fill.as_ref().filter(|_| left > 0 && percent >= NEARLY_FULL_PERCENT)?;
     Some(finding(
-        format!("The cluster is {percent}% full: tenants can write {} more.", show_size(left)),
+        format!("{subject} is {percent}% full: tenants can write {} more.", show_size(left)),
         format!(
             "After that {node} has no room for them, and writes that need new space get ENOSPC."
         ),

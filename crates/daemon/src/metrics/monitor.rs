@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ballast_map::Format;
 use ballast_monitor::admin::{
-    BackupAges, LossOutcome, MonitorState, MonitorStatus, NodeCondition, Query, Reply, Status,
+    BackupAges, LossOutcome, MonitorState, MonitorStatus, NodeCondition, Pool, Query, Reply, Status,
 };
 use tokio::time::timeout;
 
@@ -57,9 +57,31 @@ pub async fn scrape(line: &Line, ask: &Ask, id: u64) -> Page {
         {
             describe_backups(&mut page, &ages);
         }
-        describe_health(&mut page, &Report::of(*status));
+        let mut pools = Vec::new();
+        if status.format >= Format::TEN.0
+            && let Ok(Ok(Reply::Pools(all))) = timeout(PATIENCE, line.ask(ask, Query::Pools)).await
+        {
+            pools = all;
+        }
+        describe_pools(&mut page, &pools);
+        describe_health(&mut page, &Report::of(*status, pools));
     }
     page
+}
+
+fn describe_pools(page: &mut Page, pools: &[Pool]) {
+    let mut each = |name, help, figure: fn(&Pool) -> u64| {
+        if !pools.is_empty() {
+            page.family(name, help);
+        }
+        pools.iter().for_each(|pool| _ = page.sample(&[("pool", &pool.name)], figure(pool)));
+    };
+    each("pool_nodes", "The nodes of each pool.", |it| it.nodes);
+    each("pool_stored_bytes", "What tenants have stored in each pool.", |it| it.space.stored_bytes);
+    each("pool_writable_bytes", "What they can still write there.", |it| it.usable_bytes);
+    each("pool_provisioned_bytes", "The sum of its volumes' sizes.", |it| it.provisioned_bytes);
+    each("pool_degraded_groups", "Its groups that lack a copy.", |it| it.groups.degraded.into());
+    each("pool_stalled_groups", "Its groups that take no writes.", |it| it.groups.stalled.into());
 }
 
 fn describe_backups(page: &mut Page, ages: &BackupAges) {

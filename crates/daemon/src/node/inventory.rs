@@ -55,5 +55,6 @@ pub fn inventory(config: &NodeConfig) -> anyhow::Result<Inventory> {
         drive: crate::drive::describe(&config.disk).into(),
         machine_addresses: super::machine_addresses(config.listen.ip()),
     };
-    Ok(ballast_node::inventory(store, boot, Some(identity.serial)))
+    let inventory = ballast_node::inventory(store, boot, Some(identity.serial));
+    Ok(Inventory { pool: config.pool.clone(), ..inventory })
 }

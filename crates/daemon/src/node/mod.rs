@@ -188,6 +188,7 @@ fn open(config: &NodeConfig, opening: Opening) -> anyhow::Result<Option<Opened>>
         name: identity.name,
         host: config.host.clone(),
         rack: config.rack.clone(),
+        pool: config.pool.clone(),
         drive: crate::drive::describe(&config.disk),
         address,
         machine_addresses: machine_addresses(address.ip()),

@@ -276,7 +276,7 @@ impl Gateway {
         let Some(offered) = &volume.offered else { return };
         self.lane.feed.want(now, offered.epoch, self.lane.feed.monitor());
         let map = self.lane.feed.map();
-        let is_usable = |grant: &mut Grant| grant.epoch <= map.epoch && !map.groups.is_empty();
+        let is_usable = |grant: &mut Grant| grant.epoch <= map.epoch && grant.has_groups_in(map);
         let Some(mut grant) = volume.offered.take_if(is_usable) else { return };
         // Pieces that were sent before the volume had a view may have to be sent again.
         if let Some(old) = volume.grant().filter(|_| grant.view.is_some()) {

@@ -125,7 +125,7 @@ impl Gateway {
 
     /// About how long a volume takes to come to rest, once its guests are held back.
     pub fn usual_latency(&self) -> Duration {
-        self.lane.batch_timer.usual_latency()
+        self.lane.batch_timer.iter().map(|it| it.usual_latency()).max().unwrap_or_default()
     }
 
     /// The id of the attached volume with this name.

@@ -26,6 +26,7 @@ pub struct Job {
     /// It is a write that waits for its door to open.
     pub is_parked: bool,
     pub volume: VolumeSlot,
+    pub pool: ballast_map::PoolId,
     pub kind: Kind,
     /// All that the command covers.
     pub whole: Range<u64>,

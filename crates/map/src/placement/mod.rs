@@ -123,7 +123,7 @@ impl<'a> Table<'a> {
 
     /// The newest member gives way if it can: it is the likeliest to have stood in for the claimant.
     fn claim(&mut self, group: GroupId, node: NodeId) {
-        let group = group.0 as usize;
+        let group = group.number() as usize;
         let Some(site) = self.index_of(node).filter(|&site| self.excess(site) < 0) else { return };
         let mut members = self.rows[group].iter().rev().copied();
         let donor = members.find(|&old| self.excess(old) > 0 && self.fits(group, site, Some(old)));

@@ -42,6 +42,8 @@ pub struct BackupSource {
     /// Its limits and its weight.
     #[schema(value_type = schema::Limits)]
     pub limits: Limits,
+    /// Its pool, unless that is the default.
+    pub pool: Option<String>,
     /// Those that backups have taken, oldest first.
     pub snapshots: Vec<BackupSnapshot>,
 }

@@ -70,8 +70,10 @@ fn check_nqn(nqn: &str) -> Result<(), Error> {
 
 /// A short name that is not valid is left to the state, which says that it has no such thing.
 fn check_length(name: &str) -> Result<(), Error> {
-    // A number takes up to sixteen bytes more.
-    let is_long = split_number(name).0.len() > MAX_NAME || name.len() > MAX_NAME + 16;
+    let (pool, name) = super::split_pool(name);
+    pool.filter(|pool| pool.len() > MAX_NAME).map_or(Ok(()), check_name)?;
+    // A number takes up to seventeen bytes more.
+    let is_long = split_number(name).0.len() > MAX_NAME || name.len() > MAX_NAME + 17;
     if is_long { check_name(name) } else { Ok(()) }
 }
 
@@ -152,7 +154,9 @@ impl Query {
                 let names = filter.name.iter().chain(&filter.by).flat_map(|it| it.splitn(2, '@'));
                 check_places(&names.map(String::from).collect::<Vec<_>>())
             }
+            Self::VolumesIn { pool } => check_length(pool),
             Self::Status
+            | Self::Pools
             | Self::Volumes
             | Self::Settings
             | Self::Events { .. }

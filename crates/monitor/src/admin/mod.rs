@@ -9,6 +9,7 @@ mod bounds;
 mod events;
 mod latency;
 mod lists;
+mod pools;
 mod relative;
 pub mod schema;
 mod space;
@@ -29,6 +30,7 @@ pub use bounds::{MAX_LOCATION, MAX_NAME, abridge, check_holder, check_name};
 pub use events::{Event, EventFilter, EventKind};
 pub use latency::{Cause, LatencyHistory, LatencySample};
 pub use lists::{FoundSnapshot, SnapshotFilter, VolumeFilter};
+pub use pools::{DEFAULT_POOL, Pool, split_pool, with_pool};
 pub use relative::SomeLimits;
 pub(crate) use space::tenants_limit;
 pub use space::{Loss, LossOutcome, Space};
@@ -196,6 +198,13 @@ pub enum Query {
     FindVolumes(VolumeFilter),
     /// A page of snapshots, in the order of `VOLUME@NAME`. Only from format 10 on.
     FindSnapshots(SnapshotFilter),
+    /// Every pool, or none if no node has named one. Only from format 10 on.
+    Pools,
+    /// The volumes of one pool. Answered by [`Reply::Volumes`]. Only from format 10 on.
+    VolumesIn {
+        /// The pool's name.
+        pool: String,
+    },
 }
 
 /// Answered by [`Reply::Done`], unless it says otherwise.
@@ -554,7 +563,7 @@ pub fn generation_serial(role: &str, name: &str, number: u64) -> u64 {
 /// A volume that is to be made.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NewVolume {
-    /// A name that no other volume has.
+    /// A name that no other volume has. `POOL/NAME` makes `NAME` in that pool.
     pub name: String,
     /// Its size in bytes.
     pub size: u64,
@@ -669,7 +678,7 @@ pub enum SnapshotOrder {
     Delete,
     /// The volume reads as the snapshot again, and has its size. Refused while the volume is open.
     Rollback,
-    /// Makes thin, writable copies with these names: all of them, or none.
+    /// Makes thin, writable copies with these names: all of them, or none. `POOL/NAME` puts one in that pool.
     Clone(Vec<String>),
 }
 
@@ -811,6 +820,8 @@ pub enum Reply {
     BackupAges(BackupAges),
     /// Answers [`Query::FindSnapshots`].
     FindSnapshots(Vec<FoundSnapshot>),
+    /// Answers [`Query::Pools`].
+    Pools(Vec<Pool>),
 }
 
 /// Why a request failed.

@@ -1,6 +1,6 @@
 //! What tenants can still write. Every command, alert and driver that speaks of room uses this.
 //!
-//! New data falls evenly on the groups, so the cluster is full when its first disk is, however much
+//! New data falls evenly on the groups, so a pool is full when its first disk is, however much
 //! room the others have.
 
 use ballast_cast::Cast;
@@ -86,13 +86,13 @@ fn scaled(bytes: u64, times: u64, over: u64) -> u64 {
 
 impl Space {
     /// All but the losses, which take the placement to work out.
-    pub(crate) fn of(
-        nodes: &[NodeStatus],
+    pub(crate) fn of<'a>(
+        nodes: impl Iterator<Item = &'a NodeStatus>,
         used: impl Fn(&NodeStatus) -> u64,
         groups: usize,
         reserve_percent: u8,
     ) -> Self {
-        let disks = nodes.iter().map(|node| Disk {
+        let disks = nodes.map(|node| Disk {
             name: &node.name,
             capacity: node.capacity_bytes,
             used: used(node),

@@ -98,7 +98,11 @@ impl Health {
     }
 
     fn typical_figures(&self, state: &State, except: NodeId) -> DiskFigures {
-        let is_peer = |node: &NodeId| *node != except && state.map.state_of(*node) == NodeState::Up;
+        let is_peer = |node: &NodeId| {
+            *node != except
+                && state.map.are_peers(*node, except)
+                && state.map.state_of(*node) == NodeState::Up
+        };
         let peers = self.records.iter().filter(|(node, _)| is_peer(node));
         let peers: Vec<_> = peers.map(|(_, record)| record.timings.figures()).collect();
         let typical = |field: fn(&DiskFigures) -> u64| median(peers.iter().map(field));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{NodeId, Time};
+use ballast_map::{NodeId, PoolId, Time};
 use ballast_wire::Decay;
 
 use super::median;
@@ -62,13 +62,13 @@ impl Holds {
     }
 
     /// Holds the worst host. Returns the nodes whose holds have ended.
-    pub fn review(&mut self, now: Time, state: &State) -> Vec<NodeId> {
+    pub fn review(&mut self, now: Time, state: &State, pool: PoolId) -> Vec<NodeId> {
         let is_over = |node: &NodeId, until: &mut Time| {
             now >= *until || !state.map.is_alive(*node) || !state.map.settings.isolation
         };
         let ended: Vec<_> = self.held.extract_if(.., is_over).map(|(node, _)| node).collect();
         // One at a time, so that they do not all come back together either.
-        if let Some((name, nodes)) = self.worst(now, state).filter(|_| ended.is_empty()) {
+        if let Some((name, nodes)) = self.worst(now, state, pool).filter(|_| ended.is_empty()) {
             self.held.extend(nodes.into_iter().map(|node| (node, now + HOLD)));
             let mut host = Host::default();
             host.stops.add(now + HOLD, ON_RETURN.0);
@@ -79,7 +79,7 @@ impl Holds {
     }
 
     /// The host that is most worth holding, if any is, and its nodes.
-    fn worst(&self, now: Time, state: &State) -> Option<(String, Vec<NodeId>)> {
+    fn worst(&self, now: Time, state: &State, pool: PoolId) -> Option<(String, Vec<NodeId>)> {
         let stopped = |host: &Host| Duration::from_secs_f64(host.seconds.get(now));
         let is_bad = |host: &Host| {
             host.stops.get(now) >= LEAST.0
@@ -91,14 +91,14 @@ impl Holds {
             return None;
         }
         bad.sort_by_key(|(_, host)| std::cmp::Reverse(stopped(host)));
-        let names: BTreeSet<_> = state.nodes.values().map(|node| &node.host).collect();
+        let names: BTreeSet<_> = state.nodes_in(pool).map(|(_, node)| &node.host).collect();
         let usual = median(names.iter().map(|it| self.hosts.get(*it).map(stopped)));
         for (name, host) in bad {
-            let own = state.nodes.iter().filter(|(_, node)| node.host == *name).map(|it| *it.0);
+            let own = state.nodes_in(pool).filter(|(_, node)| node.host == *name).map(|it| it.0);
             let nodes = Vec::from_iter(own.filter(|it| state.map.is_alive(*it)));
             if stopped(host) >= usual.unwrap_or_default().mul_f64(LEAST.2)
                 && !nodes.iter().any(|node| self.held.contains_key(node))
-                && (self.held.len() + nodes.len()) * SHARE <= state.nodes.len()
+                && (self.held.len() + nodes.len()) * SHARE <= state.nodes_in(pool).count()
             {
                 return Some((name.clone(), nodes));
             }

@@ -20,6 +20,7 @@ mod holds;
 pub mod judgement;
 mod ledger;
 mod overload;
+mod pools;
 mod probes;
 mod proof;
 mod ration;
@@ -32,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Incarnation, NodeId, NodeState, Peer, Time};
+use ballast_map::{Incarnation, NodeId, NodeState, Peer, PoolId, Time};
 use ballast_wire::leave::Leave;
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
 use ballast_wire::{Delay, Outbox};
@@ -43,6 +44,7 @@ use self::give_way::{Recall, Recalls};
 use self::holds::Holds;
 use self::judgement::{Circumstance, Conduct, Verdict};
 use self::ledger::{Account, Accusers, Culprit};
+pub use self::pools::Healths;
 use self::probes::{Control, Probes};
 use self::proof::{Proof, Standard};
 use self::ration::Ration;
@@ -77,8 +79,10 @@ const COMMON_STALL: Duration = Duration::from_millis(500);
 /// A silence that lasts this long is a cut, whether or not that has been proven.
 const CUT: Duration = Duration::from_secs(1);
 
+/// That of one pool.
 #[derive(Default)]
 pub struct Health {
+    pool: PoolId,
     records: BTreeMap<NodeId, Record>,
     stops: Stops,
     holds: Holds,
@@ -135,8 +139,8 @@ impl Record {
 
 impl Health {
     /// It is ready to probe at once, since tenants may have waited through the election.
-    pub fn new(state: &State) -> Self {
-        let mut health = Self::default();
+    pub fn new(state: &State, pool: PoolId) -> Self {
+        let mut health = Self { pool, ..Self::default() };
         health.review(Time(0), state, Duration::ZERO);
         health
     }
@@ -422,7 +426,7 @@ impl Health {
         state.incarnation_of(node).filter(|present| *present == record.incarnation)?;
         // A group may have to choose among sidelined nodes, and one that is stuck is the worst.
         let lags = match state.map.state_of(node) {
-            _ if !state.map.settings.isolation || state.map.groups.is_empty() => false,
+            _ if !state.map.settings.isolation || !state.map.is_founded(self.pool) => false,
             _ if self.stops.has(node) => true,
             _ if record.recall.is_some_and(|it| it.stands(now, state, node)) => false,
             _ if self.holds.has(node) => true,
@@ -443,7 +447,7 @@ impl Health {
         }
         record.conduct.follow(record.reflex.lags(now));
         record.case.follow(now, record.reflex.lags(now), self.probes.get(node).map(|it| it.sent));
-        if now < self.excused_until || state.map.groups.is_empty() {
+        if now < self.excused_until || !state.map.is_founded(self.pool) {
             record.forget();
         }
         if self.change_of(now, state, node).is_some() {
@@ -470,7 +474,7 @@ impl Health {
     fn review(&mut self, now: Time, state: &State, round_trip: Duration) {
         let elapsed = now - std::mem::replace(&mut self.last_review, now);
         self.follow_nodes(state);
-        for node in self.holds.review(now, state) {
+        for node in self.holds.review(now, state, self.pool) {
             self.records.entry(node).and_modify(|it| it.recall = Recall::of(now, state, node));
         }
         self.accusers.fade(elapsed);
@@ -491,7 +495,7 @@ impl Health {
         let have_all_stalled = median(peers().map(|(id, _)| probe_age(**id))) >= COMMON_STALL;
         let cut_off: BTreeSet<_> = state.cuts.iter().map(|(_, node)| *node).collect();
 
-        for (&id, node) in &state.nodes {
+        for (id, node) in state.nodes_in(self.pool) {
             self.note_change(now, state, id);
             let record = self.records.get_mut(&id).expect("every node has one");
             record.reflex.fade(elapsed);
@@ -524,7 +528,11 @@ impl Health {
                     Some(Verdict::Sideline)
                         if state.map.settings.isolation
                             && node.may_be_sidelined()
-                            && self.ration.take(now, &node.host, state.nodes.len()) =>
+                            && self.ration.take(
+                                now,
+                                &node.host,
+                                state.nodes_in(self.pool).count(),
+                            ) =>
                     {
                         NodeCommand::Sideline { reason: record.describe(slowness, usual_lag) }
                     }
@@ -545,13 +553,15 @@ impl Health {
                 self.verdicts.push(verdict);
             }
         }
-        self.verdicts.extend(self.detours.expire(now, state));
+        let is_own = |it: &Command| matches!(it, Command::Detour { to, .. } if state.map.pool_of(*to) == self.pool);
+        self.verdicts.extend(self.detours.expire(now, state).into_iter().filter(is_own));
     }
 
     /// A node that has restarted may have another disk, so its timings start afresh.
     fn follow_nodes(&mut self, state: &State) {
         self.records.retain(|node, _| state.nodes.contains_key(node));
-        for (&id, info) in &state.map.nodes {
+        for (&id, info) in state.map.nodes.iter().filter(|it| state.map.pool_of(*it.0) == self.pool)
+        {
             let record = self.records.entry(id).or_default();
             if record.incarnation != info.incarnation {
                 record.incarnation = info.incarnation;

@@ -102,8 +102,8 @@ impl Probes {
         let present = self.iter().filter(is_fresh).take(CONTROLS).count();
         let is_free = |other: &NodeId| !self.is_probing(*other) && may_control(state, *other, node);
         let (before, after) = (..=self.last_control, NodeId(self.last_control.0.wrapping_add(1))..);
-        let in_turn =
-            state.nodes.range(after).chain(state.nodes.range(before)).take(MAX_CANDIDATES);
+        let all = state.nodes.range(after).chain(state.nodes.range(before));
+        let in_turn = all.filter(|it| state.map.are_peers(*it.0, node)).take(MAX_CANDIDATES);
         let free = in_turn.filter(|(other, _)| is_free(other));
         // Where most nodes lag, they are the standard.
         let prompt = free.clone().filter(|(other, _)| !state.map.is_lagging(**other));

@@ -126,8 +126,11 @@ impl Accused {
             Self::Node(node) => vec![node],
             Self::HostOf(node) => {
                 let host = state.nodes.get(&node).map(|it| &it.host);
-                let mates = state.nodes.iter().filter(|(_, it)| Some(&it.host) == host);
-                mates.map(|(id, _)| *id).filter(|id| state.map.is_alive(*id)).collect()
+                let own = state.nodes_in(state.map.pool_of(node));
+                own.filter(|(_, it)| Some(&it.host) == host)
+                    .map(|(id, _)| id)
+                    .filter(|id| state.map.is_alive(*id))
+                    .collect()
             }
         }
     }
@@ -175,7 +178,7 @@ impl Health {
     ) {
         let (map, place) = (&state.map, Place::of(state, accuser.into()));
         for Straggling { node, waited } in report.into_iter().take(Delay::MAX_IN_REPORT) {
-            if !map.settings.isolation || !map.is_alive(node) {
+            if !map.settings.isolation || !map.is_alive(node) || map.pool_of(node) != self.pool {
                 continue;
             }
             let waited = waited.min(LONGEST_WAIT);

@@ -163,7 +163,9 @@ impl Leader {
             log_bytes: world.consensus.log_bytes() as u64,
             unheard: nodes().filter(|node| self.fleet.liveness.is_unheard(now, *node)).collect(),
             live_lanes: lanes.filter(|life| self.access.gateways.is_up(now, *life)).collect(),
-            disks: nodes().map(|node| (node, self.fleet.health.disk_figures(node))).collect(),
+            disks: nodes()
+                .map(|node| (node, self.fleet.health.of(node).disk_figures(node)))
+                .collect(),
             narrow_paths: self.fleet.bad_paths.narrow(world),
             stale_guests: self.access.gateways.stale.list(world),
             warnings: waits

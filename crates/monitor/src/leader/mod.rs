@@ -421,7 +421,7 @@ impl Leader {
         self.fleet.health.decide_stops(world.now, world.state, &mut commands, world.outbox);
         self.fleet
             .lag_roll_call
-            .hold_back(world, &mut commands, |it| self.fleet.health.warned_of(it));
+            .hold_back(world, &mut commands, |it| self.fleet.health.of(it).warned_of(it));
         for command in commands.extract_if(.., |it| matches!(it, Command::Leave(..))) {
             if let Command::Leave(node, leave) = command {
                 self.fleet.leaves.wish(world.real_now, node, leave);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, Group, GroupId, NodeId, Time};
+use ballast_map::{Epoch, Group, GroupId, NodeId, PoolId, Time};
 use ballast_wire::control::ToNode;
 use rustc_hash::FxHashSet;
 
@@ -116,11 +116,22 @@ impl Groups {
     }
 
     pub fn count(&self, state: &State, alive: &FxHashSet<NodeId>) -> GroupCounts {
-        let mut counts = GroupCounts {
-            total: state.map.groups.len().clamped::<u32>(),
-            ..GroupCounts::default()
-        };
-        for (id, group) in state.map.all_groups() {
+        self.count_among(state, state.map.all_groups(), alive)
+    }
+
+    pub fn count_in(&self, state: &State, pool: PoolId, alive: &FxHashSet<NodeId>) -> GroupCounts {
+        self.count_among(state, state.map.groups_in(pool), alive)
+    }
+
+    fn count_among<'a>(
+        &self,
+        state: &State,
+        groups: impl Iterator<Item = (GroupId, &'a Group)>,
+        alive: &FxHashSet<NodeId>,
+    ) -> GroupCounts {
+        let mut counts = GroupCounts::default();
+        for (id, group) in groups {
+            counts.total += 1;
             let stale = &state.doubts[id.0 as usize].stale;
             let live = group
                 .acting

@@ -19,7 +19,7 @@ mod status;
 
 use std::collections::BTreeMap;
 
-use ballast_map::{GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
+use ballast_map::{GatewayId, GroupId, Incarnation, NodeId, Peer, PoolId, Time, VolumeId};
 use ballast_wire::control::{FlattenObstacle, Heartbeat, ToNode};
 use ballast_wire::layers::CensusAnswer;
 use ballast_wire::{Message, Outbox, Traffic};
@@ -103,6 +103,8 @@ pub fn is_survey(query: &Query) -> bool {
         Query::FindVolumes(_)
             | Query::FindSnapshots(_)
             | Query::Status
+            | Query::Pools
+            | Query::VolumesIn { .. }
             | Query::Volumes
             | Query::Activity
             | Query::Explain { .. }
@@ -118,7 +120,7 @@ pub struct Planner {
     originals: originals::Originals,
     progress: progress::Progress,
     quotas: quotas::Quotas,
-    rebuild: rebuild::Rebuild,
+    rebuilds: BTreeMap<PoolId, rebuild::Rebuild>,
     shortfall: shortfall::Shortfall,
     tenants: activity::Tenants,
 }
@@ -170,14 +172,22 @@ impl Planner {
     }
 
     fn decide(&mut self, world: &World, last_boot: Time, commands: &mut Vec<Command>) {
-        self.rebuild.decide(world, &self.shortfall, commands);
-        commands.extend(growth::decide(world, last_boot, self.progress.counts()));
+        let pools = world.state.pools();
+        self.rebuilds.retain(|pool, _| pools.contains(pool));
+        for &pool in &pools {
+            self.rebuilds.entry(pool).or_default().decide(world, pool, &self.shortfall, commands);
+        }
+        let groups = (&self.groups, self.progress.counts());
+        commands.extend(
+            pools.into_iter().filter_map(|it| growth::decide(world, it, last_boot, groups)),
+        );
         self.quotas.decide(world.state, commands);
         self.originals.decide(world.state, &self.groups, &self.lost, commands);
     }
 
     /// Whether a copy cannot be made for want of room, be it refused or begun.
     fn lacks_room(&self, state: &State) -> bool {
-        self.rebuild.lacks_room || self.progress.roomless(state).next().is_some()
+        self.rebuilds.values().any(|it| it.lacks_room)
+            || self.progress.roomless(state).next().is_some()
     }
 }

@@ -15,6 +15,12 @@ impl Planner {
         let state = world.state;
         Ok(match query {
             Query::Status => Reply::Status(Box::new(self.status(world))),
+            Query::Pools => Reply::Pools(self.pools(world)),
+            Query::VolumesIn { pool } => {
+                let pool = state.find_pool(pool)?;
+                let own = state.catalogue.with_ids().filter(|(id, _)| id.pool() == pool);
+                Reply::Volumes(own.map(|(_, it)| summary(state, it)).collect())
+            }
             Query::Volumes => {
                 Reply::Volumes(state.catalogue.after(None).map(|it| summary(state, it)).collect())
             }

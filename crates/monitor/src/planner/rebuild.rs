@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ballast_map::{NodeId, NodeState, Time};
+use ballast_map::{NodeId, NodeState, PoolId, Time};
 
 use super::World;
 use super::shortfall::Shortfall;
@@ -22,6 +22,7 @@ const OUTAGE_PATIENCE: u32 = 6;
 /// A rack with fewer nodes than this is not much of an outage.
 const MIN_RACK: usize = 4;
 
+/// For one pool.
 #[derive(Default)]
 pub struct Rebuild {
     /// When this leader first saw each away, and for how long earlier ones had.
@@ -36,15 +37,21 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn decide(&mut self, world: &World, shortfall: &Shortfall, commands: &mut Vec<Command>) {
+    pub fn decide(
+        &mut self,
+        world: &World,
+        pool: PoolId,
+        shortfall: &Shortfall,
+        commands: &mut Vec<Command>,
+    ) {
         let (now, state) = (world.now, world.state);
         self.away_since.retain(|node, _| state.nodes.get(node).is_some_and(Node::is_away));
         if now - self.last_check < CHECK_EVERY {
             return;
         }
         (self.last_check, self.warning, self.lacks_room) = (now, None, false);
-        let away = state.nodes.iter().filter(|(_, node)| node.is_away());
-        for (&id, _) in away {
+        let away = state.nodes_in(pool).filter(|(_, node)| node.is_away());
+        for (id, _) in away {
             let recorded = state.ten.away_for.get(&id).copied().unwrap_or_default();
             let (since, before) = *self.away_since.entry(id).or_insert((now, recorded));
             let waited = before + (now - since);
@@ -53,17 +60,18 @@ impl Rebuild {
                 commands.push(world.about(id, NodeCommand::AwayFor(waited)));
             }
         }
-        let left_out = left_out_too_long(state, shortfall);
+        let mut left_out = left_out_too_long(state, shortfall);
+        left_out.retain(|node| state.map.pool_of(*node) == pool);
         if self.away_since.is_empty() && left_out.is_empty() {
             return;
         }
         self.refused
             .retain(|node, _| self.away_since.contains_key(node) || left_out.contains(node));
-        let mut overdue = self.overdue(now, state);
+        let mut overdue = self.overdue(now, state, pool);
         overdue.extend(&left_out);
         overdue.sort_by_key(|node| self.refused.get(node));
         let mut room = None;
-        for node in overdue.into_iter().take(max_at_once(state)) {
+        for node in overdue.into_iter().take(max_at_once(state, pool)) {
             if let Err(why) = state.check_room_for_rebuild(node) {
                 self.warning =
                     Some(format!("{} cannot be rebuilt: {why}", state.nodes[&node].name));
@@ -71,8 +79,9 @@ impl Rebuild {
                 self.refused.insert(node, now);
                 continue;
             }
-            let room =
-                room.get_or_insert_with(|| max_at_once(state).saturating_sub(under_way(state)));
+            let room = room.get_or_insert_with(|| {
+                max_at_once(state, pool).saturating_sub(under_way(state, pool))
+            });
             if let Some(left) = room.checked_sub(1) {
                 *room = left;
                 if left_out.contains(&node) {
@@ -84,13 +93,14 @@ impl Rebuild {
         }
     }
 
-    fn overdue(&mut self, now: Time, state: &State) -> Vec<NodeId> {
-        let (is_blackout, racks) = (state.is_blackout(), silent_racks(state));
+    fn overdue(&mut self, now: Time, state: &State, pool: PoolId) -> Vec<NodeId> {
+        let (is_blackout, racks) = (state.is_blackout(pool), silent_racks(state, pool));
         let longer = state.policy.rebuild_after.saturating_mul(OUTAGE_PATIENCE);
         if is_blackout || !racks.is_empty() {
             self.warning = Some(format!(
-                "{} nodes are away at once, which looks like an outage; \
+                "{}{} nodes are away at once, which looks like an outage; \
                  their copies are rebuilt only after {longer:?}, a few nodes at a time",
+                state.in_pool(pool),
                 self.away_since.len()
             ));
         }
@@ -116,9 +126,9 @@ fn left_out_too_long(state: &State, shortfall: &Shortfall) -> Vec<NodeId> {
     overdue.map(|(node, _)| node).filter(|_| state.map.settings.isolation).collect()
 }
 
-fn silent_racks(state: &State) -> BTreeSet<&str> {
+fn silent_racks(state: &State, pool: PoolId) -> BTreeSet<&str> {
     let mut racks = BTreeMap::<&str, (usize, usize)>::new();
-    for node in state.nodes.values() {
+    for (_, node) in state.nodes_in(pool) {
         let (all, down) = racks.entry(&node.rack).or_default();
         *all += 1;
         *down += usize::from(!node.state().is_alive());
@@ -128,14 +138,14 @@ fn silent_racks(state: &State) -> BTreeSet<&str> {
     silent.map(|(rack, _)| rack).collect()
 }
 
-fn max_at_once(state: &State) -> usize {
-    (state.nodes.len() / 100).max(3)
+fn max_at_once(state: &State, pool: PoolId) -> usize {
+    (state.nodes_in(pool).count() / 100).max(3)
 }
 
 /// How many nodes' worth of groups are short of a copy that is being made.
-fn under_way(state: &State) -> usize {
-    let groups = &state.map.groups;
+fn under_way(state: &State, pool: PoolId) -> usize {
+    let groups = state.map.groups.of(pool);
     let short =
         groups.iter().filter(|it| !it.acting.is_full() && it.learners.iter().any(|it| it.wanted));
-    short.count() * state.nodes.len() / (groups.len().max(1) * ballast_map::COPIES)
+    short.count() * state.nodes_in(pool).count() / (groups.len().max(1) * ballast_map::COPIES)
 }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_cast::Cast;
-use ballast_map::{NodeId, NodeState, Peer, SEGMENT_SIZE};
+use ballast_map::{NodeId, NodeState, Peer, PoolId, SEGMENT_SIZE};
 use ballast_wire::share::DiskUser;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::originals::Originals;
 use super::{Planner, World};
-use crate::admin::{DiskUse, GatewayStatus, NodeCondition, NodeStatus, Space, Status};
+use crate::admin::{DiskUse, GatewayStatus, NodeCondition, NodeStatus, Pool, Space, Status};
 use crate::state::{Node, Presence, State};
 
 #[derive(Clone, Copy, Default)]
@@ -24,7 +24,8 @@ struct Holdings {
 }
 
 impl Planner {
-    pub(super) fn status(&self, world: &World) -> Status {
+    /// Each node's status, and those that count as alive.
+    fn node_statuses(&self, world: &World) -> (Vec<NodeStatus>, FxHashSet<NodeId>) {
         let state = world.state;
         let holdings = holdings(state);
         let held_by = |id| holdings.get(id).copied().unwrap_or_default();
@@ -36,12 +37,53 @@ impl Planner {
         let alive =
             nodes.iter().filter(|node| node.state != NodeCondition::Down).map(|it| NodeId(it.id));
         let alive = alive.filter(|node| state.map.is_alive(*node)).collect();
+        (nodes, alive)
+    }
+
+    fn space(&self, state: &State, pool: PoolId, nodes: &[NodeStatus]) -> Space {
         // What a dead node last said takes no account of what has been deleted since.
         let used = |node: &NodeStatus| {
             let dead = (node.state == NodeCondition::Down).then_some(NodeId(node.id));
             let due = dead.and_then(|id| self.quotas.due_to(state, id));
             due.map_or(node.used_bytes, |it| node.used_bytes.min(u64::from(it) * SEGMENT_SIZE))
         };
+        let own = nodes.iter().filter(|it| state.map.pool_of(NodeId(it.id)) == pool);
+        let (groups, reserve) = (state.map.groups.of(pool).len(), state.map.reserve_percent(pool));
+        Space { losses: state.worst_losses(pool), ..Space::of(own, used, groups, reserve) }
+    }
+
+    pub(super) fn pools(&self, world: &World) -> Vec<Pool> {
+        let state = world.state;
+        if !state.has_pools() {
+            return Vec::new();
+        }
+        let (nodes, alive) = self.node_statuses(world);
+        let describe = |pool: PoolId| {
+            let own = nodes.iter().filter(|it| state.map.pool_of(NodeId(it.id)) == pool);
+            let volumes = || state.catalogue.with_ids().filter(|(id, _)| id.pool() == pool);
+            let space = self.space(state, pool, &nodes);
+            Pool {
+                name: state.pool_name(pool).into(),
+                id: pool.0,
+                nodes: own.clone().count() as u64,
+                members: own.clone().map(|it| it.name.clone()).collect(),
+                groups: self.groups.count_in(state, pool, &alive),
+                volumes: volumes().count() as u64,
+                provisioned_bytes: volumes().map(|(_, it)| it.size).fold(0, u64::saturating_add),
+                capacity_bytes: own.clone().map(|it| it.capacity_bytes).sum(),
+                used_bytes: own.map(|it| it.used_bytes).sum(),
+                usable_bytes: space.writable_bytes,
+                space,
+            }
+        };
+        let mut pools = Vec::from_iter(state.pools().into_iter().map(describe));
+        pools.sort_by(|one, other| one.name.cmp(&other.name));
+        pools
+    }
+
+    pub(super) fn status(&self, world: &World) -> Status {
+        let (state, (nodes, alive)) = (world.state, self.node_statuses(world));
+        let pools = state.pools();
         Status {
             epoch: state.map.epoch.0,
             format: state.map.settings.format.0,
@@ -57,15 +99,7 @@ impl Planner {
             provisioned_bytes: state.catalogue.provisioned_bytes(),
             capacity_bytes: nodes.iter().map(|node| node.capacity_bytes).sum(),
             used_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
-            space: Space {
-                losses: state.worst_losses(),
-                ..Space::of(
-                    &nodes,
-                    used,
-                    state.map.groups.len(),
-                    state.map.settings.reserve_percent,
-                )
-            },
+            space: Space::of_all(pools.iter().map(|it| self.space(state, *it, &nodes)).collect()),
             rebuild_obstacle: state.rebuild_obstacle(),
             nodes,
             repair: self.progress.repair(world, &self.groups),
@@ -78,15 +112,16 @@ impl Planner {
             stale_guests: self.remarks.stale_guests.clone(),
             lost_blocks: self.lost.blocks.clone(),
             warnings: (self.remarks.warnings.iter().cloned())
+                .chain(pools.iter().filter_map(|pool| unfounded(state, *pool)))
                 .chain(warnings(state))
                 .chain(self.lost.warning())
                 .chain(state.unheard_warnings())
                 .chain(state.domain_warnings())
-                .chain(reserve_warnings(state))
+                .chain(pools.iter().flat_map(|pool| reserve_warnings(state, *pool)))
                 .chain(self.roomless(state))
                 .chain(self.quotas.warnings(world))
                 .chain(self.shortfall.warning(state))
-                .chain(self.rebuild.warning.clone())
+                .chain(self.rebuilds.values().filter_map(|it| it.warning.clone()))
                 .chain(Originals::warning(state).filter(|_| self.lacks_room(state)))
                 .collect(),
         }
@@ -246,16 +281,16 @@ fn holdings(state: &State) -> FxHashMap<NodeId, Holdings> {
 }
 
 /// A disk with a large reserve is full for tenants well before it looks so, and the reserve may be too small.
-fn reserve_warnings(state: &State) -> impl Iterator<Item = String> {
+fn reserve_warnings(state: &State, pool: PoolId) -> impl Iterator<Item = String> {
     const NEAR: u8 = 10;
     let any_is_over = |percent: u8| {
-        state.nodes.values().filter(|node| node.takes_data()).any(|node| {
+        state.nodes_in(pool).filter(|(_, node)| node.takes_data()).any(|(_, node)| {
             u64::from(node.progress.used_segments) * 100
                 > u64::from(node.capacity_segments) * u64::from(percent)
         })
     };
-    let kept = state.map.settings.reserve_percent;
-    let (wanted, needed) = (state.reserve_wanted(), state.reserve_needed());
+    let kept = state.map.reserve_percent(pool);
+    let (wanted, needed) = (state.reserve_wanted(pool), state.reserve_needed(pool));
     let limit = 100 - kept;
     let full_early = (kept > 0 && any_is_over(limit - NEAR)).then(|| {
         format!(
@@ -276,17 +311,25 @@ fn reserve_warnings(state: &State) -> impl Iterator<Item = String> {
              as large as the largest"
         )
     });
-    [full_early, too_full, too_unequal].into_iter().flatten()
+    [full_early, too_full, too_unequal]
+        .into_iter()
+        .flatten()
+        .map(move |it| state.in_pool(pool) + &it)
+}
+
+fn unfounded(state: &State, pool: PoolId) -> Option<String> {
+    let (joined, expected) = (state.nodes.len(), state.policy.expected_nodes);
+    (!state.map.is_founded(pool)).then(|| match state.check_room_in(pool, |_| true) {
+        Err(why) if state.has_pools() => format!("a pool cannot hold data yet: {why}"),
+        Err(why) => format!("the cluster cannot hold data yet: {why}"),
+        Ok(()) if state.map.groups.is_empty() => format!(
+            "the cluster is waiting for its first nodes: {joined} of {expected} have joined"
+        ),
+        Ok(()) => format!("pool {} is about to get its groups", state.pool_name(pool)),
+    })
 }
 
 fn warnings(state: &State) -> impl Iterator<Item = String> {
-    let (joined, expected) = (state.nodes.len(), state.policy.expected_nodes);
-    let unfounded = state.map.groups.is_empty().then(|| match state.check_room(None) {
-        Err(why) => format!("the cluster cannot hold data yet: {why}"),
-        Ok(()) => format!(
-            "the cluster is waiting for its first nodes: {joined} of {expected} have joined"
-        ),
-    });
     let cuts = state.cuts.iter().take(8).map(|&(from, to)| {
         format!("{} cannot reach {}", state.name_of(from), state.name_of(Peer::Node(to)))
     });
@@ -310,5 +353,5 @@ fn warnings(state: &State) -> impl Iterator<Item = String> {
             suspended.count()
         )
     });
-    unfounded.into_iter().chain(suspended).chain(cuts).chain(detours).chain(last_hopes)
+    suspended.into_iter().chain(cuts).chain(detours).chain(last_hopes)
 }

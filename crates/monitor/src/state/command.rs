@@ -80,6 +80,8 @@ pub enum Command {
     StaleGuest(StaleGuest),
     Writers(super::WriterCommand),
     History(super::HistoryCommand),
+    /// Only from format 10 on.
+    Pool(super::PoolCommand),
 }
 
 /// About snapshots and clones.

@@ -15,6 +15,7 @@ use super::State;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ten {
     pub(super) backups: super::volumes::backups::Backups,
+    pub(super) pools: super::placement::pools::Pools,
     pub(super) pauses: super::volumes::together::Pauses,
     /// For how long leaders have seen each node away, so that the next need not begin again.
     pub away_for: std::collections::BTreeMap<ballast_map::NodeId, std::time::Duration>,

@@ -23,7 +23,7 @@ use std::time::Duration;
 pub(crate) use self::volumes::tree::Snapshot;
 use ballast_map::{
     Change, Delta, Epoch, FailureDomain, GatewayId, GroupId, Incarnation, Map, MonitorId, NodeId,
-    Peer, Settings,
+    Peer, PoolId, Settings,
 };
 use ballast_wire::ChecksumKey;
 use ballast_wire::client::PassKey;
@@ -46,6 +46,7 @@ pub use command::{
 pub use members::nodes::{Node, Presence};
 pub use orders::answers::{Fate, refusal_of};
 pub use placement::homes::Misfit;
+pub use placement::pools::PoolCommand;
 pub use recovery::history::{HistoryCommand, Takeover};
 pub use recovery::restore::{Inventory, RestoreError, RestoreOptions, TopLayers};
 pub use volumes::catalogue::{Catalogue, Volume};
@@ -84,7 +85,7 @@ pub struct State {
     /// When each such stop began, including those that have been lifted.
     pub stops: BTreeSet<u64>,
     pub stamps: recovery::stamps::Stamps,
-    /// The percentage of each disk that the homes need for second copies.
+    /// The percentage of each disk that the default pool's homes need for second copies.
     reserve_needed: u8,
     /// How many entries have been applied.
     entries: u64,
@@ -160,8 +161,8 @@ struct Step {
     booted: BTreeMap<NodeId, Continuity>,
     groups: Vec<(GroupId, Epoch, GroupCommand)>,
     homes_outdated: bool,
-    /// A node has begun to be drained or rebuilt.
-    has_shrunk: bool,
+    /// The pools in which a node has begun to be drained or rebuilt.
+    shrunk: BTreeSet<PoolId>,
     cuts_changed: bool,
     /// A restart has left some group with no member whose disk is known not to have gone back.
     has_lost_witnesses: bool,
@@ -244,8 +245,9 @@ impl State {
                 self.outdated_by = by;
                 self.stops.extend(by.map(|_| self.step.unix_ms));
             }
-            Command::Found => self.found(),
-            Command::Split { groups } => self.split(groups),
+            Command::Pool(command) => self.command_pool(command),
+            Command::Found => self.found(PoolId::DEFAULT, self.groups_wanted(PoolId::DEFAULT)),
+            Command::Split { groups } => self.split(PoolId::DEFAULT, groups),
             Command::BootGateway { gateway, nonce, name, version, machine_boot } => {
                 self.boot_gateway(gateway, nonce, name, version, machine_boot)
             }

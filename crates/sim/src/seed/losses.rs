@@ -17,7 +17,8 @@ pub(super) fn lose_two_nodes(cluster: &mut Cluster, dice: &mut Dice) {
     cluster.note(format_args!("two nodes are lost for good"));
     cluster.order(Order::Set(Setting::RebuildAfter(millis(100))));
     let groups = &cluster.map().groups;
-    let members = groups[dice.below(groups.len())].acting.clone();
+    let members =
+        groups.iter().nth(dice.below(groups.len())).expect("there are so many").acting.clone();
     if dice.chance(0.7) {
         // The data must have left the journal.
         cluster.run_for(seconds(2));

@@ -83,6 +83,14 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// Each pool has as many nodes as the whole cluster would have had. In some, none is the default.
+    pub fn add_pools(&mut self, mut dice: Dice) {
+        let (each, (pools, unnamed)) =
+            (self.spec.nodes, dice.pick(&[(2, 1), (2, 1), (2, 0), (3, 1)]));
+        self.spec.pools = (unnamed..pools).map(|at| at * each..(at + 1) * each).collect();
+        (self.spec.nodes, self.spec.scatters_volumes) = (pools * each, true);
+    }
+
     /// Decides a run.
     pub fn draw(dice: &mut Dice) -> Self {
         let rooms = [(Room::Ample, 86), (Room::Full, 10), (Room::Tiny, 4)];

@@ -93,10 +93,15 @@ pub const FIRST_CREW_SEED: u64 = FIRST_VM_SEED / 2;
 /// This seed plus a lower one is that seed's run, with ample room, and with a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 1000 * FIRST_DATAGRAM_SEED;
 
+/// This seed plus one that is below the upgrades' is that seed's mix, in a cluster of two or three pools.
+pub const FIRST_POOL_SEED: u64 = FIRST_UPGRADE_SEED / 2;
+
 /// Panics if the seed breaks an invariant.
 pub fn run(seed: u64, mut trace: Trace) -> Report {
     let mut upgrade = (seed >= FIRST_UPGRADE_SEED).then(|| Upgrade::new(Dice::new(seed)));
     let seed = seed % FIRST_UPGRADE_SEED;
+    let pool_dice = (seed >= FIRST_POOL_SEED).then(|| Dice::new(seed));
+    let seed = seed % FIRST_POOL_SEED;
     let mut dice = Dice::new(seed);
     if (FIRST_SHIPPED_SEED..FIRST_SNAPSHOT_SEED).contains(&seed) {
         return report(&shipped::run(dice, trace), std::iter::empty());
@@ -131,6 +136,7 @@ pub fn run(seed: u64, mut trace: Trace) -> Report {
     if has_restores {
         restore::leave_out_removals(&mut mix);
     }
+    pool_dice.into_iter().for_each(|dice| mix.add_pools(dice));
     trace.note(Time(0), format_args!("{mix:?}"));
     let program = if upgrade.is_some() { Program::Previous } else { Program::This };
     let mut cluster = Cluster::running(program, mix.spec.clone(), trace);

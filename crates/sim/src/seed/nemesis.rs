@@ -233,7 +233,8 @@ impl Nemesis {
 
 /// The members and learners of some group that has been written to, or at first of any.
 pub(super) fn busy_members(cluster: &Cluster, dice: &mut Dice) -> Vec<NodeId> {
-    let key: ChunkKey = dice.pick_from(cluster.ledger.written_chunks()).unwrap_or_default();
-    let group = cluster.map().group(cluster.map().group_of(key)).expect("there are groups");
+    let key: Option<ChunkKey> = dice.pick_from(cluster.ledger.written_chunks());
+    let (map, first) = (cluster.map(), cluster.map().groups.iter().next());
+    let group = key.map_or(first, |key| map.group(map.group_of(key))).expect("there are groups");
     group.acting.iter().copied().chain(group.learners.iter().map(|it| it.node)).collect()
 }

@@ -25,13 +25,13 @@ impl Cluster {
         // Restored monitors refuse a key that has no date.
         let date = if self.ledger.has_been_restored { 1 } else { 0 };
         let key = Key::dated(date, self.dice.any());
-        self.give(monitor, Input::Admin(key, request));
+        self.give(monitor, Input::Admin(key, self.spec.scatter(request)));
         key
     }
 
     /// Hands a request in again, under the key that it was first given.
     pub fn repeat_admin(&mut self, monitor: MonitorId, key: Key, request: Request) {
-        self.give(monitor, Input::Admin(key, request));
+        self.give(monitor, Input::Admin(key, self.spec.scatter(request)));
     }
 
     /// Takes the answer to the request with this key, if it has come.

@@ -20,6 +20,7 @@ mod lost;
 mod monitor;
 mod network;
 mod pipe;
+mod pools;
 mod previous;
 mod process;
 mod processes;

@@ -59,6 +59,6 @@ impl Cluster {
             drive: config.drive.into(),
             machine_addresses: config.machine_addresses,
         };
-        ballast_node::inventory(&store, boot, None)
+        Inventory { pool: config.pool, ..ballast_node::inventory(&store, boot, None) }
     }
 }

@@ -27,6 +27,12 @@ pub struct Spec {
     pub racks: u32,
     /// And round this many hosts, which must be a multiple of that. With none, each has its own.
     pub hosts: u32,
+    /// The nodes of `pool-0`, `pool-1` and so on. The rest are in the default pool.
+    pub pools: Vec<std::ops::Range<u32>>,
+    /// Each new volume or clone goes to some pool, with no word of that from whoever makes it.
+    pub scatters_volumes: bool,
+    /// Or else each goes to this one.
+    pub usual_pool: Option<&'static str>,
     /// This sets the number of groups.
     pub max_copies_per_node: u32,
     /// The size of each node's disk.
@@ -73,6 +79,9 @@ impl Default for Spec {
             gateways: 1,
             racks: 0,
             hosts: 0,
+            pools: Vec::new(),
+            scatters_volumes: false,
+            usual_pool: None,
             max_copies_per_node: 32,
             disk_bytes,
             sector_size: 4096,
@@ -117,6 +126,7 @@ impl Spec {
             name: name_of(id),
             host: format!("host-{}", id.0.checked_rem(self.hosts).unwrap_or(id.0)),
             rack: format!("rack-{}", id.0.checked_rem(self.racks).unwrap_or(0)),
+            pool: self.pool_of(id),
             drive: Default::default(),
             address: address_of(id.into()),
             machine_addresses: Vec::new(),

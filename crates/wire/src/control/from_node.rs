@@ -102,6 +102,13 @@ pub enum FromNode {
     Stragglers(Vec<crate::Straggling>),
     /// Its path to this peer has a fault other than a narrow one. It is only shown to operators, from format 10 on.
     BadPath(ballast_map::Peer, crate::PathFault),
+    /// From a node that names a pool, which boots only once this is answered. Repeated until it is welcomed.
+    AskForPool {
+        /// To be echoed by [`ToNode::InPool`], or by [`ToNode::Rejected`].
+        nonce: u64,
+        /// The pool's.
+        name: String,
+    },
 }
 
 /// A node that has started asks for an incarnation, and says what its disk holds.

@@ -49,6 +49,20 @@ pub struct Grant {
     pub view: Option<Arc<View>>,
 }
 
+impl Grant {
+    /// Whether each pool that it reads from has been founded. The default pool can have volumes before that.
+    pub fn has_groups_in(&self, map: &ballast_map::Map) -> bool {
+        let mut levels = self.view.iter().flat_map(|view| &view.levels);
+        map.is_founded(self.pool()) && levels.all(|level| map.is_founded(level.volume.pool()))
+    }
+
+    /// The pool that holds the volume's own layers, or the snapshot's.
+    pub fn pool(&self) -> ballast_map::PoolId {
+        let own = self.view.as_ref().and_then(|view| view.levels.first());
+        own.map_or(self.volume, |level| level.volume).pool()
+    }
+}
+
 /// Zero means no limit.
 // A new volume has no limits. Gain: a cap on one tenant, however idle the cluster is; what its
 // neighbours gain was not measured. No reason for the default is recorded, but the scheduler shares

@@ -94,6 +94,13 @@ pub enum ToNode {
     AskReceipt(Epoch),
     /// A flattened clone has lost a block, of which this node may have the original.
     SendOriginal(crate::layers::Original),
+    /// Answers [`FromNode::AskForPool`].
+    InPool {
+        /// Echoes the question's.
+        nonce: u64,
+        /// The number of the pool that it has named.
+        pool: ballast_map::PoolId,
+    },
 }
 
 /// Why the cluster will not have a node's process.
@@ -129,6 +136,21 @@ pub enum Rejection {
         /// Where the node listens.
         serving: SocketAddr,
     },
+    /// Its file or its disk is of another pool than the map has it in.
+    #[error(
+        "it has joined another pool than its file names, or than its disk was written in. To change \
+         a node's pool, drain it, remove it, and join its disk again"
+    )]
+    OtherPool,
+    /// It names a pool, and format 10 is not in use.
+    #[error("it names a pool, and there can be none until `ballast upgrade finish`")]
+    PoolsNeedUpgrade,
+    /// It names a new pool, and every number is taken.
+    #[error("it names a new pool, and the cluster has 31 besides the default, which is the limit")]
+    TooManyPools,
+    /// No pool can have that name.
+    #[error("its pool's name is not valid: use up to 128 letters, digits, '_', '.' and '-'")]
+    BadPoolName,
 }
 
 /// What the monitor makes of a booting node's disk.

@@ -230,6 +230,7 @@ impl Job<'_> {
             snapshot: own.id,
             shared: source.shared,
             limits,
+            pool: source.pool.clone(),
             tree,
         })
     }

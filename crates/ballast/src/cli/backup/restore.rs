@@ -7,7 +7,7 @@ use ballast_backup::{BackupName, Manifest, SavedVolume, Store};
 use ballast_daemon::api::{Client, ClientError};
 use ballast_map::Format;
 use ballast_monitor::admin::{
-    Error, ImportStep, VolumeDetail, VolumeOrder, check_name, with_number,
+    Error, ImportStep, VolumeDetail, VolumeOrder, check_name, with_number, with_pool,
 };
 use ballast_wire::control::{Limits, with_token};
 use ballast_wire::share::Weight;
@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 
 use super::From;
 use super::link::{Link, Transfer};
-use crate::cli::{Options, patiently, wait};
+use crate::cli::{Options, patiently, pool, wait};
 use crate::route::Route;
 
 #[derive(clap::Args)]
@@ -30,6 +30,9 @@ pub struct Restore {
     /// Only this volume of the backup. It may be given several times
     #[arg(long, value_name = "VOLUME")]
     only: Vec<String>,
+    /// The pool to put them in [default: the one that each was in, if this cluster has it]
+    #[arg(long, value_parser = pool::parse_name)]
+    pool: Option<String>,
     #[command(flatten)]
     transfer: Transfer,
 }
@@ -39,6 +42,7 @@ struct Target<'a> {
     client: &'a Client,
     saved: &'a SavedVolume,
     name: String,
+    pool: Option<String>,
     token: u64,
 }
 
@@ -95,7 +99,10 @@ impl Restore {
             .volumes
             .iter()
             .filter(|it| self.only.is_empty() || self.only.contains(&it.name));
+        let pools = pool::named(client)?;
         let target = |saved: &'a SavedVolume| {
+            let former = saved.pool.clone().filter(|name| pools.iter().any(|it| it.name == *name));
+            let pool = self.pool.clone().or(former);
             let name = format!("{}{}", self.prefix, saved.name);
             check_name(&name)?;
             match client.get::<VolumeDetail>(&["volumes", &name]).map(|it| it.import_remedy) {
@@ -105,7 +112,7 @@ impl Restore {
                 }
                 // If that does not mean that the name is free, making the volume will say so.
                 Err(ClientError::Refused(..)) => {
-                    Ok(Target { client, saved, name, token: rand::random() })
+                    Ok(Target { client, saved, name, pool, token: rand::random() })
                 }
                 Err(error) => Err(error.into()),
             }
@@ -120,7 +127,7 @@ impl Restore {
         target: &Target,
         bar: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let (Target { client, saved, name, token }, tree) = (target, &target.saved.tree);
+        let (Target { client, saved, name, token, .. }, tree) = (target, &target.saved.tree);
         let id = client.get::<VolumeDetail>(&["volumes", name])?.id;
         let link = Link::open(route, &with_token(name, *token), (id, tree.size), &self.transfer)?;
         store.restore(tree, &link, bar)?;
@@ -150,7 +157,9 @@ impl Target<'_> {
     }
 
     fn make(&self) -> anyhow::Result<()> {
-        Ok(self.order(&ImportStep::Create { size: self.saved.tree.size })?)
+        let (name, token) = (with_pool(self.pool.as_deref(), &self.name), self.token.to_string());
+        let create = ImportStep::Create { size: self.saved.tree.size };
+        Ok(patiently(|| self.client.order(&["imports", &name, &token], &create))?)
     }
 
     /// A snapshot with the backup's time says how old the data is, and is a way back to it.

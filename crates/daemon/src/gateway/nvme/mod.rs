@@ -273,7 +273,8 @@ impl Target {
         }
         // Only a snapshot's name has one.
         let is_read_only = name.contains('@') || objection.is_some();
-        let (cluster, volume, serial) = (self.cluster.0, grant.volume.0, grant.serial.to_string());
+        let (cluster, volume, serial) =
+            (self.cluster.0, grant.volume.number().0, grant.serial.to_string());
         let token = split_token(&name).1.unwrap_or_default().to_owned();
         Ok((claim, Namespace { serial, size: grant.size, is_read_only, cluster, volume, token }))
     }

@@ -44,8 +44,8 @@ const CLIENT_RESERVE: u64 = 256 << 10;
 #[derive(Default)]
 pub struct Commands {
     jobs: Slab<Job>,
-    /// The memory that the jobs stand for, in bytes.
-    outstanding: u64,
+    /// The memory that the jobs stand for, in bytes. Those that wait for one pool take no room from the others'.
+    outstanding: ballast_map::ByPool<u64>,
     /// Volumes that may have something to send, in the order of their turns.
     ready: VecDeque<VolumeSlot>,
     /// When to wake each volume that waits for its limits or for credit.
@@ -103,6 +103,7 @@ impl Commands {
         let volume = &mut lane.volumes.all[state.volume.0];
         let &Grant { size, revision, .. } =
             volume.grant().expect("a volume with clients is attached");
+        let pool = volume.pool();
         let payload = if let Command::Write { data, .. } = &command { data.len() } else { 0 };
         let is_zeroes = matches!(
             command,
@@ -153,6 +154,7 @@ impl Commands {
             door,
             is_parked: must_ask,
             volume: state.volume,
+            pool,
             kind,
             cursor: range.start,
             whole,
@@ -169,10 +171,14 @@ impl Commands {
         };
         job.weight += job.data_len();
         let depth = volume.depth.record(volume.jobs);
-        lane.batch_timer.handle_request(now, self.jobs.is_empty(), depth);
+        lane.batch_timer.of_mut(pool).handle_request(
+            now,
+            *self.outstanding.of_mut(pool) == 0,
+            depth,
+        );
         volume.jobs += 1;
         state.outstanding += job.weight;
-        self.outstanding += job.weight;
+        *self.outstanding.of_mut(pool) += job.weight;
         if job.kind.is_write() && volume.precedence.is_guarded(client) {
             volume.drain.guard(&job);
         }
@@ -192,10 +198,11 @@ impl Commands {
     }
 
     pub fn has_room(&self, lane: &Lane, client: ClientId) -> bool {
-        let own = lane.volumes.clients.get(&client).map_or(0, |client| client.outstanding);
+        let Some(client) = lane.volumes.clients.get(&client) else { return true };
         // None may hold more than is still free, so clients that all want more get equal parts.
-        let free = MAX_LANE_BYTES.saturating_sub(self.outstanding);
-        own < CLIENT_RESERVE || own < MAX_CLIENT_BYTES.min(free)
+        let taken = || *self.outstanding.of(lane.volumes[client.volume].pool());
+        client.outstanding < CLIENT_RESERVE
+            || client.outstanding < MAX_CLIENT_BYTES.min(MAX_LANE_BYTES.saturating_sub(taken()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -264,7 +271,7 @@ impl Commands {
         }
         let job = self.jobs.remove(slot.0);
         self.release_held(lane, &job);
-        self.outstanding -= job.weight;
+        *self.outstanding.of_mut(job.pool) -= job.weight;
         let volume = &mut lane.volumes.all[job.volume.0];
         volume.jobs -= 1;
         if volume.is_unused() || volume.arrivals.is_in_the_way() {
@@ -292,7 +299,7 @@ impl Commands {
                 last,
             );
         }
-        lane.batch_timer.handle_answer(now, latency, is_write);
+        lane.batch_timer.of_mut(job.pool).handle_answer(now, latency, is_write);
         let result = job.error.map_or_else(|| Ok(job.kind.into_answer()), Err);
         lane.events.push_back(Event::Completed { client: job.client, tag: job.tag, result });
     }
@@ -308,7 +315,7 @@ impl Commands {
     pub fn forget_jobs(&mut self, volume: VolumeSlot) {
         self.jobs.retain(|_, job| {
             if job.volume == volume {
-                self.outstanding -= job.weight;
+                *self.outstanding.of_mut(job.pool) -= job.weight;
             }
             job.volume != volume
         });

@@ -145,7 +145,7 @@ impl Commands {
             let (is_excess, is_clear) = (backlog.begin(now, job), backlog.is_clear(now));
             let has_limit = backlog.window.has_limit();
             if !is_clear && has_limit {
-                lane.batch_timer.handle_overload(now);
+                lane.batch_timer.of_mut(job.pool).handle_overload(now);
             }
             let is_clear =
                 (is_clear || self.is_spared(lane, slot) || self.is_behind_one_group(lane, slot))

@@ -63,7 +63,8 @@ impl Hedging {
 impl InFlight {
     pub(super) fn plan_hedge(&mut self, lane: &Lane, now: Time, number: u64, piece: &mut Piece) {
         if lane.feed.map().settings.isolation {
-            let due = now + self.hedging.begin_read() * effort(piece);
+            let due =
+                now + self.hedging.of_mut(piece.key.volume.pool()).begin_read() * effort(piece);
             piece.alarm = Some(Alarm::Hedge(due));
             self.timers.push(Reverse((due, number)));
         }
@@ -72,8 +73,12 @@ impl InFlight {
     pub(super) fn hedge(&mut self, lane: &mut Lane, now: Time, number: u64) {
         let piece = &self.pieces[&number];
         let (node, sent) = piece.latest();
-        self.steering.handle_late(now, node, (now - sent) / effort(piece));
-        if self.hedging.handle_late() {
+        self.steering.of_mut(piece.key.volume.pool()).handle_late(
+            now,
+            node,
+            (now - sent) / effort(piece),
+        );
+        if self.hedging.of_mut(piece.key.volume.pool()).handle_late() {
             lane.counters.hedges += 1;
             self.send_again(lane, now, number);
         }

@@ -25,7 +25,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use ballast_map::{Epoch, Map, NodeId, Peer, Time};
+use ballast_map::{ByPool, Epoch, Map, NodeId, Peer, Time};
 use ballast_wire::client::{Earlier, Outcome, Pass, Refusal, Reply, Request, Write};
 use ballast_wire::control::FromGateway;
 use ballast_wire::old_disks::{KeptProofs, Proof};
@@ -60,15 +60,16 @@ pub struct InFlight {
     groups: Groups,
     pub reminders: Reminders,
     offers: deposits::Offers,
-    steering: Steering,
-    hedging: Hedging,
+    /// One pool may be far slower than the next, or down, so each has its own estimates and budget.
+    steering: ByPool<Steering>,
+    hedging: ByPool<Hedging>,
     heirs: heirs::Heirs,
     transits: Transits,
     liveness: Liveness,
     overdue: Overdue,
     questions: Questions,
-    slowest_write: retry::Slowest,
-    retry_budget: retry::Budget,
+    slowest_write: ByPool<retry::Slowest>,
+    retry_budget: ByPool<retry::Budget>,
     /// When to look at the piece with each number.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     sweep_due: Option<Time>,
@@ -119,7 +120,7 @@ impl InFlight {
         {
             piece.note(lane, Fate::Sent(Earlier { incarnation, number }));
         }
-        self.retry_budget.earn();
+        self.retry_budget.of_mut(piece.key.volume.pool()).earn();
         self.questions.earn();
         self.send_try(lane, now, number, &mut piece);
         (piece.launched, piece.first_epoch) = (now, piece.latest_epoch);
@@ -147,8 +148,11 @@ impl InFlight {
             (piece.interval, piece.tries) = (group.interval, 0);
             piece.asked.clear();
         }
-        let node =
-            if piece.is_read() { self.steering.choose(now, lane, piece) } else { group.primary() };
+        let node = if piece.is_read() {
+            self.steering.of_mut(piece.key.volume.pool()).choose(now, lane, piece)
+        } else {
+            group.primary()
+        };
         piece.asked.retain(|(asked, _)| *asked != node && group.acting.contains(asked));
         piece.asked.push((node, now));
         piece.alarm = None;
@@ -176,7 +180,7 @@ impl InFlight {
             pass: level.map_or(grant.pass, |level| level.pass),
             acknowledged,
             proof: self.groups.proof(piece.key),
-            haste: lane.batch_timer.haste(),
+            haste: lane.batch_timer.of(grant.pool()).haste(),
             demand: volume.backlog.demand(piece, self.transits.to(node)),
             action: piece.action(
                 (settled, since),
@@ -196,7 +200,7 @@ impl InFlight {
     ) -> Option<Answered> {
         let Reply { number, epoch, credit, spent_us, proof, committed, outcome, .. } = reply;
         let Some(piece) = self.pieces.get(&number) else {
-            self.steering.handle_straggler(now, number, from);
+            self.steering.iter_mut().for_each(|it| it.handle_straggler(now, number, from));
             return None;
         };
         let sent = piece.sent_to(from)?;
@@ -239,7 +243,9 @@ impl InFlight {
                 None
             }
             Outcome::Written(position) if !is_read => {
-                self.slowest_write.record(now, now - piece.latest().1);
+                self.slowest_write
+                    .of_mut(piece.key.volume.pool())
+                    .record(now, now - piece.latest().1);
                 self.overdue.handle_written(now, piece.latest().1);
                 self.handle_written(lane, now, number, from, (position, proof))
             }
@@ -367,7 +373,7 @@ impl InFlight {
             && lane.volumes[piece.volume].backlog.is_background;
         let error = if is_hopeless { CommandError::Hopeless } else { CommandError::Unreadable };
         let piece = self.take_piece(number);
-        self.steering.handle_answer(now, number, from, &piece);
+        self.steering.of_mut(piece.key.volume.pool()).handle_answer(now, number, from, &piece);
         Some(if is_unreadable {
             Answered::Done(piece, Err(error))
         } else {
@@ -416,7 +422,7 @@ impl InFlight {
         if lane.feed.map().is_alive(node) {
             self.liveness.handle_disconnect(now, node);
         }
-        self.steering.handle_disconnect(now, node);
+        self.steering.of_mut(lane.feed.map().pool_of(node)).handle_disconnect(now, node);
         self.retry_all_at(lane, now, node);
         self.sweep_by(now);
     }

@@ -91,7 +91,9 @@ impl InFlight {
             piece.is_read() && piece.asked.len() < piece.group(lane.feed.map()).acting.len();
         let due = match has_others {
             true => now,
-            false if self.retry_budget.spend(now) => now + backoff(REFUSED, piece.tries),
+            false if self.retry_budget.of_mut(piece.key.volume.pool()).spend(now) => {
+                now + backoff(REFUSED, piece.tries)
+            }
             false => now + backoff(REFUSED_IN_OVERLOAD, piece.tries),
         };
         piece.alarm = Some(Alarm::Retry(due));
@@ -139,7 +141,9 @@ impl InFlight {
             self.liveness.expect(now, piece.latest().0, piece.latest().1);
             if piece.is_read() && has_failed(piece.job) {
                 abandoned.push(self.take_piece(number));
-            } else if self.seems_lost(lane, now, piece) && self.retry_budget.spend(now) {
+            } else if self.seems_lost(lane, now, piece)
+                && self.retry_budget.of_mut(piece.key.volume.pool()).spend(now)
+            {
                 self.retry(lane, now, number);
             }
         }
@@ -151,9 +155,11 @@ impl InFlight {
         if piece.is_read() {
             let steers = lane.feed.map().settings.isolation;
             let waits = if steers { READ } else { WRITE };
-            now - sent >= backoff(waits, piece.tries) + self.hedging.patience()
+            now - sent
+                >= backoff(waits, piece.tries) + self.hedging.of(piece.key.volume.pool()).patience()
         } else {
-            let patience = backoff(WRITE, piece.tries) + self.slowest_write.get(now) * 2;
+            let patience = backoff(WRITE, piece.tries)
+                + self.slowest_write.of(piece.key.volume.pool()).get(now) * 2;
             now - sent >= patience && self.liveness.is_answering(now, node)
         }
     }

@@ -310,7 +310,7 @@ impl Leader {
             Some((lane, _)) => {
                 format!("{} has writes that do not finish", state.name_of(Peer::Gateway(*lane)))
             }
-            None if may_end_some && fence > state.forest.spread => {
+            None if may_end_some && fence > state.spread_in(id.pool()) => {
                 self.volumes.layers.wants_spread = true;
                 UNSPREAD.into()
             }

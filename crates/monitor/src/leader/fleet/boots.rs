@@ -162,7 +162,8 @@ impl Boots {
             return false;
         };
         let incarnation = state.map.nodes[&node].incarnation;
-        let (epoch, disk, key) = (state.map.epoch, record.age, state.key);
+        let (epoch, disk, key) =
+            (state.map.epoch, record.age, state.key_of(state.map.pool_of(node)));
         let (unbroken_since, checksum_key) = (record.unbroken_since, state.checksum_key);
         world.tell_node(
             node,

@@ -27,6 +27,7 @@ impl Leader {
                     self.barrier.defer(Deferred::Opening(node, nonce), true);
                 }
             }
+            FromNode::AskForPool { nonce, name } => self.fleet.joins.hear(world, node, nonce, name),
             FromNode::Boot(boot)
                 if self.recovery.vouching.delays_boot(world.state, node, &boot) =>
             {
@@ -44,7 +45,7 @@ impl Leader {
                 }
                 if self.fleet.liveness.hear(world, node, &heartbeat) {
                     // A node whose disk hangs answers no entry, and its peers may hear nothing else either.
-                    if !self.fleet.health.is_stalled(world.now, node) {
+                    if !self.fleet.health.of(node).is_stalled(world.now, node) {
                         self.fleet.cuts.hear_answer(world.now, node);
                     }
                     self.has_news |= self.fleet.liveness.is_calling_roll(world.now);

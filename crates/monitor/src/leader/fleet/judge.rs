@@ -16,6 +16,7 @@ impl Leader {
         let lag = self.fleet.lag.get(world.now).max(self.fleet.start.lag());
         if has_ticked || self.fleet.liveness.is_calling_roll(world.now) {
             self.fleet.liveness.decide(world, self.fleet.cuts.storm(world.now), lag, commands);
+            self.fleet.joins.decide(commands);
             self.fleet.boots.decide(world, &self.fleet.liveness, &self.fleet.marks, commands);
             self.fleet.marks.accompany(world.state, commands);
         }
@@ -28,7 +29,7 @@ impl Leader {
                 !world.state.map.is_alive(node)
                     && (opening.contains(&node) || liveness.is_heard_lately(world.now, node))
             };
-            let is_due_back = |node| health.is_held(node) || is_starting(node);
+            let is_due_back = |node| health.of(node).is_held(node) || is_starting(node);
             commands.extend(long_lags.decide(world.now, world.state, is_due_back));
             self.fleet.groups.decide(&self.fleet.start, commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);

@@ -6,6 +6,7 @@ pub(super) mod damaged;
 pub(super) mod deposits;
 pub(super) mod groups;
 mod hear;
+pub(super) mod joins;
 mod judge;
 pub(super) mod lag;
 pub(super) mod leaves;
@@ -25,7 +26,7 @@ mod welcomes;
 
 use ballast_wire::relay::Carrier;
 
-use crate::health::Health;
+use crate::health::Healths;
 use crate::seekers::Openers;
 use crate::state::State;
 
@@ -36,7 +37,8 @@ pub(super) struct Fleet {
     pub deposits: deposits::Deposits,
     pub damaged: damaged::Damaged,
     pub groups: groups::Groups,
-    pub health: Health,
+    pub health: Healths,
+    pub joins: joins::Joins,
     pub lag: lag::Lag,
     pub bad_paths: paths::BadPaths,
     pub lag_roll_call: roll_call::LagRollCall,
@@ -61,7 +63,8 @@ impl Fleet {
             deposits: deposits::Deposits::new(term),
             damaged: Default::default(),
             groups: Default::default(),
-            health: Health::new(state),
+            health: Healths::new(state),
+            joins: Default::default(),
             lag: Default::default(),
             bad_paths: Default::default(),
             lag_roll_call: Default::default(),

@@ -83,8 +83,8 @@ impl Start {
         let mut has_newcomers = false;
         for change in &delta.changes {
             match change {
-                Change::Found(_) => {
-                    self.awaited = state.nodes.keys().map(|node| (*node, delta.epoch)).collect();
+                _ if let Some(pool) = change.founds() => {
+                    self.awaited.extend(state.nodes_in(pool).map(|(node, _)| (node, delta.epoch)));
                     has_newcomers = true;
                 }
                 Change::Node(node, Some(info)) if info.incarnation > self.last_incarnation => {

@@ -109,5 +109,6 @@ impl Steps {
 /// Whether the node's absence holds anything up: the founding, or a group that could not drop it.
 fn is_awaited(state: &State, node: NodeId) -> bool {
     let mut groups = state.groups_of(node).filter_map(|id| state.map.group(id));
-    state.map.groups.is_empty() || groups.any(|it| it.involves(node) && it.out() != Some(node))
+    !state.map.is_founded(state.map.pool_of(node))
+        || groups.any(|it| it.involves(node) && it.out() != Some(node))
 }

@@ -7,7 +7,7 @@ use ballast_map::{GatewayId, NodeId, Time};
 use ballast_wire::control::Wait;
 
 use super::stalls::{FRESH, Stalls};
-use crate::health::Health;
+use crate::health::Healths;
 use crate::leader::World;
 
 const MAX_WARNINGS: usize = 8;
@@ -30,7 +30,7 @@ impl Waits {
         &self,
         world: &World,
         stalls: &Stalls,
-        health: &Health,
+        health: &Healths,
     ) -> impl Iterator<Item = String> {
         let mut fresh: Vec<_> =
             self.0.iter().filter(|(_, (at, _))| world.now - *at < FRESH).collect();
@@ -50,7 +50,7 @@ impl Waits {
     }
 }
 
-fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String {
+fn cause(world: &World, stalls: &Stalls, health: &Healths, wait: &Wait) -> String {
     let state = world.state;
     let (id, asked) = (wait.stall.group, wait.stall.node);
     let (group, doubts) = (&state.map.groups[id.0 as usize], &state.doubts[id.0 as usize]);
@@ -86,7 +86,7 @@ fn cause(world: &World, stalls: &Stalls, health: &Health, wait: &Wait) -> String
         _ if !wait.is_write && group.acting.iter().all(|it| seems_new(world, *it)) => {
             "its members have just started, and may be waiting for another gateway that has had the volume".into()
         }
-        _ if health.is_overloaded() || health.are_most_saturated(state) => {
+        _ if health.of(group.primary()).is_overloaded() || health.of(group.primary()).are_most_saturated(state) => {
             "the cluster is overloaded".into()
         }
         _ => format!("{} is slow to answer", name(asked)),

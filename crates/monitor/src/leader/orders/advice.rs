@@ -39,7 +39,9 @@ impl Leader {
                 };
                 let status = all.nodes.into_iter().find(|node| node.id == id.0);
                 let Some(status) = status else { return Ok(None) };
-                Reply::Explain(Box::new(self.fleet.health.explain(world.now, state, id, status)))
+                Reply::Explain(Box::new(
+                    self.fleet.health.of(id).explain(world.now, state, id, status),
+                ))
             }
             Query::Certificates => Reply::Certificates(state.certificates()),
             Query::Tokens => Reply::Tokens(state.tokens(world.unix_ms)),
@@ -77,8 +79,9 @@ impl Leader {
             // A member that lags is still there only because the group could not drop it.
             let is_prompt = |node| state.map.is_alive(node) && !state.map.is_lagging(node);
             let stays = |node: &&NodeId| !nodes.contains(node) && is_prompt(**node);
-            let is_steady =
-                |node: &NodeId| !self.fleet.health.is_about_to_lag(world.now, state, *node);
+            let is_steady = |node: &NodeId| {
+                !self.fleet.health.of(*node).is_about_to_lag(world.now, state, *node)
+            };
             let rest = || group.acting.iter().filter(stays).copied().filter(is_steady);
             let reaches = |from: NodeId, to| !state.cuts.contains(&(from.into(), to));
             let can_talk = |one, other| reaches(one, other) && reaches(other, one);

@@ -43,7 +43,8 @@ fn is_ahead(state: &State, node: NodeId, message: &Message) -> bool {
             *have > state.map.epoch || is_unknown(state, node, seen.reach())
         }
         Message::FromNode(FromNode::Heartbeat(heartbeat)) => {
-            heartbeat.incarnation > issued || heartbeat.latest_volume > state.catalogue.last_id()
+            heartbeat.incarnation > issued
+                || heartbeat.latest_volume.number() > state.catalogue.last_id()
         }
         Message::FromNode(FromNode::Boot(boot)) => {
             let unaccounted = state.nodes.get(&node).and_then(|it| it.unaccounted.as_ref());

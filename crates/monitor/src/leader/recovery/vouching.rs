@@ -246,6 +246,7 @@ fn concerns_volumes(request: &Request) -> bool {
         Request::Query(
             Query::Volumes
                 | Query::FindVolumes(_)
+                | Query::VolumesIn { .. }
                 | Query::FindSnapshots(_)
                 | Query::Volume { .. }
                 | Query::Snapshots { .. }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, NodeId, Peer, Time, VolumeId};
+use ballast_map::{Epoch, GatewayId, GroupId, Incarnation, NodeId, Peer, PoolId, Time, VolumeId};
 use ballast_wire::control::{FlattenObstacle, FlattenProgress, ToGateway};
 
 use crate::admin::Key;
@@ -15,7 +15,7 @@ use crate::leader::World;
 use crate::leader::access::gateways::Gateways;
 use crate::leader::fleet::groups::Groups;
 use crate::leader::fleet::marks::Marks;
-use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, State, Volume};
+use crate::state::{Command, GatewayCommand, LayerCommand, MAX_PLANS, PoolCommand, State, Volume};
 
 /// How long writes stay paused for a holder that does not answer.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
@@ -34,7 +34,7 @@ type Life = (GatewayId, Incarnation);
 pub struct Layers {
     /// The latest map that each node is known to have.
     epochs: BTreeMap<NodeId, Epoch>,
-    spreading: Option<Spreading>,
+    spreading: BTreeMap<PoolId, Spreading>,
     /// When each pending snapshot last waited for a holder, if that was lately.
     last_held_up: BTreeMap<VolumeId, Time>,
     /// An order waits for a map to spread.
@@ -57,7 +57,7 @@ pub struct Layers {
 /// A map that every acting member is to have.
 struct Spreading {
     epoch: Epoch,
-    group_bits: ballast_map::GroupBits,
+    group_bits: u8,
     /// Those that are not yet known to.
     groups: Vec<GroupId>,
 }
@@ -111,7 +111,7 @@ impl Layers {
     ) {
         let state = world.state;
         if has_ticked {
-            commands.extend(self.spread(state, groups).map(Command::Layers));
+            self.spread(state, groups, commands);
             commands.extend(self.reclaim(world).map(Command::Layers));
             self.flatten(world, gateways, marks, commands);
         }
@@ -125,18 +125,37 @@ impl Layers {
     /// A group refuses an ended gateway once each member has the map that ended it, and has left
     /// every earlier interval: until then a primary that was dropped unawares can still add to its log.
     /// That stays so, and therefore the groups need not all be seen so at one moment.
-    fn spread(&mut self, state: &State, groups: &Groups) -> Option<LayerCommand> {
-        let (forest, map) = (&state.forest, &state.map);
+    fn spread(&mut self, state: &State, groups: &Groups, commands: &mut Vec<Command>) {
+        let forest = &state.forest;
         let is_wanted = std::mem::take(&mut self.wants_spread) || !forest.trees.is_empty();
         if !is_wanted || forest.last_fence <= forest.spread {
-            return None;
+            return;
         }
-        self.spreading
-            .take_if(|it| it.epoch <= forest.spread || it.group_bits != map.all_group_bits());
-        let Spreading { epoch, groups: waiting, .. } = self.spreading.get_or_insert_with(|| {
-            let groups = map.all_groups().map(|(id, _)| id).collect();
-            Spreading { epoch: forest.last_fence, group_bits: map.all_group_bits(), groups }
-        });
+        if !state.has_pools() {
+            let epoch = self.spread_in(state, groups, PoolId::DEFAULT);
+            return commands.extend(epoch.map(|it| Command::Layers(LayerCommand::Spread(it))));
+        }
+        // A pool that is down holds up only its own volumes.
+        let pools = || state.map.groups.pools().map(|(pool, _)| pool);
+        for pool in pools().filter(|pool| state.spread_in(*pool) < forest.last_fence) {
+            let epoch = self.spread_in(state, groups, pool);
+            commands.extend(epoch.map(|it| Command::Pool(PoolCommand::Spread(pool, it))));
+        }
+        let least = pools().map(|pool| state.spread_in(pool)).min();
+        let least = least.filter(|least| *least > forest.spread);
+        commands.extend(least.map(|it| Command::Layers(LayerCommand::Spread(it))));
+    }
+
+    fn spread_in(&mut self, state: &State, groups: &Groups, pool: PoolId) -> Option<Epoch> {
+        let (map, group_bits) = (&state.map, state.map.group_bits(pool));
+        let is_over =
+            |it: &Spreading| it.epoch <= state.spread_in(pool) || it.group_bits != group_bits;
+        self.spreading.retain(|of, it| *of != pool || !is_over(it));
+        let Spreading { epoch, groups: waiting, .. } =
+            self.spreading.entry(pool).or_insert_with(|| {
+                let groups = map.groups_in(pool).map(|(id, _)| id).collect();
+                Spreading { epoch: state.forest.last_fence, group_bits, groups }
+            });
         waiting.retain(|&id| {
             let group = &map.groups[id.0 as usize];
             let entered = groups.reports.active_in(id, group);
@@ -147,7 +166,7 @@ impl Layers {
             acting.clone().any(|node| known(node) < group.interval.max(*epoch))
                 && lineup.any(|node| known(node) < group.planned_interval().max(*epoch))
         });
-        waiting.is_empty().then_some(LayerCommand::Spread(*epoch))
+        waiting.is_empty().then_some(*epoch)
     }
 
     fn settle(
@@ -207,8 +226,16 @@ impl Layers {
         }
         let (round, since, finished) = &self.round;
         let plans = map.reclaim.plans.len();
-        if plans > 0 && finished.len() == map.groups.len() {
-            let left: BTreeSet<_> = self.left.values().flatten().copied().collect();
+        let is_through = |(pool, groups): &(PoolId, &[_])| {
+            finished.len() >= groups.len()
+                && pool.groups().take(groups.len()).all(|id| finished.contains(&id))
+        };
+        let through = map.groups.pools().filter(|it| plans > 0 && is_through(it));
+        let through = BTreeSet::from_iter(through.map(|(pool, _)| pool));
+        if !through.is_empty() {
+            // A pool that is down keeps its own plans for the next round.
+            let behind = map.reclaim.plans.keys().filter(|it| !through.contains(&it.pool()));
+            let left: BTreeSet<_> = self.left.values().flatten().chain(behind).copied().collect();
             let is_crowded = has_more && plans == MAX_PLANS && world.now - *since >= REVIEW_EVERY;
             if is_crowded || map.reclaim.plans.keys().any(|volume| !left.contains(volume)) {
                 return Some(LayerCommand::Reclaim { finished: Some((*round, left)) });

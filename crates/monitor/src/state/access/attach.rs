@@ -174,7 +174,7 @@ impl State {
     ) -> Grant {
         let view = self.view((gateway, life), id, volume);
         // The plain pass writes the bottom layer, which in a view belongs to snapshots.
-        let pass = view.is_none().then(|| self.key.pass(gateway.number, life, id));
+        let pass = view.is_none().then(|| self.key_of(id.pool()).pass(gateway.number, life, id));
         Grant {
             volume: id,
             revision: volume.revision,

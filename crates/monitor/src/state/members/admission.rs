@@ -206,6 +206,7 @@ impl State {
         let number = self.members.enrolled.remove(&(Role::Node, name.clone()));
         self.members.joins.remove(&(Role::Node, name.clone()));
         self.removed.extend(number.map(NodeId));
+        self.forget_empty_pools();
         self.revoke_removed_node(&name);
         self.record(EventKind::Ordered, name, "removed");
     }

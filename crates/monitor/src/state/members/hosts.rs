@@ -18,12 +18,12 @@ impl State {
     pub fn find_nodes(&self, names: &[String]) -> Result<BTreeSet<NodeId>, Error> {
         let mut all = BTreeSet::new();
         for name in names {
-            all.extend(self.nodes_in(name)?);
+            all.extend(self.nodes_called(name)?);
         }
         Ok(all)
     }
 
-    fn nodes_in(&self, place: &str) -> Result<Vec<NodeId>, Error> {
+    fn nodes_called(&self, place: &str) -> Result<Vec<NodeId>, Error> {
         let is_kind = |word: &str| LABELS.iter().any(|(kind, _)| *kind == word);
         let qualified = place.split_once('=').filter(|(kind, _)| is_kind(kind));
         let (wanted, name) = qualified.map_or((None, place), |(kind, name)| (Some(kind), name));

@@ -138,9 +138,12 @@ impl State {
     }
 
     /// Whether a machine that went by two labels still has two places in some home.
-    pub(crate) fn has_homes_to_part(&self) -> bool {
+    pub(crate) fn has_homes_to_part(&self, pool: ballast_map::PoolId) -> bool {
         self.nodes.values().any(|node| self.domain_of(node) != self.label_of(node))
-            && self.crowded(self.map.groups.iter().map(|group| &group.home)).next().is_some()
+            && self
+                .crowded(self.map.groups.of(pool).iter().map(|group| &group.home))
+                .next()
+                .is_some()
     }
 
     /// For each of these sets that has two nodes in one failure domain, one of the two.

@@ -267,6 +267,7 @@ impl State {
             (self.incarnation_of(id).unwrap_or_default(), self.next_incarnation());
         assert!(incarnation > last, "a node's incarnations only rise");
         let round = self.map.settings.scrub_round;
+        self.enter_pool(id);
         self.nodes.entry(id).or_insert_with(|| Node::new(&boot, round));
         self.note_whereabouts(id, &boot);
         let node = self.nodes.get_mut(&id).expect("it has a record");

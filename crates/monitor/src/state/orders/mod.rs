@@ -6,14 +6,14 @@ pub(super) mod numbered;
 
 use std::borrow::Cow;
 
-use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, Rewrite, VolumeId};
+use ballast_map::{Change, GatewayId, Group, Incarnation, NodeId, Peer, PoolId, Rewrite, VolumeId};
 
 use super::members::nodes::Sideline;
 use super::volumes::catalogue::check_size;
 use super::{Doubts, Fate, Presence, State, Volume};
 use crate::admin::{
-    Answer, AttachMode, BackupOrder, Error, Event, EventKind, ImportStep, Key, NodeOrder, Order,
-    Reply, Role, Setting, SnapshotOrder, VolumeOrder,
+    Answer, AttachMode, BackupOrder, Error, Event, EventKind, ImportStep, Key, NewVolume,
+    NodeOrder, Order, Reply, Role, Setting, SnapshotOrder, VolumeOrder,
 };
 
 const WEIGHTS: std::ops::RangeInclusive<u32> = 1..=1000;
@@ -76,12 +76,7 @@ impl State {
             Order::Backup(BackupOrder::End { saved, released }) => {
                 self.end_backup(&saved, &released)
             }
-            Order::CreateVolumes(volumes) => {
-                let names: Vec<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
-                self.catalogue.create(volumes)?;
-                self.note_new_names(&names);
-                self.record_volumes(&names, "created");
-            }
+            Order::CreateVolumes(volumes) => _ = self.create_volumes(volumes, None)?,
             Order::Volume { name, order: VolumeOrder::ForgetGuests } => {
                 self.forget_guests(&name)?
             }
@@ -154,6 +149,24 @@ impl State {
             Order::ReinstateAs { name, role } => self.reinstate(name, Some(role))?,
         }
         Ok(Reply::Done)
+    }
+
+    /// They are to be clones if their `parents` pool is given.
+    pub(super) fn create_volumes(
+        &mut self,
+        volumes: Vec<NewVolume>,
+        parents: Option<PoolId>,
+    ) -> Result<Vec<VolumeId>, Error> {
+        let place = |new: NewVolume| {
+            self.place_volume(&new.name, parents)
+                .map(|(pool, name)| (pool, NewVolume { name, ..new }))
+        };
+        let volumes: Vec<_> = volumes.into_iter().map(place).collect::<Result<_, _>>()?;
+        let names: Vec<_> = volumes.iter().map(|(_, volume)| volume.name.clone()).collect();
+        let ids = self.catalogue.create_in(volumes)?;
+        self.note_new_names(&names);
+        self.record_volumes(&names, parents.map_or("created", |_| "created as a clone"));
+        Ok(ids)
     }
 
     /// The holders that must let go of `volume` before `order` can be obeyed.
@@ -401,6 +414,7 @@ impl State {
         self.forget_member(Role::Node, id.0.into(), &node.name);
         self.revoke_removed_node(&node.name);
         self.change(Change::Node(id, None));
+        self.forget_empty_pools();
         self.record_removal(node);
         Ok(())
     }

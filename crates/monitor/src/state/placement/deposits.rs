@@ -19,7 +19,8 @@ impl State {
     /// Whether a primary of its group has made it, and no writes have been given up since.
     pub fn is_good(&self, proof: Proof) -> bool {
         let interval = self.map.group(proof.group).map(|group| group.interval);
-        Some(proof.acknowledged.interval) <= interval && self.key.has_made(&self.map, proof)
+        Some(proof.acknowledged.interval) <= interval
+            && self.key_of(proof.group.pool()).has_made(&self.map, proof)
     }
 
     /// Whether it is later than any that is kept for its group.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Change, Group, GroupId, NodeId, NodeState, Peer};
+use ballast_map::{COPIES, Change, Group, GroupId, NodeId, NodeState, Peer, PoolId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::homes::FULLEST;
@@ -76,10 +76,10 @@ impl Restless {
 }
 
 impl State {
-    /// So many nodes have just gone silent that the cause is surely one that will pass, and that
+    /// So many of a pool's nodes have just gone silent that the cause is surely one that will pass, and that
     /// copying their data would swamp the rest.
-    pub fn is_blackout(&self) -> bool {
-        let homes = || self.nodes.values().filter(|node| node.takes_data());
+    pub fn is_blackout(&self, pool: PoolId) -> bool {
+        let homes = || self.nodes_in(pool).map(|(_, node)| node).filter(|node| node.takes_data());
         let down = homes().filter(|node| node.state() == NodeState::Down).count();
         down >= 4 && down * 5 >= homes().count() * 2
     }
@@ -165,25 +165,30 @@ impl State {
 
     /// Fills in all that depends on how full the disks are.
     fn find_room(&mut self, fleet: &mut Fleet) {
-        let blackout = self.is_blackout();
-        let used: i64 = self.nodes.values().map(|it| i64::from(it.progress.used_segments)).sum();
-        let copy_size = (used / (self.map.groups.len() * COPIES).max(1).exact::<i64>()).max(1);
-        let Fleet { standings, substitutes, last_resorts, .. } = fleet;
-        substitutes.clear();
-        last_resorts.clear();
-        for (id, node) in &self.nodes {
-            let standing = standings.get_mut(id).expect("the fleet has every node");
+        fleet.substitutes.clear();
+        fleet.last_resorts.clear();
+        self.pools().into_iter().for_each(|pool| self.find_room_in(pool, fleet));
+        let map = self.map.clone();
+        for id in self.restless_groups() {
+            fleet.credit_substitutes(&map.groups[id.0 as usize], -1);
+        }
+    }
+
+    fn find_room_in(&self, pool: PoolId, fleet: &mut Fleet) {
+        let (blackout, copies) = (self.is_blackout(pool), self.map.groups.of(pool).len() * COPIES);
+        let used = self.nodes_in(pool).map(|(_, it)| i64::from(it.progress.used_segments));
+        let copy_size = (used.sum::<i64>() / copies.max(1).exact::<i64>()).max(1);
+        let substitutes = fleet.substitutes.entry(pool).or_default();
+        let last_resorts = fleet.last_resorts.entry(pool).or_default();
+        for (id, node) in self.nodes_in(pool) {
+            let standing = fleet.standings.get_mut(&id).expect("the fleet has every node");
             let (used, capacity) = (node.progress.used_segments, node.capacity_segments);
             standing.has_room = u64::from(used) * 100 < u64::from(capacity) * FULLEST;
             let free = i64::from(capacity) * USABLE / 100 - i64::from(used);
             standing.spare_copies = free / copy_size;
             if standing.fitness == Fitness::Good && node.takes_data() && !blackout {
-                if standing.has_room { substitutes.push(*id) } else { last_resorts.push(*id) }
+                if standing.has_room { substitutes.push(id) } else { last_resorts.push(id) }
             }
-        }
-        let map = self.map.clone();
-        for id in self.restless_groups() {
-            fleet.credit_substitutes(&map.groups[id.0 as usize], -1);
         }
     }
 }

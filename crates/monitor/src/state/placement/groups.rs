@@ -41,7 +41,7 @@ impl State {
         ids.extend(nodes.flat_map(|node| self.groups_of(*node)));
         let placed = self.map.all_groups().zip(homes.iter().flatten());
         ids.extend(placed.filter(|((_, group), home)| group.home != **home).map(|((id, _), _)| id));
-        self.plan_each(ids, homes.as_deref(), commands);
+        self.plan_each(ids, homes.as_ref(), commands);
         if self.step.has_lost_witnesses {
             self.await_writers();
         }
@@ -57,7 +57,7 @@ impl State {
     fn plan_each(
         &mut self,
         mut ids: Vec<GroupId>,
-        homes: Option<&[Members]>,
+        homes: Option<&ballast_map::ByGroup<Members>>,
         mut commands: Commands,
     ) {
         if ids.is_empty() {

@@ -10,5 +10,6 @@ pub(super) mod leaves;
 pub(super) mod model;
 pub(super) mod plain;
 pub(super) mod plan;
+pub(super) mod pools;
 pub(super) mod reserve;
 pub(super) mod space;

@@ -16,11 +16,11 @@
 //! group without two prompt copies. A node that a group has [waited for](Doubts::slow) counts there as
 //! one that has lagged for so long.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Group, GroupId, Learner, Members, NodeId, Peer, mix};
+use ballast_map::{COPIES, Group, GroupId, Learner, Members, NodeId, Peer, PoolId, mix};
 use rustc_hash::FxHashMap;
 
 use crate::state::Doubts;
@@ -71,10 +71,10 @@ pub struct Fleet {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// Paths that work, but slowly.
     pub detours: BTreeSet<(Peer, NodeId)>,
-    /// The nodes that may stand in for a member away from its home.
-    pub substitutes: Vec<NodeId>,
+    /// The nodes that may stand in for a member away from its home, by pool.
+    pub substitutes: BTreeMap<PoolId, Vec<NodeId>>,
     /// Those that could, but are nearly full. Only a group that takes no writes turns to them.
-    pub last_resorts: Vec<NodeId>,
+    pub last_resorts: BTreeMap<PoolId, Vec<NodeId>>,
     /// Two members are as good as a witness.
     pub trust_disks: bool,
 }
@@ -480,8 +480,9 @@ impl Draft<'_> {
     ) -> Option<NodeId> {
         let is_apart = |node| beside.iter().all(|&other| !self.fleet.share_domain(node, other));
         let is_fit = |node: &NodeId| counts(*node) && self.may_learn(*node) && is_apart(*node);
-        let last_resorts = if self.is_stalled() { &self.fleet.last_resorts[..] } else { &[] };
-        let pools = [&self.fleet.substitutes[..], last_resorts];
+        let last_resorts = self.fleet.last_resorts.get(&id.pool()).filter(|_| self.is_stalled());
+        let pools = [self.fleet.substitutes.get(&id.pool()), last_resorts];
+        let pools = pools.map(|nodes| nodes.map_or(&[][..], Vec::as_slice));
         let begun = self.group.learners.iter().map(|learner| learner.node);
         let begun = begun.filter(|node| pools.iter().any(|pool| pool.binary_search(node).is_ok()));
         let all = pools.into_iter().flat_map(|pool| {
@@ -536,7 +537,7 @@ mod tests {
         let (group, mut fleet) = moving(&[0, 1], 9);
         fleet.standings.insert(NodeId(4), fleet.standing(NodeId(1)));
         fleet.standings.retain(|node, _| ![1, 2].contains(&node.0));
-        fleet.substitutes = [0, 3, 4].map(NodeId).into();
+        fleet.substitutes.insert(PoolId::DEFAULT, [0, 3, 4].map(NodeId).into());
         let planned = plan(GroupId(0), &group, &Doubts::default(), true, &fleet);
         let learners: Vec<_> = planned.learners.iter().map(|it| (it.node.0, it.wanted)).collect();
         assert_eq!(learners, [(4, true)]);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Add, Sub};
 
 use ballast_cast::Cast;
-use ballast_map::{COPIES, Change, Group, NodeId};
+use ballast_map::{COPIES, Change, Group, NodeId, PoolChange, PoolId};
 use ballast_wire::control::HELD_BACK;
 use rustc_hash::FxHashMap;
 
@@ -58,55 +58,71 @@ type Loads = FxHashMap<NodeId, (u32, Load)>;
 
 impl State {
     /// The percentage that two deaths would take, unless the operator has given that room up.
-    pub fn reserve_needed(&self) -> u8 {
-        if self.policy.keep_room { self.reserve_needed } else { 0 }
+    pub fn reserve_needed(&self, pool: PoolId) -> u8 {
+        match pool {
+            _ if !self.policy.keep_room => 0,
+            PoolId::DEFAULT => self.reserve_needed,
+            _ => self.ten.pools.reserves_needed.get(&pool).copied().unwrap_or(0),
+        }
     }
 
     /// The percentage that should be kept. The map has less while that is not free.
-    pub fn reserve_wanted(&self) -> u8 {
-        self.reserve_needed().min(MAX_RESERVE)
+    pub fn reserve_wanted(&self, pool: PoolId) -> u8 {
+        self.reserve_needed(pool).min(MAX_RESERVE)
     }
 
-    /// A new shape must not fill the cluster at a stroke, least of all when a node is added to a full one.
     pub(crate) fn review_reserve(&mut self) {
-        let is_founded = self.step.changes.iter().any(|it| matches!(it, Change::Found(_)));
-        if is_founded || self.step.homes_outdated {
-            self.reserve_needed =
-                needed(self.map.groups.of(ballast_map::PoolId::DEFAULT), &self.loads());
+        for pool in Vec::from_iter(self.map.groups.pools().map(|(pool, _)| pool)) {
+            self.review_reserve_of(pool);
         }
-        let (wanted, kept) = (self.reserve_wanted(), self.map.settings.reserve_percent);
-        let percent = if self.step.has_shrunk {
+    }
+
+    /// A new shape must not fill the pool at a stroke, least of all when a node is added to a full one.
+    fn review_reserve_of(&mut self, pool: PoolId) {
+        let is_founded = self.step.changes.iter().any(|it| it.founds() == Some(pool));
+        if is_founded || self.step.homes_outdated {
+            let needed = needed(self.map.groups.of(pool), &self.loads(pool));
+            match pool {
+                PoolId::DEFAULT => self.reserve_needed = needed,
+                _ => _ = self.ten.pools.reserves_needed.insert(pool, needed),
+            }
+        }
+        let (wanted, kept) = (self.reserve_wanted(pool), self.map.reserve_percent(pool));
+        let percent = if self.step.shrunk.contains(&pool) {
             // The copies of the node that leaves may need what has been kept so far.
-            (1..=wanted).rev().find(|percent| self.has_room_for(*percent)).unwrap_or(0)
-        } else if wanted <= kept || self.has_room_for(wanted) {
+            (1..=wanted).rev().find(|percent| self.has_room_for(pool, *percent)).unwrap_or(0)
+        } else if wanted <= kept || self.has_room_for(pool, wanted) {
             wanted
         } else {
             kept
         };
-        if percent != kept {
-            self.change_settings(|settings| settings.reserve_percent = percent);
+        match pool {
+            _ if percent == kept => {}
+            PoolId::DEFAULT => self.change_settings(|settings| settings.reserve_percent = percent),
+            _ => self.change(Change::Pool(pool, PoolChange::Reserve(percent))),
         }
     }
 
     /// Both now, and once the data has moved.
-    fn has_room_for(&self, percent: u8) -> bool {
+    fn has_room_for(&self, pool: PoolId, percent: u8) -> bool {
         let used_by = |id: &NodeId| u64::from(self.nodes[id].progress.used_segments);
         // A node that is being rebuilt counts until it is removed, since the others' figures lag.
-        let used: u64 = self.nodes.keys().map(used_by).sum();
-        let copies = (self.map.groups.len() * COPIES).max(1) as u64;
-        self.loads().iter().all(|(id, (_, load))| {
+        let used: u64 = self.nodes_in(pool).map(|(id, _)| used_by(&id)).sum();
+        let copies = (self.map.groups.of(pool).len() * COPIES).max(1) as u64;
+        self.loads(pool).iter().all(|(id, (_, load))| {
             let segments = used_by(id).max(used * load.copies / copies);
             segments * 100 <= load.capacity * (100 - u64::from(percent) - HEADROOM)
         })
     }
 
-    fn loads(&self) -> Loads {
-        let takers = self.domains().filter(|(_, node, _)| node.takes_data());
+    fn loads(&self, pool: PoolId) -> Loads {
+        let own = self.domains().filter(|(id, ..)| self.map.pool_of(*id) == pool);
+        let takers = own.filter(|(_, node, _)| node.takes_data());
         let empty = |capacity: u32| Load { capacity: capacity.into(), copies: 0 };
         let mut loads: Loads = takers
             .map(|(id, node, domain)| (id, (domain, empty(node.capacity_segments))))
             .collect();
-        for node in self.map.groups.iter().flat_map(|group| &group.home) {
+        for node in self.map.groups.of(pool).iter().flat_map(|group| &group.home) {
             loads.entry(*node).and_modify(|(_, load)| load.copies += 1);
         }
         loads

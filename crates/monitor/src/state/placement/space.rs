@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ballast_map::{COPIES, FailureDomain, NodeId, SEGMENT_SIZE};
+use ballast_map::{COPIES, FailureDomain, NodeId, PoolId, SEGMENT_SIZE};
 
 use crate::admin::{EventKind, Loss, LossOutcome, tenants_limit};
 use crate::state::{Node, State};
@@ -12,18 +12,23 @@ const FULL_AGAIN_AFTER_MS: u64 = 3600 * 1000;
 
 impl State {
     /// The worst loss of a host, and of a rack if racks are the failure domains.
-    pub fn worst_losses(&self) -> Vec<Loss> {
-        let host = self.worst_loss(FailureDomain::Host, |node| &node.host);
+    pub fn worst_losses(&self, pool: PoolId) -> Vec<Loss> {
+        let host = self.worst_loss(pool, FailureDomain::Host, |node| &node.host);
         let by_rack = self.policy.failure_domain == FailureDomain::Rack;
-        let rack = by_rack.then(|| self.worst_loss(FailureDomain::Rack, |node| &node.rack));
+        let rack = by_rack.then(|| self.worst_loss(pool, FailureDomain::Rack, |node| &node.rack));
         host.into_iter().chain(rack.flatten()).collect()
     }
 
     /// Trying each place would take the square of the fleet's size. So it tries the largest of each
     /// failure domain, and of those that leave as much of their domains, only the largest again.
-    fn worst_loss(&self, of: FailureDomain, place: fn(&Node) -> &String) -> Option<Loss> {
+    fn worst_loss(
+        &self,
+        pool: PoolId,
+        of: FailureDomain,
+        place: fn(&Node) -> &String,
+    ) -> Option<Loss> {
         let (mut places, mut domains) = (BTreeMap::new(), BTreeMap::new());
-        for node in self.nodes.values().filter(|node| node.takes_data()) {
+        for (_, node) in self.nodes_in(pool).filter(|(_, node)| node.takes_data()) {
             let (domain, size) = (self.domain_of(node), u64::from(node.capacity_segments));
             *places.entry((place(node), domain)).or_insert(0) += size;
             *domains.entry(domain).or_insert(0) += size;
@@ -37,7 +42,7 @@ impl State {
         let losses = BTreeMap::from_iter(by_rest).into_iter().map(|(left, name)| {
             let outcome = if domains.len() - usize::from(left == 0) < COPIES {
                 LossOutcome::TooFewDomains
-            } else if self.check_room_on(|id| place(&self.nodes[&id]) != name).is_ok() {
+            } else if self.check_room_in(pool, |id| place(&self.nodes[&id]) != name).is_ok() {
                 LossOutcome::Fits
             } else {
                 LossOutcome::NoRoom
@@ -57,8 +62,11 @@ impl State {
     /// Records an event if a node's disk, with so many segments used, has just become full for tenants.
     pub(crate) fn note_filling(&mut self, id: NodeId, used_segments: u32) {
         let (node, bytes) = (&self.nodes[&id], |segments| u64::from(segments) * SEGMENT_SIZE);
-        let limit =
-            tenants_limit(bytes(node.capacity_segments), self.map.settings.reserve_percent, 0);
+        let limit = tenants_limit(
+            bytes(node.capacity_segments),
+            self.map.reserve_percent(self.map.pool_of(id)),
+            0,
+        );
         if bytes(node.progress.used_segments) >= limit || bytes(used_segments) < limit {
             return;
         }

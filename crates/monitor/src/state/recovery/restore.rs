@@ -7,6 +7,7 @@
 //! highest position therefore has them all. Where that is [in doubt](hindsight), the group waits for a salvage.
 
 mod hindsight;
+mod pools;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use ballast_map::{
     COPIES, Change, Epoch, Format, Group, GroupId, Incarnation, LEAP, MAX_REWRITES, Members,
-    NodeId, Rewrite, Rewrites, VolumeId, VolumeSet,
+    NodeId, PoolId, Rewrite, Rewrites, VolumeId, VolumeSet,
 };
 use ballast_wire::control::Boot;
 pub use ballast_wire::inventory::{Inventory, TopLayers};
@@ -71,6 +72,18 @@ pub enum RestoreError {
     /// The inventories are too few, repeat a node, or are another cluster's.
     #[error("the inventories must be of two or more different nodes, all in the backup's cluster")]
     Unfit,
+    /// This node's file or disk is of another pool than the rest say.
+    #[error(
+        "the file of {0} names another pool than its disk was written in, or than the backup has it \
+         in; correct `pool` in that file, and take its inventory again"
+    )]
+    OtherPool(String),
+    /// This pool's groups would have too few members.
+    #[error(
+        "there are too few inventories of pool {0}. If its disks are lost, add those of blank nodes \
+         in three failure domains whose files name it, and --give-up-lost-groups"
+    )]
+    TooFewOfPool(String),
     /// The nodes have forgotten some of what has happened since the backup.
     #[error(
         "there have been more than {MAX_REWRITES} deletions, flattenings, rollbacks, resizes, \
@@ -172,12 +185,15 @@ impl State {
         self.detours.clear();
         let old = inventories.iter().filter(|it| self.has_gone_back(it));
         let old: BTreeSet<_> = old.map(|it| it.node).collect();
+        self.recall_pools(inventories);
         inventories.iter().for_each(|inventory| self.take_in(inventory));
         if self.nodes.len() != inventories.len() {
             return Err(RestoreError::Unfit);
         }
         if !inventories.is_empty() || !self.map.groups.is_empty() {
-            self.find_groups(inventories, &old, &hindsight, options)?;
+            for (pool, own) in self.sort_into_pools(inventories)? {
+                self.find_groups(pool, &own, &old, &hindsight, options)?;
+            }
         }
         self.tail.salvage.forget_remnants();
         // No gateway outlives a restore, so each flattening can keep its export.
@@ -241,7 +257,7 @@ impl State {
                 || self.forest.trees.contains_key(&id)
                 || self.map.deleted.contains(id);
             // A higher number may yet be given to a new volume.
-            if deleted.contains(id) && !is_known && id <= self.catalogue.last_id() {
+            if deleted.contains(id) && !is_known && id.number() <= self.catalogue.last_id() {
                 self.change(Change::DeleteVolume(id));
             }
         }
@@ -309,24 +325,26 @@ impl State {
 
     fn find_groups(
         &mut self,
+        pool: PoolId,
         inventories: &[Inventory],
         old: &BTreeSet<NodeId>,
         hindsight: &Hindsight,
         options: RestoreOptions,
     ) -> Result<(), RestoreError> {
         let bits = inventories.iter().map(|it| it.group_bits).max().unwrap_or(0);
-        if self.map.groups.is_empty() || inventories.len() < 2 || bits > MAX_GROUP_BITS {
+        if bits > MAX_GROUP_BITS {
             return Err(RestoreError::Unfit);
         }
-        while self.map.group_bits(ballast_map::PoolId::DEFAULT) < bits {
-            self.split(self.map.groups.len());
+        while self.map.group_bits(pool) < bits {
+            self.split(pool, self.map.groups.of(pool).len());
         }
-        let mut holders = vec![Vec::new(); self.map.groups.len()];
-        let mut with_remnants = vec![Vec::new(); self.map.groups.len()];
+        let mut holders = vec![Vec::new(); self.map.groups.of(pool).len()];
+        let mut with_remnants = vec![Vec::new(); self.map.groups.of(pool).len()];
         for Inventory { node, group_bits, copies, remnants, .. } in inventories {
             // A node that missed a split holds each of the group's children.
-            let children =
-                |group: GroupId| (group.0 as usize..self.map.groups.len()).step_by(1 << group_bits);
+            let children = |group: GroupId| {
+                (group.number() as usize..self.map.groups.of(pool).len()).step_by(1 << group_bits)
+            };
             let (outdated, copies) =
                 copies.split_at(if old.contains(node) { copies.len() } else { 0 });
             for &(group, last) in copies {
@@ -341,7 +359,7 @@ impl State {
         }
         let mut stranded = BTreeSet::new();
         for (id, (mut holders, mut remnants)) in
-            (0..).map(GroupId).zip(holders.into_iter().zip(with_remnants))
+            pool.groups().zip(holders.into_iter().zip(with_remnants))
         {
             holders.sort_unstable();
             if !hindsight.may_trust(id, &holders) {
@@ -508,12 +526,13 @@ mod tests {
 
     fn inventories(last: &State) -> Vec<Inventory> {
         let inventory = |&node| Inventory {
+            pool: None,
             cluster: ClusterId(1),
             founding: last.checksum_key.fingerprint(),
             node,
             boot: boot_of(node, Mark::default(), 2),
             format: last.map.settings.format,
-            group_bits: last.map.group_bits(ballast_map::PoolId::DEFAULT),
+            group_bits: last.map.group_bits(PoolId::DEFAULT),
             copies: last.map.all_groups().map(|(id, _)| (id, Position::default())).collect(),
             remnants: Vec::new(),
             rewrites: last.map.rewrites.clone(),
@@ -841,7 +860,7 @@ mod tests {
         let pass = backup.key.proof_of_commit(
             given_up,
             group,
-            map.group_bits(ballast_map::PoolId::DEFAULT),
+            map.group_bits(PoolId::DEFAULT),
             acknowledged,
         );
         backup.deposit(vec![ballast_wire::old_disks::Proof { group, acknowledged, pass }]);

@@ -273,7 +273,13 @@ impl State {
             group.acting.iter().any(|node| is_up(*node) && !doubts.is_behind(*node))
         };
         self.map.cautions.withhold(volume, None)
-            || !self.map.groups.iter().zip(&self.doubts).all(has_current_copy)
+            || !self
+                .map
+                .groups
+                .of(volume.pool())
+                .iter()
+                .zip(self.doubts.of(volume.pool()))
+                .all(has_current_copy)
     }
 
     /// No volume or snapshot can have this name. It is new after each restart, so that an instruction

@@ -108,7 +108,9 @@ impl State {
             Some(BackupSnapshot { name, id: id.0, size, unix_ms, open, saved, doubted })
         });
         let (shared, limits) = (volume.is_shared(), volume.limits);
-        Ok(BackupSource { name: name.into(), shared, limits, snapshots: snapshots.collect() })
+        let pool =
+            (id.pool() != ballast_map::PoolId::DEFAULT).then(|| self.pool_name(id.pool()).into());
+        Ok(BackupSource { name: name.into(), shared, limits, pool, snapshots: snapshots.collect() })
     }
 
     /// A volume that goes to several stores counts by the one that is furthest behind.

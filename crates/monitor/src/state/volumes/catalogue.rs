@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use ballast_map::{Epoch, GatewayId, Incarnation, VolumeId};
+use ballast_map::{Epoch, GatewayId, Incarnation, PoolId, VolumeId};
 use ballast_wire::Serial;
 use ballast_wire::control::Limits;
 use serde::{Deserialize, Serialize};
@@ -201,9 +201,23 @@ impl Catalogue {
             .map(|(_, id)| (*id, &self.volumes[id]))
     }
 
+    /// Each volume with its id, in order of name.
+    pub fn with_ids(&self) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.ids.values().map(|id| (*id, &self.volumes[id]))
+    }
+
+    #[cfg(test)]
     pub(crate) fn create(&mut self, volumes: Vec<NewVolume>) -> Result<(), Error> {
-        let mut names = BTreeSet::new();
-        for NewVolume { name, size, .. } in &volumes {
+        self.create_in(volumes.into_iter().map(|it| (PoolId::DEFAULT, it)).collect()).map(drop)
+    }
+
+    /// Returns their ids.
+    pub(crate) fn create_in(
+        &mut self,
+        volumes: Vec<(PoolId, NewVolume)>,
+    ) -> Result<Vec<VolumeId>, Error> {
+        let (mut names, mut ids) = (BTreeSet::new(), Vec::new());
+        for (_, NewVolume { name, size, .. }) in &volumes {
             check_name(name)?;
             check_size(*size)?;
             if self.ids.contains_key(name) || !names.insert(name) {
@@ -211,15 +225,17 @@ impl Catalogue {
             }
         }
         self.check_numbers(volumes.len())?;
-        for NewVolume { name, size, shared } in volumes {
+        for (pool, NewVolume { name, size, shared }) in volumes {
             self.last_id.0 += 1;
-            self.ids.insert(name.clone(), self.last_id);
+            let id = pool.volume(self.last_id);
+            self.ids.insert(name.clone(), id);
             let shared_since = shared.then_some(0);
             let mut volume = Volume { name, size, shared_since, ..Volume::default() };
             volume.attachments.saved.outdate();
-            self.volumes.insert(self.last_id, volume);
+            self.volumes.insert(id, volume);
+            ids.push(id);
         }
-        Ok(())
+        Ok(ids)
     }
 
     /// Its snapshots are named after it, and follow.

@@ -131,10 +131,9 @@ impl State {
         let token = Some(token);
         match *step {
             ImportStep::Create { size } => {
-                self.check_unmarked(&name)?;
-                let new = NewVolume { name: name.clone(), size, shared: false };
-                self.obey(Order::CreateVolumes(vec![new]))?;
-                let (id, _) = self.catalogue.find(&name)?;
+                self.check_unmarked(&self.place_volume(&name, None)?.1)?;
+                let id =
+                    self.create_volumes(vec![NewVolume { name, size, shared: false }], None)?[0];
                 let volume = self.catalogue.get_mut(id).expect("just found");
                 volume.import = Some(Import { token, base: None });
             }

@@ -76,14 +76,16 @@ impl State {
 
     /// Whether nobody can write the layers of the volume's pending snapshot any more.
     fn is_frozen(&self, id: VolumeId) -> bool {
-        let has_spread = self.catalogue.get(id).is_some_and(|it| it.fence <= self.forest.spread);
+        let has_spread =
+            self.catalogue.get(id).is_some_and(|it| it.fence <= self.spread_in(id.pool()));
         has_spread && self.unheeding(id).is_empty()
     }
 
     fn next_move(&self, volume: VolumeId) -> Option<Move> {
         let tree = self.forest.trees.get(&volume)?;
         let is_heeded = || self.unheeding(volume).is_empty();
-        let has_spread = self.forest.last_fence <= self.forest.spread;
+        let mut pools = tree.parent.iter().map(|it| it.volume).chain([volume]).map(VolumeId::pool);
+        let has_spread = pools.all(|pool| self.forest.last_fence <= self.spread_in(pool));
         let is_unused = |id, snapshot: &Snapshot| {
             snapshot.clones.is_empty()
                 && self.catalogue.get(id).is_none()

@@ -81,7 +81,7 @@ impl State {
 
     fn is_changing(&self, volume: &str) -> bool {
         self.catalogue.find(volume).is_ok_and(|(id, volume)| {
-            volume.fence > self.forest.spread || self.pending_of(id).is_some()
+            volume.fence > self.spread_in(id.pool()) || self.pending_of(id).is_some()
         })
     }
 
@@ -243,12 +243,8 @@ impl State {
             let why = format!("clones can be {MAX_ANCESTORS} deep; flatten this one first");
             return Err(Error::Refused(why));
         }
-        let last_before = self.catalogue.last_id();
-        let new = names.iter().map(|name| NewVolume { name: name.clone(), size, shared: false });
-        self.catalogue.create(new.collect())?;
-        self.note_new_names(&names);
-        self.record_volumes(&names, "created as a clone");
-        let ids = (last_before.0..self.catalogue.last_id().0).map(|id| VolumeId(id + 1));
+        let new = names.into_iter().map(|name| NewVolume { name, size, shared: false });
+        let ids = self.create_volumes(new.collect(), Some(parent.volume.pool()))?.into_iter();
         self.forest.trees.extend(ids.clone().map(|id| (id, Tree::cloned_from(parent))));
         let snapshot = self.forest.tree_mut(parent.volume).snapshots.get_mut(&parent.snapshot);
         snapshot.expect("just found").clones.extend(ids);

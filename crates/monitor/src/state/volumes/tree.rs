@@ -205,9 +205,10 @@ impl State {
     ) -> Option<Arc<View>> {
         let owner = export.owner.unwrap_or(id);
         let tree = self.forest.trees.get(&owner)?;
-        let level = |volume, snapshot, stack: Stack, fence| {
+        let level = |volume: VolumeId, snapshot, stack: Stack, fence| {
             let stack = Stack { export: (id != volume).then_some(id), ..stack };
-            let pass = self.key.layered_pass(gateway.number, life, volume, &stack);
+            let pass =
+                self.key_of(volume.pool()).layered_pass(gateway.number, life, volume, &stack);
             Level { volume, snapshot, stack: Arc::new(stack), pass, fence }
         };
         let frozen = |volume, id| {

@@ -19,7 +19,8 @@ use crate::reads::{LayeredRead, Reader};
 
 /// The ancestor's block has been read.
 pub(in crate::group) fn send_original(cx: &mut Context, key: ChunkKey, found: Blocks) {
-    if found.sums[0].has_bytes() {
+    // The clone may be in a pool that this node has yet to hear of. It will be asked again.
+    if found.sums[0].has_bytes() && cx.map().is_founded(key.volume.pool()) {
         let block = Blocks::checksummed(cx.store.checksum_key(), key, found.first, found.data);
         let (group, body) = (cx.map().group_of(key), Body::Original { key, block });
         let (primary, interval) = (cx.layout(group).primary(), cx.layout(group).interval);

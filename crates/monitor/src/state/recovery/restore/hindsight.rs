@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use ballast_map::{Group, GroupId, NodeId};
+use ballast_cast::Cast;
+use ballast_map::{ByGroup, Group, GroupId, NodeId, PoolId};
 use ballast_wire::{CopyState, Position};
 
 use super::Inventory;
@@ -14,9 +15,10 @@ use crate::state::{Doubts, State};
 
 /// The backup's groups, as they were before the restore began to change them.
 pub struct Hindsight {
-    groups: Vec<(Group, Doubts)>,
+    groups: ByGroup<Group>,
+    doubts: ByGroup<Doubts>,
     /// The nodes that may have lost copies since.
-    forgetful: BTreeSet<NodeId>,
+    forgetful: BTreeSet<(PoolId, NodeId)>,
 }
 
 impl Hindsight {
@@ -29,20 +31,37 @@ impl Hindsight {
                     || it.remnants.iter().any(|(_, state, _)| *state == CopyState::Incomplete)
             }
         };
+        let pool_of = |it: &Inventory| {
+            let named = || it.pool.as_ref().and_then(|name| backup.find_pool(name).ok());
+            let known = backup.pool_promised_to(it.node).or_else(|| it.pools_on_disk().next());
+            // A blank newcomer to a new pool counts in none that the backup has.
+            known.or_else(named).unwrap_or(PoolId(it.pool.as_ref().map_or(0, |_| PoolId::COUNT)))
+        };
         Self {
-            groups: backup.map.groups.iter().cloned().zip(backup.doubts.iter().cloned()).collect(),
-            forgetful: inventories.iter().filter(has_lost_its_disk).map(|it| it.node).collect(),
+            groups: backup.map.groups.clone(),
+            doubts: backup.doubts.clone(),
+            forgetful: inventories
+                .iter()
+                .filter(has_lost_its_disk)
+                .map(|it| (pool_of(it), it.node))
+                .collect(),
         }
     }
 
     /// `holders` have the group's complete copies, the furthest first.
     pub fn may_trust(&self, id: GroupId, holders: &[(Reverse<Position>, NodeId)]) -> bool {
         let Some(&(Reverse(best), _)) = holders.first() else { return true };
-        let (group, doubts) = &self.groups[id.0 as usize % self.groups.len()];
+        // A pool that is newer than the backup has no volume that the restored cluster knows of.
+        let Some(bits) = self.groups.of(id.pool()).len().checked_ilog2() else { return true };
+        let then = id.ancestor(bits.exact());
+        let (group, doubts) = (&self.groups[then], &self.doubts[then]);
         let was_member =
             holders.iter().any(|(_, it)| group.acting.contains(it) && !doubts.is_behind(*it));
         // The group may have moved to any of them.
-        let silenced = self.forgetful.iter().filter(|node| holders.iter().all(|it| it.1 != **node));
+        let silenced = self
+            .forgetful
+            .iter()
+            .filter(|(pool, node)| *pool == id.pool() && holders.iter().all(|it| it.1 != *node));
         let may_have_been_dropped = silenced.count() > 1
             && holders.get(1).is_none_or(|(Reverse(last), _)| last.interval < best.interval);
         (was_member || best.interval > group.interval) && !may_have_been_dropped
