@@ -138,10 +138,7 @@ fn flows_that_have_died_are_left_by_datagrams_and_by_links() {
     io(&uri, "write -P 6 0 32M");
     io(&uri, "read -P 6 0 32M");
     for node in &nodes {
-        let log = cluster.dir().join(format!("logs/{node}.log"));
-        eventually("a new link", || {
-            fs::read_to_string(&log).ok().filter(|it| it.contains("dialled afresh"))
-        });
+        eventually("a new link", || cluster.log(node).contains("dialled afresh").then_some(()));
     }
     cluster.wait_healthy(LIMIT).unwrap();
 }

@@ -19,7 +19,7 @@ use self::queue::Queue;
 use crate::config::{LogConfig, LogFormat, LogLevel};
 
 /// How long a process that is ending waits for each log.
-const LAST_WORDS: Duration = Duration::from_secs(1);
+const LAST_WORDS: Duration = Duration::from_millis(500);
 
 /// By file. The nodes of a crew may each have their own.
 static QUEUES: Mutex<BTreeMap<Option<PathBuf>, Arc<Queue>>> = Mutex::new(BTreeMap::new());
@@ -30,7 +30,7 @@ pub fn start(config: &LogConfig) -> anyhow::Result<()> {
     // A daemon that has lost a thread would look alive and do nothing.
     panic::set_hook(Box::new(|panic| {
         tracing::error!(backtrace = %std::backtrace::Backtrace::force_capture(), "{panic}");
-        drain(LAST_WORDS);
+        finish();
         std::process::abort();
     }));
     Ok(())
@@ -38,13 +38,8 @@ pub fn start(config: &LogConfig) -> anyhow::Result<()> {
 
 /// For a process that is about to end, or to become another program.
 pub fn finish() {
-    drain(LAST_WORDS);
-}
-
-/// The same, with so much `patience` for each log.
-pub fn drain(patience: Duration) {
     let queues = QUEUES.lock().unwrap_or_else(PoisonError::into_inner).clone();
-    queues.values().for_each(|queue| queue.drain(patience));
+    queues.values().for_each(|queue| queue.drain(LAST_WORDS));
 }
 
 fn queue(config: &LogConfig) -> anyhow::Result<Arc<Queue>> {

@@ -4,7 +4,7 @@
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const MAX_BYTES: usize = 1 << 20;
 
@@ -24,6 +24,7 @@ struct Waiting {
     /// Those that are being written count too.
     bytes: usize,
     dropped: u64,
+    writing_since: Option<Instant>,
 }
 
 impl Queue {
@@ -38,9 +39,12 @@ impl Queue {
         Ok(queue)
     }
 
-    /// Waits until all has been written, or for so long.
+    /// Waits until all has been written, or until the log has stalled for so long.
     pub fn drain(&self, patience: Duration) {
-        drop(self.is_written.wait_timeout_while(self.lock(), patience, |it| it.bytes > 0));
+        let waiting = self.lock();
+        let stalled = waiting.writing_since.map(|since| since.elapsed()).unwrap_or_default();
+        let patience = patience.saturating_sub(stalled);
+        drop(self.is_written.wait_timeout_while(waiting, patience, |it| it.bytes > 0));
     }
 
     fn write_for_ever(&self, mut log: impl Write, confess: impl Fn(u64) -> String) {
@@ -49,13 +53,16 @@ impl Queue {
             let mut waiting = waiting.unwrap_or_else(PoisonError::into_inner);
             let (lines, dropped) =
                 (std::mem::take(&mut waiting.lines), std::mem::take(&mut waiting.dropped));
+            waiting.writing_since = Some(Instant::now());
             drop(waiting);
             // One call for each, so that the lines of processes which share a pipe stay whole.
             lines.iter().for_each(|line| _ = log.write_all(line));
             if dropped > 0 {
                 _ = log.write_all(confess(dropped).as_bytes());
             }
-            self.lock().bytes -= lines.iter().map(Vec::len).sum::<usize>();
+            let mut waiting = self.lock();
+            waiting.bytes -= lines.iter().map(Vec::len).sum::<usize>();
+            waiting.writing_since = None;
             self.is_written.notify_all();
         }
     }

@@ -264,8 +264,7 @@ impl Invocation {
             monitors,
         };
         let manifest = bequeath(file_of(&serde_json::to_vec(&manifest)?)?)?;
-        // Guests are waiting, so a log that has stalled loses its lines.
-        crate::logging::drain(Duration::from_millis(20));
+        crate::logging::finish();
         let error = self.command().env(MANIFEST, manifest.to_string()).exec();
         Err(error).with_context(|| format!("cannot run {}", self.program.display()))
     }
