@@ -79,6 +79,8 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [old-copies](old-copies.md) | accepting an old copy of a lost block | |
 | | [real-disk](real-disk.md) | small requests on a real disk | |
 | **network and speed** | [transport](transport.md) | sealed datagrams | |
+| | [paths](paths.md) | paths that fail by flow, by form or by order | |
+| | [host](host.md) | logs, quotas, and a node that only the monitors hear | |
 | | [io-runtime](io-runtime.md) | epoll and io_uring | |
 | | [speed](speed.md) | what was tried after the baseline | in part, [speed-per-core](speed-per-core.md) |
 | | [speed-per-core](speed-per-core.md) | more work from each core | |
