@@ -19,9 +19,7 @@ use ballast_map::VolumeId;
 use ballast_runtime::Keepsake;
 use ballast_runtime::trust::Identity;
 use ballast_vhost::WriteId;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 /// Its number changes with what a [`Note`] holds. A file with another number is ignored.
 const FILE: &str = "owed-1";
@@ -58,7 +56,7 @@ pub struct Ledger {
 #[derive(Default)]
 struct Book {
     /// By queue and head. A head has one request at a time.
-    writes: FxHashMap<(usize, u16), Owed>,
+    writes: BTreeMap<(usize, u16), Owed>,
     copies: Vec<Kept>,
     /// The place for the second, until that is among them.
     unused_place: Option<Keepsake>,
@@ -77,8 +75,8 @@ struct Kept {
 
 struct Owed {
     key: Key,
-    /// In the order of their starts. Most writes have one, for which nothing is allocated.
-    pieces: SmallVec<[(Range<u64>, Fate); 1]>,
+    /// The end and fate of each, by its start.
+    pieces: BTreeMap<u64, (u64, Fate)>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -164,16 +162,14 @@ impl Drop for Ledger {
 
 impl Owed {
     fn new(key: &Key) -> Self {
-        Self { key: key.clone(), pieces: SmallVec::new() }
+        Self { key: key.clone(), pieces: BTreeMap::new() }
     }
 
     fn note(&mut self, piece: &Range<u64>, fate: Fate) {
-        match (self.pieces.binary_search_by_key(&piece.start, |(it, _)| it.start), fate) {
-            (Ok(at), Fate::Undone) => drop(self.pieces.remove(at)),
-            (Err(_), Fate::Undone) => {}
-            (Ok(at), _) => self.pieces[at] = (piece.clone(), fate),
-            (Err(at), _) => self.pieces.insert(at, (piece.clone(), fate)),
-        }
+        match fate {
+            Fate::Undone => self.pieces.remove(&piece.start),
+            Fate::Sent(_) | Fate::Done => self.pieces.insert(piece.start, (piece.end, fate)),
+        };
     }
 }
 
@@ -183,7 +179,7 @@ impl Book {
         let latest = second.as_ref().and_then(Keepsake::read);
         let is_kept_twice = latest.is_some();
         let bytes = latest.or_else(|| first.as_ref()?.read()).unwrap_or_default();
-        let (mut writes, mut rest) = (FxHashMap::default(), &bytes[..]);
+        let (mut writes, mut rest) = (BTreeMap::new(), &bytes[..]);
         while let Ok((Note { key, piece, fate }, later)) = postcard::take_from_bytes(rest) {
             let owed = writes.entry(key.place).or_insert_with(|| Owed::new(&key));
             if owed.key != key {
@@ -235,8 +231,8 @@ impl Book {
     fn rewrite(&mut self) {
         let mut bytes = Vec::new();
         for Owed { key, pieces } in self.writes.values() {
-            for (piece, fate) in pieces.iter().cloned() {
-                encode(&Note { key: key.clone(), piece, fate }, &mut bytes);
+            for (&start, &(end, fate)) in pieces {
+                encode(&Note { key: key.clone(), piece: start..end, fate }, &mut bytes);
             }
         }
         self.room = SLACK + bytes.len();
@@ -284,7 +280,7 @@ impl Trail for WriteTrail {
     fn next(&self, offset: u64) -> Option<(Range<u64>, Fate)> {
         let book = lock(&self.0);
         let owed = book.writes.get(&self.1.place).filter(|owed| owed.key == self.1)?;
-        owed.pieces.get(owed.pieces.partition_point(|(it, _)| it.start < offset)).cloned()
+        owed.pieces.range(offset..).next().map(|(&start, &(end, fate))| (start..end, fate))
     }
 
     fn flush(&self) {
