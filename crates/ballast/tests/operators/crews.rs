@@ -188,7 +188,7 @@ fn a_disk_comes_and_goes_without_disturbing_its_crew() {
 
     // It gets its ports and its marker back.
     assert!(crew.process("b").stop());
-    assert_eq!(crew.logged("crew-1", "relieved=true"), 1);
+    eventually("its last words", || (crew.logged("crew-1", "relieved=true") == 1).then_some(()));
     crew.launch("b");
     crew.await_up(&["b"]);
     assert_eq!(crew.logged("crew-1", "cannot keep a marker"), 0);

@@ -4,9 +4,9 @@
 //! Loads are shares of a thread's time. A node's is paired with its place.
 
 /// A thread that works for this share of its time sheds a node.
-const BUSY: f64 = 0.7;
+const BUSY: f64 = 0.85;
 /// A node goes only where it makes no more than this, or to a thread that has nothing else to do.
-const ROOMY: f64 = 0.55;
+const ROOMY: f64 = 0.7;
 /// Less than this is not worth a thread.
 const TRIFLE: f64 = 0.05;
 
@@ -66,9 +66,9 @@ mod tests {
 
     #[test]
     fn a_thread_is_filled_before_the_next_is_used() {
-        assert_eq!(settle(&[&[0.15; 4]]), [4]);
-        assert_eq!(settle(&[&[0.2; 4]]), [3, 1]);
-        assert_eq!(settle(&[&[0.26; 4]]), [2, 2]);
+        assert_eq!(settle(&[&[0.2; 4]]), [4]);
+        assert_eq!(settle(&[&[0.22; 4]]), [3, 1]);
+        assert_eq!(settle(&[&[0.3; 4]]), [2, 2]);
         assert_eq!(settle(&[&[2.0; 4]]), [1; 4]);
     }
 
@@ -81,6 +81,6 @@ mod tests {
     #[test]
     fn calm_nodes_go_back_only_with_room_to_spare() {
         assert_eq!(settle(&[&[0.1], &[0.1], &[0.1], &[0.1]]), [4, 0, 0, 0]);
-        assert_eq!(settle(&[&[0.15; 3], &[0.15]]), [3, 1]);
+        assert_eq!(settle(&[&[0.19; 3], &[0.19]]), [3, 1]);
     }
 }

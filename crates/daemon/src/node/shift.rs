@@ -24,12 +24,12 @@ use super::voice::Voice;
 const CPU_READING: Duration = Duration::from_millis(5);
 /// After so long in others' turns, a node's timers must not blame a peer whose answer has come meanwhile.
 const STALE: Duration = Duration::from_millis(1);
-/// How long the load is measured for.
-const WINDOW: Duration = Duration::from_millis(100);
+/// How long the load is measured for. It outlasts the burst that follows a short stall.
+const WINDOW: Duration = Duration::from_millis(250);
 /// How long an earlier thread must have had room for a node before that goes back.
 const CALM_FOR: Duration = Duration::from_secs(3);
 
-/// If this is set, nodes change threads ten times a second, whatever the load. It is off by default, as it
+/// If this is set, nodes change threads four times a second, whatever the load. It is off by default, as it
 /// gains nothing. Set it to test moves. See journal/crews.md.
 const RESTLESS: &str = "BALLAST_RESTLESS_CREWS";
 
