@@ -85,7 +85,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [speed](speed.md) | what was tried after the baseline | in part, [speed-per-core](speed-per-core.md) |
 | | [speed-per-core](speed-per-core.md) | more work from each core | |
 | | [request-path](request-path.md) | a small request is held to a budget of instructions, allocations and wake-ups | |
-| | [crews](crews.md) | several nodes on one thread | |
+| | [crews](crews.md) | several nodes on one thread until it is busy, and under systemd | |
 | | [profile-guided](profile-guided.md) | a build that has seen the daemons work, and two ciphers | |
 | | [scale](scale.md) | what broke at 1,500 nodes | |
 | | [relay](relay.md) | a relay on each host | [transport](transport.md) |
@@ -94,6 +94,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [drafts](drafts.md) | changes that are in the history, and not yet in the program | |
 | | [lane-threads](lane-threads.md) | more threads for a full lane, and fewer for calm ones | |
 | | [filling-lanes](filling-lanes.md) | one lane until it is busy, and how a volume moves to another | in part, [lanes](lanes.md) |
+| | [flat-profile](flat-profile.md) | what the profile of a request shows, and what following it gave | |
 | | [vhost](vhost.md) | vhost-user-blk | |
 | | [guest-memory](guest-memory.md) | one tenant, and everybody's memory | |
 | | [late-writes](late-writes.md) | a dead client's late write | |

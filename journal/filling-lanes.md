@@ -53,7 +53,7 @@ These two are single runs of a debug build, on four cores of a crowded machine.
   three quarters of a core, and nothing moved.
 - In a cluster of release 0.4, a new gateway replaced a killed one of four lanes. It started four, ended three a minute after their last volume, and started them again for the next load. No answer was wrong.
 
-In [a thirtieth of the fleet](crews.md#figures), one lane in place of four takes 0.73 of the gateways' time, and 0.93 of all. It brought p99 from 28 to 139 ms down to 5 to 12, with no other change.
+In [a thirtieth of the fleet](crews.md#figures-of-a-crew-on-one-thread), one lane in place of four takes 0.73 of the gateways' time, and 0.93 of all. It brought p99 from 28 to 139 ms down to 5 to 12, with no other change.
 With default settings 9e875e96 costs what 524804dc does with `--lanes 1`. The cold start was not timed.
 
 These are from `bench/requests --up='--lanes 4' --seconds 2`, three runs each in turn on 32 quiet cores, without link-time optimisation. 9e875e96 also has the new cipher, and changes to checkpoints.
@@ -66,4 +66,4 @@ These are from `bench/requests --up='--lanes 4' --seconds 2`, three runs each in
 | reads of 1 MiB: a second; the gateway's µs | 3,060 to 3,266; 1,101 to 1,142 | 2,942 to 3,236; 1,106 to 1,174 |
 | their p99, ms | 40 to 44 | **60 to 70** |
 
-So moving volumes keeps the peak. **The tail of large reads is half as long again,** with a lower median. We suspect that their volumes end up unevenly dealt, and have not looked.
+So moving volumes keeps the peak. **The tail of large reads is half as long again,** with a lower median. Their volumes were [slow to spread](flat-profile.md#reads-of-1-mib).

@@ -24,7 +24,7 @@ Both were in the program already, so `transport/src/aes.rs` chooses by the proce
 
 The script took under five and a half minutes on 32 cores, without link-time optimisation and beside two other builds. It has not been run with it.
 
-**The profile alone takes 0.92 of the processor time,** in [a thirtieth of the fleet](crews.md#figures): 267 to 270 µs against 290 to 292 with crews of four, and 300 to 302 against 328 to 329 with two.
+**The profile alone takes 0.92 of the processor time,** in [a thirtieth of the fleet](crews.md#figures-of-a-crew-on-one-thread): 267 to 270 µs against 290 to 292 with crews of four, and 300 to 302 against 328 to 329 with two.
 The median latency fell from 1.4 ms to about 0.9. The p99 was 2.4, 5.5 and 13 ms against 6.3 to 8.1, and the host withheld processors in the worst run. It was not timed without crews, on a real disk, or through vhost or NVMe.
 
 **The cipher was not timed alone.** In [runs of the whole change](filling-lanes.md#figures), a write of 1 MiB cost the gateway 0.86 of what it had, and a read of 1 MiB as much as before. We had expected 0.87 for both.
