@@ -61,7 +61,7 @@ These are from a development build, on four cores of a crowded machine.
 | | measured | what it waits for |
 | --- | --- | --- |
 | 1,001 claims with limits, 100 at once, by direct calls | 9.8 and 11.7 s, against a target of 60 | Two of the cores were busy. Each claim takes two questions and two orders, on six connections of TLS, which is the next thing to save |
-| from the taint to a pod's first commits on the other node | 64 and 69 s | 26 s for Kubernetes to give the node up, 2 s to detach and attach, 18 s until kubelet starts the container, and the rest for PostgreSQL, all in emulated guests |
+| from the taint to a pod's first commits on the other node | 64 and 69 s | About 25 s for Kubernetes to give the node up, 2 s to detach and attach, 18 s until kubelet starts the container, and the rest for PostgreSQL, all in emulated guests |
 
 Kubernetes' provisioner and its API server were not in the first figure.
 

@@ -82,6 +82,7 @@ async fn route(service: &Service, request: Request<Incoming>) -> Response<Body> 
             "ControllerUnpublishVolume" => call(request, it, Controller::unpublish).await,
             "ValidateVolumeCapabilities" => call(request, it, Controller::validate).await,
             "ListVolumes" => call(request, it, Controller::list_volumes).await,
+            "GetCapacity" => call(request, it, Controller::capacity).await,
             "ControllerExpandVolume" => call(request, it, Controller::expand).await,
             "ControllerModifyVolume" => call(request, it, Controller::modify).await,
             "CreateSnapshot" => call(request, it, Controller::create_snapshot).await,

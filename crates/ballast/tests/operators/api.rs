@@ -149,6 +149,8 @@ fn a_driver_follows_the_manual_and_reaches_only_its_prefix() {
         assert_eq!(outcome(&cluster, "web", path, body), "403 forbidden", "{path} {body}");
     }
     assert_eq!(outcome(&cluster, "web", "snapshots/web-1/monday", r#"{"clone": ["web-2"]}"#), "ok");
+    assert_eq!(outcome(&cluster, "web", "pools", ""), "ok");
+    assert_eq!(outcome(&cluster, "web", "pools/default/volumes", ""), "403 forbidden");
     cluster.run("credential revoke web- --role driver").unwrap();
     refused(
         cluster.command("volume info web-1").env("BALLAST_CREDENTIAL", cluster.scratch("web.pem")),

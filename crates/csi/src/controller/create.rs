@@ -2,7 +2,9 @@
 
 use ballast_cast::Cast;
 use ballast_daemon::api::Code;
-use ballast_monitor::admin::{NewVolume, SnapshotOrder, VolumeDetail, VolumeOrder, with_number};
+use ballast_monitor::admin::{
+    NewVolume, SnapshotOrder, VolumeDetail, VolumeOrder, with_number, with_pool,
+};
 use ballast_wire::control::Limits;
 use tonic::Status;
 
@@ -58,10 +60,20 @@ impl Controller {
         );
         sizes.choose(floor)?;
 
+        let pool = parameters.pool.as_deref();
         let _turn = self.busy.take(&name)?;
         let made = match self.find(&name)? {
-            Some(volume) => Ok(volume),
-            None => self.make(&name, source, sizes, floor).and_then(|()| self.get(&name)),
+            Some(volume) => self.check_pool(&volume, pool).map(|()| volume),
+            None => {
+                let made = self.make(&name, pool, source, sizes, floor);
+                // Listing the pools is dear, so only a failure asks whether this one exists.
+                let blame = |error| {
+                    pool.and_then(|it| self.pool(Some(it)).err())
+                        .filter(is_invalid)
+                        .unwrap_or(error)
+                };
+                made.map_err(blame).and_then(|()| self.get(&name))
+            }
         };
         // Whether or not the clone has been made, its snapshot is of no more use.
         let tidied = match source {
@@ -77,21 +89,29 @@ impl Controller {
         Ok(CreateVolumeResponse { volume: Some(volume) })
     }
 
-    fn make(&self, name: &str, source: Source, sizes: Sizes, floor: u64) -> Result<()> {
+    fn make(
+        &self,
+        name: &str,
+        pool: Option<&str>,
+        source: Source,
+        sizes: Sizes,
+        floor: u64,
+    ) -> Result<()> {
+        let placed = with_pool(pool, name);
         match source {
             Source::Nothing => {
                 let size = sizes.or_usual().choose(floor)?;
-                let new = NewVolume { name: name.into(), size, shared: false };
+                let new = NewVolume { name: placed, size, shared: false };
                 self.client.order(&["volumes"], &[new]).map_err(status)
             }
-            Source::Snapshot(id) => self.make_clone(name, id, sizes),
+            Source::Snapshot(id) => self.make_clone(&placed, id, sizes),
             Source::Volume(id) => {
                 let snapshot = names::for_clone(name);
                 self.get(id)?;
                 self.take_snapshot(id, &snapshot)?;
                 // Another controller may have made the clone and deleted that, so its loss is not final.
                 let is_lost = |error: &Status| error.code() == tonic::Code::NotFound;
-                let made = self.make_clone(name, &format!("{id}@{snapshot}"), sizes);
+                let made = self.make_clone(&placed, &format!("{id}@{snapshot}"), sizes);
                 made.map_err(|error| if is_lost(&error) { unfinished(error) } else { error })
             }
         }
@@ -151,6 +171,10 @@ impl Controller {
         }
         Ok(size)
     }
+}
+
+fn is_invalid(error: &Status) -> bool {
+    error.code() == tonic::Code::InvalidArgument
 }
 
 /// The volume may exist, so Kubernetes must not take the failure as final, and forget it.

@@ -4,6 +4,7 @@ mod create;
 mod names;
 mod pages;
 mod parameters;
+mod pools;
 mod snapshots;
 
 use std::path::Path;
@@ -54,6 +55,7 @@ impl Controller {
         const CREATE_DELETE_VOLUME: i32 = 1;
         const PUBLISH_UNPUBLISH_VOLUME: i32 = 2;
         const LIST_VOLUMES: i32 = 3;
+        const GET_CAPACITY: i32 = 4;
         const CREATE_DELETE_SNAPSHOT: i32 = 5;
         const LIST_SNAPSHOTS: i32 = 6;
         const CLONE_VOLUME: i32 = 7;
@@ -64,6 +66,7 @@ impl Controller {
             CREATE_DELETE_VOLUME,
             PUBLISH_UNPUBLISH_VOLUME,
             LIST_VOLUMES,
+            GET_CAPACITY,
             CREATE_DELETE_SNAPSHOT,
             LIST_SNAPSHOTS,
             CLONE_VOLUME,

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use ballast_daemon::units::parse_size;
-use ballast_monitor::admin::SomeLimits;
+use ballast_monitor::admin::{SomeLimits, check_name};
 use ballast_wire::share::MAX_WEIGHT;
 use tonic::Status;
 
@@ -15,12 +15,17 @@ pub const RESERVED: &str = "csi.storage.k8s.io/";
 
 #[derive(Default)]
 pub struct Parameters {
+    pub pool: Option<String>,
     pub limits: SomeLimits,
 }
 
 impl Parameters {
     pub fn parse(parameters: &Texts) -> Result<Self> {
-        Self::default().with_limits(parameters)
+        let mut limits = parameters.clone();
+        let pool = limits.remove("pool");
+        let valid = pool.as_deref().map_or(Ok(()), check_name);
+        valid.map_err(|why| Status::invalid_argument(format!("the parameter \"pool\": {why}")))?;
+        Self { pool, ..Self::default() }.with_limits(&limits)
     }
 
     /// These are the parameters that can change later.
@@ -49,7 +54,7 @@ impl Parameters {
                 }
                 _ => {
                     let why = format!(
-                        "{key:?} cannot be set here. The limits are iops, bandwidth, burst and weight"
+                        "{key:?} cannot be set here. A storage class may name a pool, and the limits are iops, bandwidth, burst and weight"
                     );
                     return Err(Status::invalid_argument(why));
                 }

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ballast_csi::messages::*;
-use ballast_verify::cluster::Cluster;
+use ballast_verify::cluster::{Cluster, Options};
 use serde_json::Value;
 use tonic::Code::{
     Aborted, AlreadyExists, FailedPrecondition, InvalidArgument, NotFound, OutOfRange, Unavailable,
@@ -14,7 +14,7 @@ use tonic::Code::{
 };
 
 use crate::driver::*;
-use crate::{MIB, command, eventually, refused, sh, start};
+use crate::{MIB, command, eventually, options, refused, sh, start};
 
 fn info(cluster: &Cluster, name: &str) -> Value {
     cluster.json(&format!("volume info {name}")).unwrap()
@@ -112,6 +112,46 @@ fn a_volume_is_made_once_and_as_it_was_asked_for() {
         cluster.dir().display()
     );
     refused(&mut command(&cluster, &admin), "credential issue driver");
+}
+
+#[test]
+fn a_storage_class_names_the_pool_whose_room_is_reported() {
+    let up_args = ["--pools", "fast=3,large=4"].map(String::from).into();
+    let cluster = Options { nodes: 7, up_args, ..options() }.start().unwrap();
+    let driver = Controller::start(&cluster);
+    let create = |pool, request| {
+        driver.create(CreateVolumeRequest { parameters: texts(&[("pool", pool)]), ..request })
+    };
+    fails(driver.create(claim("a", MIB)), InvalidArgument, "which pool");
+    for _ in 0..2 {
+        create("fast", claim("a", MIB)).unwrap();
+        create("large", claim_from("k-a", "b", MIB)).unwrap();
+    }
+    fails(create("large", claim("a", MIB)), AlreadyExists, "another pool");
+    fails(create("a/b", claim("c", MIB)), InvalidArgument, "pool");
+    for request in [claim("c", MIB), claim_from("k-a", "c", MIB)] {
+        fails(create("slow", request), InvalidArgument, "fast, large");
+    }
+    assert_eq!(
+        ["fast", "large"].map(|it| names(&cluster, &format!("volume list --pool {it}"))),
+        [["k-a"], ["k-b"]]
+    );
+
+    let room = |pool, mode| {
+        let (parameters, volume_capabilities) =
+            (texts(&[("pool", pool)]), Vec::from_iter(capability("", mode)));
+        let answer =
+            driver.call("GetCapacity", GetCapacityRequest { parameters, volume_capabilities });
+        answer.map(|it: GetCapacityResponse| it.available_capacity).unwrap()
+    };
+    eventually("both pools' room", || {
+        let listed: Vec<Value> = cluster.json("pool list").unwrap();
+        let rooms = [room("fast", 0), room("large", 1)];
+        (!rooms.contains(&0)
+            && listed.iter().map(|it| it["usable_bytes"].as_i64()).eq(rooms.map(Some)))
+        .then_some(())
+    });
+    assert_eq!(room("fast", 5), 0);
 }
 
 #[test]

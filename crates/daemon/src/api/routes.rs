@@ -124,6 +124,7 @@ async fn status(session: Session) -> Answer {
 /// The pools, in name order. A cluster that has never named one has just `default`
 #[utoipa::path(get, path = "/v1/pools", responses((status = OK, body = Vec<Pool>)))]
 async fn list_pools(session: Session) -> Answer {
+    let session = session.open_to_drivers();
     let status = session.status().await?;
     let mut pools = session.pools(&status).await?;
     pools.extend(pools.is_empty().then(|| Pool::of_whole(&status)));

@@ -101,6 +101,11 @@ fn restore_of(parts: &Parts) -> Option<HeaderValue> {
 }
 
 impl Session {
+    /// For a question that a driver may ask as a reader would, since its answer names no volume.
+    pub(super) fn open_to_drivers(self) -> Self {
+        Self { role: if self.role == Role::Driver { Role::ReadOnly } else { self.role }, ..self }
+    }
+
     /// Succeeds only for an admin whose credential still holds.
     pub async fn as_admin(&self) -> Result<&Api, ApiError> {
         if self.role != Role::Admin {
