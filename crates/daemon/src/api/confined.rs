@@ -40,8 +40,8 @@ fn of_drivers_query(query: &Query) -> Option<Vec<&str>> {
         Query::Volume { name: volume } | Query::Snapshots { volume } | Query::Usage { volume } => {
             vec![volume]
         }
-        Query::FindVolumes(filter) => vec![filter.prefix.as_deref().unwrap_or("")],
-        Query::FindSnapshots(filter) => vec![filter.prefix.as_deref().unwrap_or("")],
+        Query::FindVolumes(filter) => vec![filter.prefix.as_deref().unwrap_or("*")],
+        Query::FindSnapshots(filter) => vec![filter.prefix.as_deref().unwrap_or("*")],
         _ => return None,
     })
 }

@@ -21,7 +21,7 @@ pub enum ApiError {
     #[error("a {0} credential may not do this")]
     Forbidden(&'static str),
     #[error(
-        "this credential is only for volumes whose names begin with {prefix:?}, and {name:?} is not one"
+        "this credential is only for volumes whose names begin with {prefix:?}, and {name} is not one"
     )]
     Outside { prefix: String, name: String },
     #[error("this is new in release 0.5, so first run `ballast upgrade finish`")]
