@@ -57,6 +57,8 @@ A welcome's list of writers looks at every open volume, and was found again in e
 The sequencer guesses from an entry's commands whether it plans 8,192 groups. If the other thread is still busy after 500 ms, it applies the entry itself, since verdicts wait behind it.
 A monitor that came back took a second over one turn, for the entries of 60,000 opens. A turn now applies 128 KiB of entries at most.
 
+No seed has a map large enough for that. So [a patch](patches/monitor-threads-stress.patch) made nearly every entry long, had jobs take up to 700 ms, and held fronts at random. 450 seeds passed with it, restores and snapshots among them.
+
 ## Welcomes after a power cut
 
 On 128 machines, with 60,000 volumes open, about five nodes a second began to serve, lowest numbers first. The monitors' logs of that start were not kept, so three likely causes were mended together.
@@ -66,6 +68,9 @@ On 128 machines, with 60,000 volumes open, about five nodes a second began to se
 | A welcome is about 360 KB, so 1,500 come to two thirds of all the maps (computed) | While over 32 MiB of them wait, each lane is named with one run that spans its volumes, which takes 10 KB |
 | The lowest number went first, and a node that asked again was owed another | They go in turn |
 | The pacing began with one message at a time, and grows only if that takes under 150 ms | Three are always allowed. **Where one takes longer than that, it still does not grow.** Timing a lone transfer would show the network's delay, but one lost packet would then allow a long queue |
+
+With a tenth of the fleet, 40,000 volumes open and links of 30 Mbit/s, every node then served within 3 s of the entry that booted it, where the exact welcomes alone need 10 (computed).
+That was one run of a development build on four crowded cores. Its guests took 102 s to reopen, and 9,872 times a gateway hung up on one that was 30 s late with its own part of the handshake.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 //! A welcome names every open volume, so those of a large fleet wait for room on the link.
 //!
-//! After a power cut they would outweigh the maps. So while many wait, each lane is named with one run
+//! After a power cut they would weigh nearly as much as the maps. So while many wait, each lane is named with one run
 //! that spans all its volumes. A node then waits for that lane before it lets more volumes be read, which
 //! is safe, and costs little when every lane has just started too.
 
