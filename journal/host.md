@@ -26,7 +26,8 @@ We read the serving threads for other waits. None looks up a name. Markers, proo
 | Stop only once throttled | Every new try costs tenants some periods of 40 ms. |
 | **Stop below two processors, and for ten minutes after any throttling** | Kept. One switch in the poller covers lanes, nodes and journals. |
 
-While the count of throttled periods rises, `volume explain` puts the time that no node accounts for down to throttling. A request that waits unread in its socket is still not timed, and a throttled node shows only in its metric.
+While the count of throttled periods rises, `volume explain` puts the time that no node accounts for down to throttling. With 0.15 of a processor and a guest at depth 16, it named throttling for three of a quiet guest's six slow spells,
+and blamed the disks for the others. A request that waits unread in its socket is still not timed, and a throttled node shows only in its metric.
 
 ## The node that is left out
 

@@ -5,7 +5,7 @@ The figures for after are single runs of the same scripts on four cores of a cro
 
 | fault | before | after |
 | --- | --- | --- |
-| three of a gateway's six flows lie on a dead link | 90 of 2,999 requests unanswered after 30 s | the longest took 33 ms, and `status` named the three paths |
+| three of a gateway's six flows lie on a dead link | 90 of 2,999 requests unanswered after 30 s | the longest took 33 ms, and in a second run 78. `status` named the three paths |
 | a card loses segmented runs | 1,415 of 1,456 unanswered after 30 s | the longest took 84 ms, and `status` named the paths |
 | no monitor, and twenty requests a second | p99 from 6 to 328 ms | from 5.9 to 6.7 ms |
 | four links in turn, which lose nothing | a fifth of the datagrams repeated, and 26 to 30 MiB/s | 2%, and 39 MiB/s. One link of the same speed gave 43 |
@@ -85,6 +85,9 @@ in that case, unless another question follows first. `Behind`, `KeepRoom`, `Rele
 | reads at the peak | 17.4, 18.3, 20.8, 19.2 | 19.2, 17.9, 20.5, 18.6 |
 
 The host was noisy, and these cannot show 2%. The medians are 2%, 18%, 7% and 1% higher, and the best runs are level except at the peak of writes. Packets and wake-ups for a request were the same in the calm runs.
+
+So we counted. Under callgrind, 10,000 questions and answers between two endpoints, optimised but without link-time inlining, took 6,965 instructions each in the transport before, and 7,883 after. With the tests' own network
+the difference is 1,716. A write is three such exchanges, so at one instruction a cycle and 3 GHz it pays 1 to 2 µs of its 330, or **about half a percent**. It makes no further system call. That is an estimate: a longer run on a calm host has yet to confirm it.
 
 ## What is left
 
