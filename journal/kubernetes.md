@@ -60,8 +60,8 @@ These are from a development build, on four cores of a crowded machine.
 
 | | measured | what it waits for |
 | --- | --- | --- |
-| 1,001 claims with limits, 100 at once, by direct calls | 9.8 and 11.7 s, against a target of 60 | Two of the cores were busy. Each claim takes two questions and two orders, on six connections of TLS, which is the next thing to save |
-| from the taint to a pod's first commits on the other node | 64 and 69 s | About 25 s for Kubernetes to give the node up, 2 s to detach and attach, 18 s until kubelet starts the container, and the rest for PostgreSQL, all in emulated guests |
+| 1,001 claims with limits, 100 at once, by direct calls | 7.3 to 11.7 s in four runs, against a target of 60 | Two of the cores were busy. Each claim takes two questions and two orders, on six connections of TLS, which is the next thing to save |
+| from the taint to a pod's first commits on the other node | 59 to 69 s in three runs | About 25 s for Kubernetes to give the node up, 2 s to detach and attach, 18 s until kubelet starts the container, and the rest for PostgreSQL, all in emulated guests |
 
 Kubernetes' provisioner and its API server were not in the first figure.
 
@@ -72,4 +72,5 @@ Kubernetes' provisioner and its API server were not in the first figure.
 - Two controllers do not share their turns. If one deletes a volume while the other takes its snapshot, the snapshot goes too. Kubernetes' finalizer on the claim is what prevents that.
 - A claim that is repeated after its clone has been flattened is told that the name is another's.
 - A privileged pod, or root in one with the node's network, can connect to any attachment of its own node.
+- The test under kubelet takes 220 s, and has seen no reboot of a node.
 - There are no snapshots of groups, no topology and no second writer.
