@@ -71,11 +71,12 @@ fn print(name: &str, outcome: &Outcome) {
     let all: u64 = outcome.traffic.by_kind.values().map(|it| it.messages).sum();
     println!(
         "{name:8} p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, longest {longest:.1?}; {} leaves, \
-         {:.2}% on two copies; {all} messages, {} pings, {} probes, {} reports",
+         {:.2}% on two copies; {all} messages, {} pings, {} probes, {} reports, {} inquiries",
         outcome.leaves,
         outcome.two_copies * 100.0,
         sent("Ping"),
         sent("ProbeDisk"),
         sent("Delays") + sent("Stragglers"),
+        sent("Inquire"),
     );
 }

@@ -59,3 +59,16 @@ fn packets_that_are_a_little_late_for_a_while_cost_no_copies() {
     let outcome = fleet.run(seconds(16));
     assert!(outcome.two_copies < 0.005, "{} on two copies", outcome.two_copies);
 }
+
+#[test]
+fn a_host_with_a_queue_of_a_second_stays_out_though_it_answers_everything() {
+    let mut fleet = without_probes(QUIET);
+    let nodes = fleet.nodes_of(0);
+    nodes.iter().for_each(|node| fleet.cluster.network.port(*node).delay = millis(500));
+    fleet.run(millis(200));
+    assert!(fleet.run(seconds(8)).samples.iter().all(|it| it.quantile(1.0) < millis(100)));
+    assert!(nodes.iter().all(|node| fleet.cluster.map().is_lagging(*node)));
+
+    nodes.iter().for_each(|node| fleet.cluster.network.port(*node).delay = Duration::ZERO);
+    assert!(fleet.cluster.becomes_clean(seconds(10)));
+}

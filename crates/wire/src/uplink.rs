@@ -18,6 +18,7 @@ const BURST: u32 = 8;
 /// After that the gap between them grows with the cluster, until it is that of the heartbeats.
 const GAP_FOR_EACH_PROCESS: Duration = Duration::from_micros(500);
 const MAX_GAP: Duration = Duration::from_millis(250);
+const LARGE_FLEET: usize = 256;
 
 /// A token bucket.
 #[derive(Default)]
@@ -44,6 +45,12 @@ impl Allowance {
             0 => MAX_GAP,
             processes => (GAP_FOR_EACH_PROCESS * processes.clamped::<u32>()).min(MAX_GAP),
         }
+    }
+
+    /// Whether the fleet is so large that its leader's packets are scarce. Lateness is then reported to the
+    /// leader only as [`Straggling`](crate::Straggling) or in arrears, and the leader asks fewer questions.
+    pub fn is_scarce(map: &Map) -> bool {
+        map.has_format_10() && map.nodes.len() >= LARGE_FLEET
     }
 
     /// A packet may also go out of turn, beside something that had to. That runs up no debt.

@@ -16,6 +16,8 @@ use crate::Allowance;
 const SLACK: Duration = Duration::from_millis(1);
 /// Nothing goes unreported for longer.
 const REPORT_WITHIN: Duration = Duration::from_millis(250);
+/// In a large fleet, a report that needs a packet of its own goes no sooner than this after the last.
+const SCARCE_GAP: Duration = Duration::from_secs(2);
 
 /// A node has been overdue with its answers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub struct Waits {
     unreported: BTreeMap<NodeId, (Duration, Time)>,
     report_due: Time,
     allowance: Allowance,
+    quiet_until: Time,
     /// When the owner must next list its debts.
     review_due: Time,
     /// When this process last came back from not running. Nobody is blamed for the time before.
@@ -108,6 +111,7 @@ impl Default for Waits {
             unreported: BTreeMap::new(),
             report_due: Time::NEVER,
             allowance: Allowance::default(),
+            quiet_until: Time(0),
             review_due: Time::NEVER,
             awake_since: Time(0),
         }
@@ -185,7 +189,7 @@ impl Waits {
     /// often as heartbeats do then always goes with them.
     pub fn ride_along(&mut self, now: Time) {
         if !self.unreported.is_empty() {
-            self.report_due = now;
+            (self.report_due, self.quiet_until) = (now, now);
             self.allowance.skip_wait();
         }
     }
@@ -197,6 +201,9 @@ impl Waits {
         }
         self.report_due = Time::NEVER;
         self.allowance.spend(now, map);
+        if Allowance::is_scarce(map) {
+            self.quiet_until = now + SCARCE_GAP;
+        }
         let unreported = std::mem::take(&mut self.unreported).into_iter();
         let mut delays: Vec<_> = unreported
             .map(|(node, (overdue, began))| Delay { node, overdue, age: now - began })
@@ -212,7 +219,7 @@ impl Waits {
     }
 
     fn next_report(&self) -> Time {
-        self.report_due.max(self.allowance.next_turn())
+        self.report_due.max(self.allowance.next_turn()).max(self.quiet_until)
     }
 
     fn notice_own_pause(&mut self, now: Time) {

@@ -36,7 +36,7 @@ use ballast_cast::Cast;
 use ballast_map::{Incarnation, NodeId, NodeState, Peer, PoolId, Time};
 use ballast_wire::leave::Leave;
 use ballast_wire::vitals::{ProbeAnswer, Vitals};
-use ballast_wire::{Delay, Outbox};
+use ballast_wire::{Allowance, Delay, Outbox};
 
 use self::detours::Detours;
 use self::explain::Timings;
@@ -66,6 +66,8 @@ const PROBE_PRICE: Duration = Duration::from_millis(1);
 const PROBE_CREDIT: Duration = Duration::from_millis(100);
 /// How many nodes in doubt are probed in one tick, and how many others.
 const MAX_WATCHED: usize = 32;
+/// In a large fleet a probe's price is the first of these times as high, and the second times fewer are sent unasked.
+const WHERE_SCARCE: (u32, usize) = (10, 3);
 /// How long an excuse for all may outlast its cause.
 const MAX_EXCUSE: Duration = Duration::from_secs(10);
 /// Routine probes reach every node within so many of the monitor's ticks.
@@ -214,7 +216,8 @@ impl Health {
             && debt.saturating_sub(PROBE_CREDIT) <= waited
             && self.accusers.may_start_probe(accuser)
         {
-            self.probes_paid_at = now + debt + PROBE_PRICE;
+            let times = if Allowance::is_scarce(&state.map) { WHERE_SCARCE.0 } else { 1 };
+            self.probes_paid_at = now + debt + PROBE_PRICE * times;
             self.probes.start(now, state, node, out);
         }
         if self.probes.mark_awaited(node) {
@@ -233,7 +236,7 @@ impl Health {
         let record = self.records.get_mut(&node)?;
         let probe = self.probes.finish(node, answer.number)?;
         let took = now - probe.sent;
-        self.stops.acquit(node);
+        self.stops.handle_probed(node);
         let excess = record.reflex.excess(took, &self.norms);
         let borne_out = record.reflex.bear_out(took, &answer);
         let control = Control { excess, borne_out, hiccup: answer.hiccup };
@@ -317,7 +320,7 @@ impl Health {
             self.next_deadline = now;
         }
         self.probes.repeat(now, state, out);
-        self.stops.tick(now, state, out);
+        self.stops.tick(now, state, round_trip, out);
         let is_due = |(node, record): &(&NodeId, &Record)| {
             now >= record.reflex.next_probe(&self.norms) && state.map.is_alive(**node)
         };
@@ -325,12 +328,13 @@ impl Health {
         let due = due.filter(|(node, _)| !self.probes.is_probing(**node));
         let (mut urgent, routine): (Vec<_>, Vec<_>) =
             due.partition(|(_, it)| it.reflex.is_in_doubt());
-        if urgent.len() > MAX_WATCHED {
+        let most = MAX_WATCHED / if Allowance::is_scarce(&state.map) { WHERE_SCARCE.1 } else { 1 };
+        if urgent.len() > most {
             urgent.sort_by_key(|(_, it)| it.reflex.next_probe(&self.norms));
-            urgent.truncate(MAX_WATCHED);
+            urgent.truncate(most);
         }
         // Spread over the ticks, so that their answers do not all come at once.
-        let share = self.records.len().div_ceil(TICKS_IN_A_ROUND).min(MAX_WATCHED);
+        let share = self.records.len().div_ceil(TICKS_IN_A_ROUND).min(most);
         let routine = routine.into_iter().take(share);
         for (&node, _) in urgent.into_iter().chain(routine) {
             self.probes.start(now, state, node, out);

@@ -31,8 +31,8 @@ const WAIT_IS_WORTH: u32 = 30;
 const LEAST_WAIT: (Duration, u32) = (Duration::from_millis(10), 8);
 /// No report is believed beyond this.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
-/// A ping or its answer may have been lost.
-const PING_AGAIN: Duration = Duration::from_millis(100);
+/// A suspect is pinged again after the first of these, or after so many of the leader's own round trips.
+const PING_AGAIN: (Duration, u32) = (Duration::from_millis(100), 4);
 
 #[derive(Default)]
 pub struct Stops {
@@ -70,10 +70,26 @@ impl Stops {
         self.suspects.remove(&node).is_some_and(|it| it.is_called)
     }
 
-    pub fn tick(&mut self, now: Time, state: &State, out: &mut Outbox) {
-        self.suspects.retain(|node, _| state.map.settings.isolation && state.map.is_alive(*node));
+    /// A slow link delays a probe too, so its answer clears only a disk.
+    pub fn handle_probed(&mut self, node: NodeId) {
+        if self.suspects.get(&node).is_some_and(|it| it.has_stopped_disk) {
+            self.acquit(node);
+        }
+    }
+
+    /// One that is found down meanwhile stays a suspect, so that it must be prompt before it acts again.
+    pub fn tick(&mut self, now: Time, state: &State, round_trip: Duration, out: &mut Outbox) {
+        let (map, gap) = (&state.map, PING_AGAIN.0.max(round_trip * PING_AGAIN.1));
+        self.suspects.retain(|node, _| {
+            map.settings.isolation && (map.is_alive(*node) || map.is_lagging(*node))
+        });
         for (&node, suspect) in &mut self.suspects {
-            if !suspect.has_stopped_disk && now - suspect.last_pinged >= PING_AGAIN {
+            // Until it is on leave any answer will do, so only a lost ping needs another.
+            let waited = suspect.last_pinged - suspect.first_pinged;
+            let gap = if map.is_lagging(node) { gap } else { gap.max(waited) };
+            if !map.is_alive(node) {
+                (suspect.is_called, suspect.has_stopped_disk) = (true, false);
+            } else if !suspect.has_stopped_disk && now - suspect.last_pinged >= gap {
                 suspect.last_pinged = now;
                 ping(now, node, out);
             }
@@ -193,7 +209,8 @@ impl Health {
             suspect.is_called |= self.holds.has(node) && !self.released.contains_key(&node);
             self.has_news |= !suspect.is_called;
             if node == accuser {
-                suspect.has_stopped_disk = true;
+                // The disk of a host that is starved seems to stop too.
+                suspect.has_stopped_disk |= !suspect.is_called;
                 self.probes.start(now, state, node, out);
             } else if suspect.places.len() < 2 && !suspect.places.contains(&place) {
                 suspect.places.push(place);
@@ -201,8 +218,14 @@ impl Health {
         }
     }
 
+    /// Once it is on leave, a node must answer one ping before the next is sent. One with a queue of
+    /// seconds answers them all in the end.
     pub fn handle_pong(&mut self, now: Time, state: &State, node: NodeId, token: u64) {
-        let is_answer = |it: &Suspect| !it.has_stopped_disk && Time(token) >= it.first_pinged;
+        let is_answer = |it: &Suspect| {
+            let is_out = it.is_called && state.map.is_lagging(node);
+            !it.has_stopped_disk
+                && Time(token) >= if is_out { it.last_pinged } else { it.first_pinged }
+        };
         if self.stops.suspects.get(&node).is_some_and(is_answer)
             && self.stops.acquit(node)
             && self.records.contains_key(&node)

@@ -36,7 +36,7 @@ impl Stragglers {
         if waited < patience || !map.settings.isolation || !map.has_format_10() {
             return;
         }
-        let cost = Allowance::gap(map) * 2;
+        let cost = Allowance::gap(map) * if Allowance::is_scarce(map) { 4 } else { 2 };
         let savings = cost.mul_f64(waited.div_duration_f64(patience).min(MAX_BURST));
         if self.named.get(&node).is_none_or(is_news)
             && self.budget.take(now, Price { cost, savings })

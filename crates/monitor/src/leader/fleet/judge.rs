@@ -1,6 +1,7 @@
 //! Asks each part that watches the fleet what is to become of nodes and groups.
 
 use ballast_map::Time;
+use ballast_wire::Allowance;
 
 use super::Fleet;
 use crate::leader::{Leader, World};
@@ -29,7 +30,9 @@ impl Leader {
                 !world.state.map.is_alive(node)
                     && (opening.contains(&node) || liveness.is_heard_lately(world.now, node))
             };
-            let is_due_back = |node| health.of(node).is_held(node) || is_starting(node);
+            // A leader that is behind cannot tell who keeps up, and its plans would put it further behind.
+            let is_swamped = Allowance::is_scarce(&world.state.map) && !lag.is_zero();
+            let is_due_back = |node| is_swamped || health.of(node).is_held(node) || is_starting(node);
             commands.extend(long_lags.decide(world.now, world.state, is_due_back));
             self.fleet.groups.decide(&self.fleet.start, commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);

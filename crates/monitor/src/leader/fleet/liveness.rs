@@ -10,7 +10,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ballast_map::{NodeId, Peer, Time};
+use ballast_map::{NodeId, NodeState, Peer, Time};
+use ballast_wire::Allowance;
 use ballast_wire::control::{Heartbeat, ToNode};
 use rustc_hash::FxHashSet;
 
@@ -45,6 +46,11 @@ const SPREAD: (usize, Duration) = (3, ms(60_000));
 /// A node is overdue once an inquiry has waited for the first of these, or it has sent no heartbeat for the second.
 const OVERDUE: (Duration, Duration) = (ms(60), ms(310));
 const INQUIRE_EVERY: Duration = ms(40);
+/// A large fleet's leader loses packets, and some accuser there is always starved. Tenants do not wait for
+/// a verdict, so an inquiry is repeated only this often, and a node must have been unheard for the second.
+const WHERE_SCARCE: (Duration, Duration) = (ms(300), ms(800));
+/// There, once one node in so many is down or about to be, mere silence must last as long as in a storm.
+const MANY_DOWN: usize = 12;
 /// A process whose links have all closed is dead. This only lets nodes that die together be dropped
 /// together, so that no group is left with just the last of them.
 const CRASH_WAIT: Duration = ms(30);
@@ -360,9 +366,32 @@ impl Liveness {
                 doomed.extend(cause.map(|cause| (node, cause)));
             }
         }
-        for (node, cause) in self.call_roll(world, doomed, climate.patience) {
+        let mut patience = climate.patience;
+        if Allowance::is_scarce(&world.state.map) {
+            patience = patience.max(WHERE_SCARCE.1);
+            self.spare_the_heard(world, patience, &mut doomed);
+        }
+        for (node, cause) in self.call_roll(world, doomed, patience) {
             commands.push(world.about(node, NodeCommand::Down { reason: cause.into() }));
         }
+    }
+
+    /// Takes out those whose links are open, and that have been heard within `patience`. A node that
+    /// is heard and never answers is deaf, and goes in the end.
+    fn spare_the_heard(&self, world: &World, patience: Duration, doomed: &mut Verdicts) {
+        if doomed.is_empty() {
+            return;
+        }
+        let (now, nodes) = (world.now, &world.state.map.nodes);
+        let down = nodes.values().filter(|it| it.state == NodeState::Down).count();
+        let are_many = (down + doomed.len()) * MANY_DOWN > nodes.len();
+        let patience = if are_many { patience.max(STORM.1) } else { patience };
+        doomed.retain(|node, _| {
+            let watch = &self.watches[node];
+            watch.link_closed.is_some()
+                || watch.heard.is_none_or(|at| now - at >= patience)
+                || watch.inquiry.as_ref().is_some_and(|it| now - it.since >= STORM.1)
+        });
     }
 
     pub fn is_linked(&self, node: NodeId) -> bool {
@@ -457,7 +486,10 @@ impl Watch {
     fn inquire(&mut self, world: &mut World, node: NodeId) {
         let (now, Some(inquiry)) = (world.now, &self.inquiry) else { return };
         let may_answer = now - inquiry.since < PATIENCE.1 || self.heard > self.inquired;
-        if may_answer && self.inquired.is_none_or(|at| now - at >= INQUIRE_EVERY) {
+        let is_repeat = self.inquired >= Some(inquiry.since);
+        let is_scarce = is_repeat && Allowance::is_scarce(&world.state.map);
+        let gap = if is_scarce { WHERE_SCARCE.0 } else { INQUIRE_EVERY };
+        if may_answer && self.inquired.is_none_or(|at| now - at >= gap) {
             self.inquired = Some(now);
             world.tell_node(node, ToNode::Inquire { inquiry: inquiry.number });
         }

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use ballast_map::{Group, GroupId, Members, NodeId, Peer, Time};
-use ballast_wire::Message;
+use ballast_wire::{Allowance, Message};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::admin::{HostOrder, NodeOrder, Order};
@@ -64,7 +64,12 @@ impl LagRollCall {
         let is_heard = |node| self.answered.get(&node).is_some_and(|sent| *sent >= began);
         let absentees = absentees(world.state, [laggard].into_iter(), is_heard);
         for &node in &absentees {
-            let is_out = |sent: &Time| *sent >= began && world.now - *sent < TICK;
+            // Answers are mostly late because the leader's link is full, which more pings would add to.
+            let patience = |sent: Time| match Allowance::is_scarce(&world.state.map) {
+                true => (TICK * 8).max(sent - began),
+                false => TICK,
+            };
+            let is_out = |sent: &Time| *sent >= began && world.now - *sent < patience(*sent);
             if !self.pinged.get(&node).is_some_and(is_out) {
                 self.pinged.insert(node, world.now);
                 world.outbox.push_back((Peer::Node(node), Message::Ping { token: world.now.0 }));

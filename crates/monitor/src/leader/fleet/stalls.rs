@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ballast_map::{Epoch, GatewayId, GroupId, NodeId, Peer, Time};
 use ballast_wire::control::{Stall, Wait};
+use ballast_wire::{Allowance, Budget, Price};
 
 use super::groups::{Groups, led_by};
 use super::liveness::Liveness;
@@ -23,6 +24,8 @@ pub const FRESH: Duration = Duration::from_millis(1700);
 const ROUND: Duration = Duration::from_millis(250);
 /// In a round so many groups may be changed, or one in so many if that is more.
 const MOST_CHANGES: (usize, usize) = (16, 128);
+/// Each change goes to every process, so in a large fleet they come out of a budget too.
+const CHANGE: Price = Price::one_in(Duration::from_millis(40), 256);
 /// Each change of a group doubles the wait for its next, so that slow work gets done in the end.
 const MAX_DOUBLINGS: u32 = 5;
 /// For a gateway that has named every member, the wait begins to double after so many changes, and does
@@ -58,6 +61,7 @@ pub struct Stalls {
     /// The same, on its primary's word alone, so that no gateway can put off the cure of a real stall.
     cured: BTreeMap<GroupId, (Time, u32)>,
     last_round: Time,
+    budget: Budget,
 }
 
 /// Who waits.
@@ -174,6 +178,7 @@ impl Stalls {
         let mut due: Vec<_> = due.into_iter().collect();
         due.sort_by_key(|(_, (first, ..))| *first);
         due.truncate(MOST_CHANGES.0.max(state.map.groups.len() / MOST_CHANGES.1));
+        due.retain(|_| !Allowance::is_scarce(&state.map) || self.budget.take(now, CHANGE));
         for (id, (_, interval, mut changes)) in due {
             // That clears the other members, so it goes last.
             let primary = state.map.groups[id.0 as usize].primary();
