@@ -49,16 +49,20 @@ impl Recall {
 pub struct Recalls(Budget);
 
 impl Health {
-    /// `primary` is waiting for `stopped`, which may have a leave and yet act in some of its groups.
-    pub(super) fn give_way(&mut self, now: Time, state: &State, primary: NodeId, stopped: NodeId) {
+    /// `stopped` may have a leave, and yet act in groups whose primaries have named it.
+    pub(super) fn give_way(&mut self, now: Time, state: &State, stopped: NodeId) {
         let map = &state.map;
         let least = if self.holds.has(stopped) { WORTH_IT.1 } else { WORTH_IT.0 };
-        let silence = self.stops.silence(now, stopped).filter(|_| map.is_lagging(stopped));
+        let silence = self
+            .stops
+            .silence(now, stopped)
+            .filter(|_| map.is_lagging(stopped) && map.is_alive(stopped));
         let Some(waited) = silence.filter(|it| *it >= least) else { return };
         let groups = map.groups_of(stopped).iter().filter_map(|id| map.group(*id));
-        let stuck = groups.filter(|it| it.primary() == primary && it.acting.contains(&stopped));
-        let absent = stuck.filter(|it| !it.acting.is_full()).flat_map(|it| it.home.clone());
-        for node in absent.filter(|it| ![primary, stopped].contains(it) && map.is_alive(*it)) {
+        let stuck = groups.filter(|it| it.acting[1..] == [stopped]);
+        let named = stuck.filter(|it| self.stops.has_named(it.primary(), stopped));
+        let absent = named.flat_map(|it| it.home.iter().filter(|node| !it.acting.contains(node)));
+        for node in Vec::from_iter(absent.copied().filter(|it| map.is_alive(*it))) {
             let cost = super::stops::cost_of(state, &[node]);
             let price = Price { cost, savings: super::stops::savings(cost, waited) };
             if map.is_lagging(node)

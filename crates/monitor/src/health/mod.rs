@@ -321,6 +321,7 @@ impl Health {
         }
         self.probes.repeat(now, state, out);
         self.stops.tick(now, state, round_trip, out);
+        self.stops.suspects().into_iter().for_each(|node| self.give_way(now, state, node));
         let is_due = |(node, record): &(&NodeId, &Record)| {
             now >= record.reflex.next_probe(&self.norms) && state.map.is_alive(**node)
         };

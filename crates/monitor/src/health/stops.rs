@@ -8,7 +8,7 @@
 //! Roll calls and leaves come out of a budget, of which a longer wait may spend more. So however many
 //! short stops there are, they only raise the bar, and one that lasts is soon over it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_cast::Cast;
@@ -48,6 +48,7 @@ struct Suspect {
     since: Time,
     /// The first two that others have named it from.
     places: Vec<Place>,
+    accusers: BTreeSet<NodeId>,
     /// It has said so itself. A ping then shows nothing, and it must answer a probe.
     has_stopped_disk: bool,
     /// Its leave has been paid for.
@@ -58,6 +59,14 @@ impl Stops {
     /// Whether `node` is to be on leave.
     pub fn has(&self, node: NodeId) -> bool {
         self.suspects.get(&node).is_some_and(|it| it.is_called)
+    }
+
+    pub fn suspects(&self) -> Vec<NodeId> {
+        self.suspects.keys().copied().collect()
+    }
+
+    pub fn has_named(&self, accuser: NodeId, node: NodeId) -> bool {
+        self.suspects.get(&node).is_some_and(|it| it.accusers.contains(&accuser))
     }
 
     /// For how long `node` has been awaited, if it has not answered since it was named.
@@ -104,6 +113,7 @@ impl Stops {
                 last_pinged: now,
                 since: now,
                 places: Vec::new(),
+                accusers: BTreeSet::new(),
                 has_stopped_disk: false,
                 is_called: false,
             }
@@ -201,12 +211,12 @@ impl Health {
             if node != accuser {
                 self.records.entry(node).and_modify(|it| it.case.hear_straggled(now, waited));
                 self.holds.hear(now, state, node, place, waited);
-                self.give_way(now, state, accuser, node);
             }
             let suspect = self.stops.suspect(now, node, out);
             suspect.since = suspect.since.min(now - waited);
             // One that is out already costs nothing more.
             suspect.is_called |= self.holds.has(node) && !self.released.contains_key(&node);
+            suspect.accusers.insert(accuser);
             self.has_news |= !suspect.is_called;
             if node == accuser {
                 // The disk of a host that is starved seems to stop too.
@@ -215,6 +225,7 @@ impl Health {
             } else if suspect.places.len() < 2 && !suspect.places.contains(&place) {
                 suspect.places.push(place);
             }
+            self.give_way(now, state, node);
         }
     }
 
