@@ -14,7 +14,7 @@ use std::time::Duration;
 use ballast_cast::Cast;
 use ballast_map::{NodeId, Time};
 use ballast_wire::leave::Leave;
-use ballast_wire::{Budget, Delay, Message, Outbox, Price, Straggling};
+use ballast_wire::{Allowance, Budget, Delay, Message, Outbox, Price, Straggling};
 
 use super::Health;
 use crate::leader::Place;
@@ -29,6 +29,7 @@ const WAIT_IS_WORTH: u32 = 30;
 /// No leave is worth asking for until a write has waited for the first of these, and for so many usual
 /// acknowledgements, which is about what the leave itself takes.
 const LEAST_WAIT: (Duration, u32) = (Duration::from_millis(10), 8);
+const MOST_PATIENCE: Duration = Duration::from_secs(1);
 /// No report is believed beyond this.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// A suspect is pinged again after the first of these, or after so many of the leader's own round trips.
@@ -194,6 +195,12 @@ fn ping(now: Time, node: NodeId, out: &mut Outbox) {
 }
 
 impl Health {
+    /// Where tenants take all that the fleet can give, the busiest node's queue looks like a stop, and its
+    /// leave helps nobody. Probes can tell the two apart, but only in a fleet that is small enough for them.
+    fn leaves_it_to_probes(&self, state: &State) -> bool {
+        self.is_overloaded() && !Allowance::is_scarce(&state.map)
+    }
+
     /// `accuser` is waiting for each of these now.
     pub fn handle_stragglers(
         &mut self,
@@ -202,6 +209,9 @@ impl Health {
         (accuser, report): (NodeId, Vec<Straggling>),
         out: &mut Outbox,
     ) {
+        if self.leaves_it_to_probes(state) {
+            return;
+        }
         let (map, place) = (&state.map, Place::of(state, accuser.into()));
         for Straggling { node, waited } in report.into_iter().take(Delay::MAX_IN_REPORT) {
             if !map.settings.isolation || !map.is_alive(node) || map.pool_of(node) != self.pool {
@@ -253,8 +263,10 @@ impl Health {
         commands: &mut Vec<Command>,
         out: &mut Outbox,
     ) {
-        let least = (self.norms.ack * LEAST_WAIT.1).clamp(LEAST_WAIT.0, LONGEST_WAIT / 2);
-        self.stops.call(now, state, least, out);
+        let least = (self.norms.ack * LEAST_WAIT.1).clamp(LEAST_WAIT.0, MOST_PATIENCE);
+        if !self.leaves_it_to_probes(state) {
+            self.stops.call(now, state, least, out);
+        }
         let called = self.stops.suspects.keys().copied().filter(|node| self.stops.has(*node));
         let due = called.chain(self.holds.nodes().filter(|node| !self.stops.has(*node)));
         for node in due.filter(|node| self.change_of(now, state, *node) == Some(true)) {

@@ -32,7 +32,8 @@ impl Leader {
             };
             // A leader that is behind cannot tell who keeps up, and its plans would put it further behind.
             let is_swamped = Allowance::is_scarce(&world.state.map) && !lag.is_zero();
-            let is_due_back = |node| is_swamped || health.of(node).is_held(node) || is_starting(node);
+            let is_due_back =
+                |node| is_swamped || health.of(node).is_held(node) || is_starting(node);
             commands.extend(long_lags.decide(world.now, world.state, is_due_back));
             self.fleet.groups.decide(&self.fleet.start, commands);
             self.fleet.damaged.decide(world, &self.fleet.liveness, commands);
