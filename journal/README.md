@@ -16,6 +16,7 @@ was written. Its commands and names may since have gone, and [docs/](../docs/REA
 | | [leaves](leaves.md) | a lag as one fact about a node | |
 | | [absence](absence.md) | a death and a restart as one leave: the rules and their model | |
 | | [resting](resting.md) | an idle group peers when it is next used | |
+| | [stops](stops.md) | leaves by the reports of those who wait, held hosts, and a large fleet's leader | |
 | | [budgets](budgets.md) | what lateness may cause | |
 | | [tail-reserve](tail-reserve.md) | a busy group that starved the others | |
 | | [markers](markers.md) | proving that a disk has not gone back | |

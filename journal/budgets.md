@@ -53,6 +53,6 @@ a silent rack 1.06 times, a restarted one 1.18 times, and starvation **2.5 times
 
 ## What is left
 
-- A leave is hardly cheaper: its 131 groups still peer twice, which is about 3,000 datagrams with 150 nodes. That needs idle groups to peer when they are next used.
+- A leave is hardly cheaper: its 131 groups still peer twice, which is about 3,000 datagrams with 150 nodes. Idle groups have since come to [rest](resting.md).
 - A small, quiet fleet can afford its leaves, and takes them. With 150 nodes, stalls still treble the datagrams, and p99 does not move.
 - A node that lags without a leave is still judged as lagging, so false verdicts are no rarer. That is for the next detector.

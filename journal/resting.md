@@ -22,3 +22,18 @@ A write, a read that needs peering, a question from the monitors or any other me
   So a resting primary reports the last interval in which it was active, and the leader accepts that if only leaves have begun any since.
 - **A group with a former holder does not rest.** We missed that, and six of 1,000 seeds then kept a copy for a minute: only an active primary says that it can be let go.
 - **A group that has lost a second member is planned,** and a planned interval never rests.
+
+## What it gained
+
+In the simulator, 90 nodes had 300 requests a second for 4 s, and six were killed and started again. Calm was 6,900 datagrams. With absences alone it was 24,900, and with resting 11,500. That is one seed.
+
+At the whole shape, on 32 quiet cores, `bench/shape steady rack --seconds 6 --lanes 1 --disk-size 2G` was run once with absences and resting together. The cores waited 26 s for their host, and steady p99 was 18 ms.
+
+| | before, three runs with default lanes | now | target |
+| --- | --- | --- | --- |
+| a rack is killed: p50, ms | 113, 16, 78 | 2.4 | |
+| the longest wait, s | 4.9, 3.3, 10.1 | **1.4** | 0.7 |
+| it comes back: the longest wait, s | | 1.0 | 1.5 |
+
+Where the 1.4 s goes was not traced. The return was slow: the leader had turns of over 100 ms, and took 11 s to boot the 80 nodes. Most had then been down for 10 s and were planned after all, so 8,800 groups were unclean at the end.
+A node that is starting now has up to 30 s.
