@@ -48,6 +48,20 @@ These are of the simulator, one seed each, in `crates/sim/tests/pools.rs`. Sixte
 The last row was the test's first form, and failed it. Disks with no limit cannot be overloaded, so the floods presumably filled the lane's own thread, which no pool can keep for itself. That was not confirmed by a profile.
 A real gateway moves volumes off a busy lane, and that simulated one had a single lane.
 
+## Moves
+
+A move is one entry: the volume is frozen, a clone in the other pool takes its name and terms, the original is deleted, and the flattening begins. Nothing else copies.
+A client that gave those orders one by one would leave a volume without a name if it died, and a restore would then replay the original's deletion and know nothing of the clone.
+So the nodes keep one more rewrite, `Moved`, from which a restore makes the clone again before it replays the rest. Rights that the original lost after the backup are taken from the clone too.
+
+**Attachments are not kept,** so an attached volume is refused, as it is for a rename. A restore works a token out from its volume's id, and the holds of domains, readers and sharers go by that id too.
+Keeping them needs an id that outlives the move, which a move with the guest connected needs as well. Neither is built. Room is checked by the command, and not by the order: through the API, a flattening that does not fit waits.
+
+The seeds from `FIRST_POOL_SEED` have two or three pools, and those with snapshots move volumes. Four of them first failed the audit of disks, which looked in a successor's chunks for writes from before its move.
+It now leaves those out, as it does a clone's parent's. Guests' reads are still checked across every move.
+
+**A large, empty volume is slow to move,** since a flattening asks about every chunk. A test that moved one of 1 TiB twice, with 32 MiB written, took 131 s, in one run on a crowded machine. A census could name the chunks that exist.
+
 ## What is left
 
 - **A pool that has had groups cannot be removed.**

@@ -148,6 +148,17 @@ pub enum Rewrite {
         /// Which of the two.
         hold: Hold,
     },
+    /// A clone in another pool has taken a volume's place. Only from format 10 on.
+    Moved {
+        /// The volume.
+        from: VolumeId,
+        /// The clone. What it was cloned from has the number before its own.
+        to: VolumeId,
+        /// The highest layer of that.
+        top: u32,
+        /// In bytes.
+        size: u64,
+    },
 }
 
 /// What has become of the hold on a [sharer](Rewrite::Sharer).
@@ -162,6 +173,18 @@ pub enum Hold {
 }
 
 impl Rewrite {
+    /// The same change to the name or the rights of `to`, if this is one to those of `from`.
+    fn handed_on(mut self, from: VolumeId, to: VolumeId) -> Option<Self> {
+        let (Self::Renamed(volume)
+        | Self::Shared { volume, .. }
+        | Self::Granted { volume, .. }
+        | Self::Disallowed { volume, .. }) = &mut self
+        else {
+            return None;
+        };
+        (std::mem::replace(volume, to) == from).then_some(self)
+    }
+
     /// Whether it counts towards [`MAX_ATTACHMENT_CHANGES`].
     fn is_about_attachments(self) -> bool {
         matches!(
@@ -222,6 +245,17 @@ impl Rewrites {
         self.horizon = self.horizon.max(other.horizon);
         self.recent.extend(&other.recent);
         self.trim();
+    }
+
+    /// What had been done to a volume before it was moved holds for its successor too. It forgets nothing.
+    pub fn follow_moves(&mut self) {
+        for (moved_in, rewrite) in self.recent.clone() {
+            let Rewrite::Moved { from, to, .. } = rewrite else { continue };
+            let before = self.recent.iter().take_while(|(epoch, _)| *epoch <= moved_in);
+            let inherited =
+                before.filter_map(|(epoch, it)| Some((*epoch, it.handed_on(from, to)?)));
+            self.recent.extend(Vec::from_iter(inherited));
+        }
     }
 
     fn trim(&mut self) {

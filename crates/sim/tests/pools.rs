@@ -6,14 +6,14 @@ use ballast_map::{CHUNK_SIZE, NodeId, PoolId};
 use ballast_monitor::admin::{
     Error, NewVolume, NodeOrder, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
-use ballast_sim::check::Intent;
+use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Flood, Load, Profile, Samples};
 use ballast_sim::seed::{
     FIRST_DATAGRAM_SEED, FIRST_POOL_SEED, FIRST_RESTORE_SEED, FIRST_SNAPSHOT_SEED, FIRST_VM_SEED,
     search,
 };
 use ballast_sim::world::{
-    Cluster, DiskFault, DiskModel, Spec, Trace, gateway, micros, millis, seconds,
+    Cluster, Dice, DiskFault, DiskModel, Spec, Trace, gateway, micros, millis, seconds,
 };
 
 #[global_allocator]
@@ -126,6 +126,89 @@ fn a_pool_that_is_newer_than_the_backup_outlives_a_restore() {
     cluster.order(Order::Volume { name: "a".into(), order: VolumeOrder::Delete });
 }
 
+/// Writes a block of the volume `a`, and reads all that may have been written.
+fn use_volume(cluster: &mut Cluster, dice: &mut Dice) {
+    let guest = cluster.open(gateway(0), "a");
+    let block = |at: u64| at / 4 * CHUNK_SECTORS + at % 4 * BLOCK_SECTORS;
+    let first = block(dice.among(0..=15));
+    for (intent, first) in
+        (0..16).map(|at| (Intent::Read, block(at))).chain([(Intent::Write, first)])
+    {
+        assert!(cluster.perform(guest, intent, first..first + BLOCK_SECTORS).done().is_some());
+    }
+    cluster.hang_up(guest);
+    cluster.run_for(millis(dice.pick(&[5, 50, 2000])));
+}
+
+/// The backup is from before any of the moves, rollbacks and deaths, or from among them.
+#[test]
+fn a_volume_keeps_its_bytes_and_its_terms_through_moves_deaths_and_a_restore() {
+    let mut moves = 0;
+    for seed in 0..60 {
+        let (mut cluster, mut dice) = (two_pools(seed, 1), Dice::new(seed));
+        let change = |order| Order::Volume { name: "a".into(), order };
+        cluster.create_volume("a", 4 * CHUNK_SIZE, false);
+        cluster.order(change(VolumeOrder::AllowHost("nqn.old".into())));
+        let (backup_at, mut backup, mut pools) = (dice.below(5), None, ["pool-0", "default"]);
+        let (mut has_snapshot, mut taken) = (false, 0);
+        let about = |name: u32, order| Order::Snapshot {
+            volume: "a".into(),
+            name: name.to_string(),
+            order,
+        };
+        for step in 0..10 {
+            use_volume(&mut cluster, &mut dice);
+            if step == backup_at {
+                backup =
+                    Some(cluster.ask(Request::Query(Query::Backup { even_if_outdated: false })));
+                cluster.order(change(VolumeOrder::DisallowHost("nqn.old".into())));
+            }
+            match dice.below(4) {
+                0 if has_snapshot => {
+                    cluster.order(about(taken, SnapshotOrder::Rollback));
+                    let now = cluster.now();
+                    cluster.history.genealogy.note_rollback(&format!("a@{taken}"), now);
+                }
+                1 => {
+                    (has_snapshot, taken) = (true, taken + 1);
+                    let (name, began) = (format!("a@{taken}"), cluster.now());
+                    cluster.order(about(taken, SnapshotOrder::Create));
+                    let now = cluster.now();
+                    cluster.history.genealogy.note_snapshot(&name, began..now);
+                    let reader = cluster.open(gateway(0), &name);
+                    for first in (0..4).map(|chunk| chunk * CHUNK_SECTORS) {
+                        cluster.perform(reader, Intent::Read, first..first + 4 * BLOCK_SECTORS);
+                    }
+                    cluster.hang_up(reader);
+                }
+                _ => {
+                    cluster.order(change(VolumeOrder::Move(pools[0].into())));
+                    (has_snapshot, moves) = (false, moves + 1);
+                    pools.reverse();
+                    let victim = dice.pick_from(cluster.peers()).unwrap();
+                    cluster.kill(victim);
+                    cluster.run_for(millis(dice.pick(&[1, 500])));
+                    cluster.start(victim);
+                    cluster.run_for(millis(dice.pick(&[500, 3000])));
+                }
+            }
+        }
+        let Some(Ok(Reply::Backup(backup))) = backup else { panic!("{backup:?}") };
+        cluster.restore(&backup).unwrap();
+        cluster.settle();
+        cluster.order(change(VolumeOrder::ForgetGuests));
+        use_volume(&mut cluster, &mut dice);
+        cluster.run_for(seconds(10));
+        use_volume(&mut cluster, &mut dice);
+        cluster.history.check();
+        assert!(names_in(&mut cluster, pools[1]).contains(&"a".into()), "seed {seed}");
+        let detail = cluster.ask(Request::Query(Query::Volume { name: "a".into() }));
+        let Ok(Reply::Volume(detail)) = detail else { panic!("{detail:?}") };
+        assert_eq!((detail.parent, detail.nvme_hosts), (None, Vec::new()), "seed {seed}");
+    }
+    assert!(moves > 200, "{moves}");
+}
+
 fn verdicts(cluster: &mut Cluster) -> Vec<u32> {
     cluster.status().unwrap().nodes.iter().map(|it| it.times_sidelined).collect()
 }
@@ -195,7 +278,7 @@ fn seeds_pass_with_pools_among_every_other_fault() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let summary = search(seeds.map(|seed| FIRST_POOL_SEED + seed), cores, 10);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for deed in ["deed Clone", "deed Flatten", "vm RestoreMonitors"] {
+    for deed in ["deed Clone", "deed Move", "deed Flatten", "vm RestoreMonitors"] {
         assert!(summary.reached.contains_key(deed), "no seed reached {deed}");
     }
 }

@@ -59,6 +59,10 @@ pub enum Volume {
         #[arg(long)]
         wait: bool,
     },
+    /// Move a volume that is closed and detached to another pool
+    ///
+    /// It can be opened again at once, while its data is copied. Its snapshots stay behind.
+    Move(super::pool::Move),
     /// Have a lost block read as a copy that a node has kept, whose bytes may be old
     ///
     /// It is for a block whose checksum every member has lost, so that nothing can show any copy to be
@@ -287,6 +291,7 @@ impl Volume {
                 wait::until_flat(&client, &name, give_up_lost_blocks)?;
                 options.done(format!("{name} has no parent."))
             }
+            Self::Move(moving) => moving.run(options, &client),
             Self::AcceptOld(accept) => accept.run(options, &client),
             Self::Usage { name } => options.show(&client.get(&["usage", &name])?, usage),
             Self::List { pool: Some(pool), .. } => {

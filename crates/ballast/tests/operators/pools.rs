@@ -95,3 +95,37 @@ fn a_node_cannot_change_its_pool() {
     crate::eventually("a refusal", || cluster.log("node-0").find("joined another pool"));
     assert_eq!(cluster.json::<Value>("pool list").unwrap()[0]["nodes"], 3);
 }
+
+#[test]
+fn a_closed_volume_moves_with_its_limits_and_frees_its_room() {
+    let cluster = two_pools();
+    let uri = cluster.uri(0, "db");
+    cluster.run("volume create db --size 1G --pool fast").unwrap();
+    cluster.run("volume limit db --iops 90000").unwrap();
+    io(&uri, "write -P 1 0 32M");
+    cluster.run("volume attach db --holder vm").unwrap();
+    refused(&mut cluster.command("volume move db --pool cheap"), "attached");
+    cluster.run("volume detach db --holder vm").unwrap();
+    refused(&mut cluster.command("volume move db --pool cheep"), "no such pool");
+
+    cluster.run("volume move db --pool cheap --wait").unwrap();
+    assert_lies_in(&cluster, "db", "cheap");
+    io(&uri, "read -P 1 0 32M");
+    let info: Value = cluster.json("volume info db").unwrap();
+    assert_eq!(info["limits"]["operations_per_second"], 90000);
+    let used = |at: usize| cluster.json::<Value>("pool list").unwrap()[at]["used_bytes"].as_u64();
+    crate::eventually("the room", || used(1).filter(|bytes| *bytes == 0));
+
+    cluster.run("snapshot create db@old").unwrap();
+    io(&uri, "write -P 2 0 1M");
+    let said = cluster.run("volume move db --pool fast --wait").unwrap();
+    let remains = said.trim().trim_end_matches('.').rsplit(' ').next().unwrap();
+    io(&uri, "read -P 2 0 1M");
+    sh(&cluster, &format!("qemu-io -r -f raw -c 'read -P 1 0 1M' {}@old", cluster.uri(0, remains)));
+
+    cluster.run("volume create big --size 1G --pool cheap").unwrap();
+    cluster.run("volume create other --size 1G --pool fast").unwrap();
+    ["big", "other"].iter().for_each(|name| io(&cluster.uri(0, name), "write 0 128M"));
+    crate::eventually("the figures", || used(1).filter(|bytes| *bytes >= 3 * 160 * MIB));
+    refused(&mut cluster.command("volume move big --pool fast"), "has room for only");
+}

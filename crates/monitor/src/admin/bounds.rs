@@ -191,7 +191,7 @@ impl Order {
                     | VolumeOrder::Detach(Some(holder))
                     | VolumeOrder::Confirm(Some(holder)),
             } => check_length(name).and(check_holder(holder)),
-            Self::Volume { name, order: VolumeOrder::Rename(new) } => {
+            Self::Volume { name, order: VolumeOrder::Rename(new) | VolumeOrder::Move(new) } => {
                 check_length(name).and(check_name(new))
             }
             Self::CreateSnapshots(all) | Self::Backup(BackupOrder::Begin(all)) => {

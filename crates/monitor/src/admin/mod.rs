@@ -403,6 +403,7 @@ impl Order {
             self,
             Self::CreateSnapshots(_)
                 | Self::Backup(_)
+                | Self::Volume { order: VolumeOrder::Move(_), .. }
                 | Self::Import {
                     step: ImportStep::Date { .. } | ImportStep::FinishDated { .. },
                     ..
@@ -632,6 +633,9 @@ pub enum VolumeOrder {
     ChangeLimits(SomeLimits),
     /// Ends every attachment, unless a client that has none would keep it open.
     Vacate,
+    /// Moves it to the pool with this name, if it could be renamed. It gets a new id, and can be opened at once,
+    /// as a clone that is being flattened. Its snapshots stay behind, under `NAME.moved-NUMBER`. Only from format 10 on.
+    Move(String),
 }
 
 /// What a new attachment does about the others.

@@ -20,7 +20,7 @@ pub(crate) fn message(
     message: &Message,
 ) -> Option<()> {
     super::returns::message(cluster, from, message);
-    let ledger = &mut cluster.ledger;
+    let (now, ledger) = (cluster.now(), &mut cluster.ledger);
     match message {
         Message::Request(request) => match &request.action {
             Action::Read(_) | Action::Write { write: Write::Fence, .. } => {}
@@ -57,7 +57,13 @@ pub(crate) fn message(
         }
         Message::ToGateway(ToGateway::Attached { incarnation, token, result: Ok(grant) }) => {
             let name = ledger.attaching.remove(&(to, *incarnation, *token))?;
-            ledger.volumes.insert(name, grant.volume);
+            if ledger
+                .volumes
+                .insert(name.clone(), grant.volume)
+                .is_some_and(|it| it != grant.volume)
+            {
+                ledger.moved.entry(name).and_modify(|since| *since = now);
+            }
         }
         _ => {}
     }

@@ -119,6 +119,15 @@ impl RecoveredStore {
 }
 
 impl Cluster {
+    /// The writes to each block. Those from before a move are in the volume's parent until it is flat, as a clone's are.
+    fn own_writes(&self) -> impl Iterator<Item = ((&str, u64), Vec<&Request>)> {
+        self.history.by_block(Intent::Write).into_iter().filter_map(|((volume, block), mut all)| {
+            let since = self.ledger.moved.get(volume_of(volume)).copied().unwrap_or_default();
+            all.retain(|request| request.start >= since);
+            (!all.is_empty()).then_some(((volume, block), all))
+        })
+    }
+
     /// Checks one node's disk.
     pub fn audit(&mut self, node: NodeId) {
         if self.ledger.is_excused(node) {
@@ -127,7 +136,7 @@ impl Cluster {
         let mut autopsy = RecoveredStore::of(self, node);
         assert!(!autopsy.store.was_damaged(), "a power cut damaged node {node}");
         copies::check_store(self, node, &autopsy.store);
-        for ((volume, block), requests) in self.history.by_block(Intent::Write) {
+        for ((volume, block), requests) in self.own_writes() {
             let name = volume_of(volume);
             let is_present = *self.history.genealogy.life_of(name) == *volume
                 && !self.ledger.rolling_back.contains(name);
@@ -168,7 +177,7 @@ impl Cluster {
     /// touched. But a copy that it calls complete has lost no others.
     fn audit_damaged(&mut self, node: NodeId) {
         let Ok(mut autopsy) = RecoveredStore::try_of(self, node) else { return };
-        for ((volume, block), _) in self.history.by_block(Intent::Write) {
+        for ((volume, block), _) in self.own_writes() {
             let Some(id) = self.ledger.volume(volume) else { continue };
             let key = ChunkKey::at(id, block * BLOCK_SIZE as u64);
             let log = autopsy.store.log(key.group(autopsy.store.group_bits()));

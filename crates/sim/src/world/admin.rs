@@ -161,6 +161,9 @@ impl Cluster {
             Order::Node { name, order: NodeOrder::Remove } => {
                 self.ledger.removing.insert(name.clone());
             }
+            Order::Volume { name, order: VolumeOrder::Move(_) } => {
+                self.ledger.moved.entry(name.clone()).or_default();
+            }
             Order::Volume { name, order: VolumeOrder::Delete } => {
                 self.ledger.deleting.insert(name.clone());
             }

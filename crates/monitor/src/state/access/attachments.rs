@@ -307,7 +307,7 @@ impl State {
             | Order::Snapshot { volume: name, order: SnapshotOrder::Rollback, .. } => {
                 (name, 0, ", or say --force")
             }
-            Order::Volume { name, order: VolumeOrder::Rename(_) }
+            Order::Volume { name, order: VolumeOrder::Rename(_) | VolumeOrder::Move(_) }
             | Order::Import { volume: name, step: ImportStep::Begin { .. }, .. } => (name, 0, ""),
             Order::Volume { name, order: VolumeOrder::Share(false) } => (name, 1, ""),
             _ => return Ok(()),

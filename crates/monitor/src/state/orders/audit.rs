@@ -219,6 +219,7 @@ fn describe_for_volume(order: &VolumeOrder) -> String {
         }
         VolumeOrder::Delete
         | VolumeOrder::Rename(_)
+        | VolumeOrder::Move(_)
         | VolumeOrder::ForgetGuests
         | VolumeOrder::AcceptOld(_) => unchanged(order),
     }

@@ -178,7 +178,7 @@ impl State {
         let holders = volume.holders.iter().filter(|(id, holder)| match order {
             // One that has ended may be reloading, with its guests still connected.
             VolumeOrder::Delete => !holder.is_deserted(),
-            VolumeOrder::Rename(_) => true,
+            VolumeOrder::Rename(_) | VolumeOrder::Move(_) => true,
             // Its clients have no attachment, and may be a VM's.
             VolumeOrder::Attach { mode: AttachMode::Plain, .. } => {
                 !volume.is_shared() && volume.attachments.standing.is_empty() && !holder.is_beside
@@ -245,6 +245,7 @@ impl State {
                 unreachable!("it has been resolved")
             }
             VolumeOrder::AcceptOld(range) => return self.record_acceptance(name, range),
+            VolumeOrder::Move(pool) => return self.move_volume(id, name, &pool),
             VolumeOrder::Flatten => return self.begin_flattening(id),
             VolumeOrder::FlattenWithoutLostBlocks => {
                 self.begin_flattening(id)?;

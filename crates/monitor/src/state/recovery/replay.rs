@@ -37,6 +37,7 @@ impl Missed {
         if heard.horizon_of_attachments() > since {
             rewrites.insert(heard.horizon_of_attachments(), Rewrite::AttachmentsForgotten);
         }
+        rewrites.follow_moves();
         Self { since, epoch, rewrites }
     }
 
@@ -111,6 +112,36 @@ impl State {
         }
     }
 
+    /// Makes each move again, so that the rest can be replayed on its successor. Every volume must already
+    /// have adopted the layers that it may have gained in so many `leaps`.
+    pub(crate) fn recall_moves(&mut self, missed: &Rewrites, leaps: u64) {
+        for rewrite in missed.iter() {
+            let Rewrite::Moved { from, to, top, size } = rewrite else { continue };
+            if self.catalogue.get(from).is_none() || self.forest.trees.contains_key(&to) {
+                continue;
+            }
+            let rollbacks = Vec::from_iter(missed.iter().filter_map(|it| match it {
+                Rewrite::RolledBack { volume, layer, beneath } if volume == from => {
+                    Some((layer, beneath))
+                }
+                _ => None,
+            }));
+            let tree = self.forest.tree_mut(from);
+            let highest = rollbacks.iter().map(|(layer, _)| *layer).fold(top + 1, u32::max);
+            if highest > tree.last_layer {
+                tree.adopt_layers_past(highest);
+            }
+            let branches = replay_rollbacks(&mut tree.clone(), &rollbacks);
+            // Only a history that this backup has no part in can fail to fit.
+            let Some(branch) = branches.iter().find(|branch| branch.contains(top)) else {
+                continue;
+            };
+            self.succeed(from, to, (below(branch, top), size));
+            (0..leaps.min(u8::MAX.into()))
+                .for_each(|_| self.forest.tree_mut(to).adopt_lost_layers());
+        }
+    }
+
     /// Makes an unfinished import's base again, if the backup does not know it, and returns its new
     /// number. The nodes do not know its name. Its layers are as they were, since it cannot be deleted.
     fn revive_base(
@@ -177,9 +208,9 @@ impl State {
         doubted.into_iter().filter_map(|id| self.set_aside(id, "unchecked-import")).collect()
     }
 
-    fn set_aside(&mut self, id: VolumeId, why: &str) -> Option<String> {
+    pub(crate) fn set_aside(&mut self, id: VolumeId, why: &str) -> Option<String> {
         let old = self.catalogue.get(id)?.name.clone();
-        let mut names = (id.0..).map(|number| {
+        let mut names = (id.number().0..).map(|number| {
             let suffix = format!(".{why}-{number}");
             old[..old.len().min(MAX_NAME - suffix.len())].to_owned() + &suffix
         });

@@ -78,6 +78,11 @@ pub enum RestoreError {
          in; correct `pool` in that file, and take its inventory again"
     )]
     OtherPool(String),
+    /// This volume has been moved to a pool of which nothing is known.
+    #[error(
+        "{0} has been moved to a newer pool since the backup; add the inventories of that pool's nodes"
+    )]
+    UnknownPool(String),
     /// This pool's groups would have too few members.
     #[error(
         "there are too few inventories of pool {0}. If its disks are lost, add those of blank nodes \
@@ -148,6 +153,7 @@ impl State {
         let hindsight = Hindsight::of(&self, inventories);
         let layered_since = self.layered_since(inventories);
         let leaps = self.leap(config, inventories);
+        self.recall_moves(&missed.rewrites, leaps);
         self.adopt_layers_in_use(inventories, &missed.rewrites);
         let format =
             inventories.iter().map(|it| it.format).fold(self.map.settings.format, Ord::max);

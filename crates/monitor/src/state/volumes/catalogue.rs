@@ -74,6 +74,36 @@ impl Volume {
         if self.has_cut_serial { Serial::cut(&self.name) } else { Serial::of(&self.name) }
     }
 
+    /// What takes its name in another pool: its terms, and none of its holders or attachments.
+    pub(crate) fn for_other_pool(&self, size: u64) -> Self {
+        let Self {
+            name,
+            has_cut_serial,
+            limits,
+            granted_to,
+            hosts,
+            revision,
+            shared_since,
+            uses,
+            ..
+        } = self.clone();
+        let (revision, uses) = (revision + 1, uses + 1);
+        let mut next = Self {
+            name,
+            size,
+            has_cut_serial,
+            limits,
+            granted_to,
+            hosts,
+            revision,
+            shared_since,
+            uses,
+            ..Self::default()
+        };
+        next.attachments.saved.outdate();
+        next
+    }
+
     pub fn is_shared(&self) -> bool {
         self.shared_since.is_some()
     }
@@ -236,6 +266,19 @@ impl Catalogue {
             ids.push(id);
         }
         Ok(ids)
+    }
+
+    /// It must have been [checked](Self::check_numbers) that one is left.
+    pub(crate) fn take_number(&mut self) -> VolumeId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    /// Its name and its id are free.
+    pub(crate) fn insert(&mut self, id: VolumeId, volume: Volume) {
+        self.note_taken(id.number());
+        self.ids.insert(volume.name.clone(), id);
+        self.volumes.insert(id, volume);
     }
 
     /// Its snapshots are named after it, and follow.

@@ -3,6 +3,7 @@
 pub(super) mod backups;
 pub(super) mod catalogue;
 pub(super) mod imports;
+mod moves;
 pub(super) mod originals;
 pub(super) mod settle;
 pub(super) mod snapshots;

@@ -13,7 +13,7 @@ use crate::state::{State, Volume};
 
 const MAX_SNAPSHOTS: usize = 1024;
 /// How many ancestors a read may have to ask.
-const MAX_ANCESTORS: usize = 16;
+pub(super) const MAX_ANCESTORS: usize = 16;
 /// Each rollback to a snapshot that was taken after another rollback adds a range to every request.
 const MAX_RANGES: usize = 4096;
 /// A flattening is a tenant with the least claim: it has what the others leave of a disk.
@@ -56,6 +56,9 @@ impl State {
     /// Whether `order` cannot be judged yet: the volume's last snapshot is still being taken, or
     /// some node might still serve a holder that has ended.
     pub fn must_wait(&self, order: &Order) -> bool {
+        if let Order::Volume { name, order: VolumeOrder::Move(_) } = order {
+            return self.is_changing(name);
+        }
         let Order::Snapshot {
             volume, order: SnapshotOrder::Create | SnapshotOrder::Rollback, ..
         } = order
@@ -102,7 +105,10 @@ impl State {
                 let snapshots = self.snapshots_of(id).filter_map(|(id, ..)| {
                     let is_affected = matches!(
                         order,
-                        VolumeOrder::Delete | VolumeOrder::Grant(_) | VolumeOrder::Rename(_)
+                        VolumeOrder::Delete
+                            | VolumeOrder::Grant(_)
+                            | VolumeOrder::Rename(_)
+                            | VolumeOrder::Move(_)
                     );
                     self.catalogue.get(id).filter(|_| is_affected).map(|export| (id, export))
                 });
@@ -364,7 +370,7 @@ impl State {
         }
     }
 
-    fn check_layer_numbers(&self, id: VolumeId) -> Result<(), Error> {
+    pub(super) fn check_layer_numbers(&self, id: VolumeId) -> Result<(), Error> {
         if self.forest.trees.get(&id).is_some_and(|tree| tree.last_layer >= u32::MAX - 1) {
             return Err(Error::Refused("the volume has run out of layer numbers".into()));
         }

@@ -36,6 +36,8 @@ pub enum Deed {
     Rollback,
     Diff,
     DeleteVolume,
+    /// It takes the place of some other deeds, where there are pools.
+    Move,
 }
 
 impl Deed {
@@ -109,6 +111,10 @@ impl Workload {
         let volume = self.dice.below(self.volumes.len());
         let name = self.volumes[volume].name.clone();
         let snapshot = self.dice.pick_from(self.archive.snapshots.iter()).cloned();
+        let has_snapshots = self.archive.snapshots.iter().any(|it| volume_of(it) == name);
+        if !self.mix.spec.pools.is_empty() && !has_snapshots && self.dice.chance(0.3) {
+            return self.move_volume(cluster, name);
+        }
         match (deed, snapshot) {
             (Deed::Create, _) if self.archive.snapshots.len() < MAX_SNAPSHOTS => {
                 self.made += 1;
@@ -146,7 +152,7 @@ impl Workload {
             }
             (Deed::Rollback, Some(snapshot)) => self.roll_back(cluster, &snapshot),
             (Deed::Diff, Some(snapshot)) => self.ask_diff(cluster, &snapshot),
-            (_, None) => {}
+            (Deed::Move, _) | (_, None) => {}
         }
     }
 
@@ -154,7 +160,10 @@ impl Workload {
     fn with_companion(&self, cluster: &Cluster, volume: usize) -> Option<Request> {
         let both = [volume, (volume + 1) % self.volumes.len()].map(|at| &self.volumes[at].name);
         let is_wanted = self.made.is_multiple_of(4) && both[0] != both[1];
-        let may = cluster.map().has_format_10() && !self.archive.is_rolling_back(both[1]);
+        let is_moving = |it: &Unanswered| it.deed == Deed::Move && it.concerns(both[1]);
+        let may = cluster.map().has_format_10()
+            && !self.archive.is_rolling_back(both[1])
+            && !self.archive.unanswered.iter().any(is_moving);
         let new =
             |volume: &String| NewSnapshot { volume: volume.clone(), name: self.made.to_string() };
         (is_wanted && may).then(|| Request::Order(Order::CreateSnapshots(both.map(new).into())))
@@ -202,6 +211,17 @@ impl Workload {
         }
     }
 
+    /// To the model, a volume that has been moved is the same volume.
+    fn move_volume(&mut self, cluster: &mut Cluster, name: String) {
+        let own = cluster.live_connections().filter(|it| cluster.volume_of(*it) == name).collect();
+        hang_up_all(cluster, own);
+        let node = self.dice.pick_from(cluster.nodes()).expect("there are nodes");
+        let pool = cluster.spec.pool_of(node).filter(|_| node.0 < self.mix.spec.nodes);
+        let pool = pool.unwrap_or(ballast_monitor::admin::DEFAULT_POOL.into());
+        let order = Order::Volume { name: name.clone(), order: VolumeOrder::Move(pool) };
+        self.ask(cluster, Deed::Move, &name, Request::Order(order));
+    }
+
     fn ask_diff(&mut self, cluster: &mut Cluster, new: &str) {
         let siblings = self.archive.snapshots.iter().filter(|it| volume_of(it) == volume_of(new));
         let old = self.dice.pick_from(siblings).expect("it is its own sibling");
@@ -217,7 +237,10 @@ impl Workload {
         let is_rival = |it: &&Unanswered| {
             matches!(
                 (it.deed, deed),
-                (Deed::Rollback, Deed::Create | Deed::Rollback) | (Deed::Create, Deed::Rollback)
+                (Deed::Rollback, Deed::Create | Deed::Rollback)
+                    | (Deed::Create, Deed::Rollback)
+                    | (Deed::Move, Deed::Create)
+                    | (Deed::Create, Deed::Move)
             )
         };
         if rivals.clone().count() >= 3 || rivals.clone().any(|it| is_rival(&it)) {

@@ -51,19 +51,24 @@ impl Hindsight {
     /// `holders` have the group's complete copies, the furthest first.
     pub fn may_trust(&self, id: GroupId, holders: &[(Reverse<Position>, NodeId)]) -> bool {
         let Some(&(Reverse(best), _)) = holders.first() else { return true };
-        // A pool that is newer than the backup has no volume that the restored cluster knows of.
-        let Some(bits) = self.groups.of(id.pool()).len().checked_ilog2() else { return true };
-        let then = id.ancestor(bits.exact());
-        let (group, doubts) = (&self.groups[then], &self.doubts[then]);
-        let was_member =
-            holders.iter().any(|(_, it)| group.acting.contains(it) && !doubts.is_behind(*it));
+        // The backup says nothing of a pool that is newer.
+        let bits = self.groups.of(id.pool()).len().checked_ilog2();
+        let is_known_or_later = bits.is_none_or(|bits| {
+            let then = id.ancestor(bits.exact());
+            let (group, doubts) = (&self.groups[then], &self.doubts[then]);
+            let was_member =
+                holders.iter().any(|(_, it)| group.acting.contains(it) && !doubts.is_behind(*it));
+            was_member || best.interval > group.interval
+        });
+        let may_be_own =
+            |pool: PoolId| pool == id.pool() || bits.is_none() && pool.0 == PoolId::COUNT;
         // The group may have moved to any of them.
         let silenced = self
             .forgetful
             .iter()
-            .filter(|(pool, node)| *pool == id.pool() && holders.iter().all(|it| it.1 != *node));
+            .filter(|(pool, node)| may_be_own(*pool) && holders.iter().all(|it| it.1 != *node));
         let may_have_been_dropped = silenced.count() > 1
             && holders.get(1).is_none_or(|(Reverse(last), _)| last.interval < best.interval);
-        (was_member || best.interval > group.interval) && !may_have_been_dropped
+        is_known_or_later && !may_have_been_dropped
     }
 }

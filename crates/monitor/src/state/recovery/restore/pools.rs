@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use ballast_map::PoolId;
+use ballast_map::{PoolId, Rewrite, VolumeId};
 
 use super::{Inventory, RestoreError};
 use crate::state::State;
@@ -36,6 +36,10 @@ impl State {
         if self.map.groups.is_empty() {
             return Err(RestoreError::Unfit);
         }
+        let moved_to = Vec::from_iter(self.map.rewrites.iter().filter_map(|it| match it {
+            Rewrite::Moved { to, .. } => Some(to),
+            _ => None,
+        }));
         let mut all = Vec::new();
         for pool in self.pools() {
             let own = inventories.iter().filter(|it| self.map.pool_of(it.node) == pool);
@@ -55,6 +59,14 @@ impl State {
                 _ => return Err(RestoreError::Unfit),
             }
         }
-        Ok(all)
+        // Only the default pool can have volumes before it has groups, and none is moved there then.
+        let is_homeless = |id: VolumeId| {
+            !self.map.is_founded(id.pool())
+                && (id.pool() != PoolId::DEFAULT || moved_to.contains(&id))
+        };
+        match self.catalogue.with_ids().find(|(id, _)| is_homeless(*id)) {
+            Some((_, volume)) => Err(RestoreError::UnknownPool(volume.name.clone())),
+            None => Ok(all),
+        }
     }
 }
