@@ -52,7 +52,7 @@ impl WithoutNodes {
             Order::NameMonitor { .. } | Order::MoveMonitor { .. } => return None,
             Order::Volume { order: VolumeOrder::Delete | VolumeOrder::Vacate, .. }
             | Order::Snapshot { order: SnapshotOrder::Delete, .. } => Self::ConfirmedByOne,
-            Order::Set(Setting::TrustDisks(true))
+            Order::Set(Setting::TrustDisks(true) | Setting::Isolation(_))
             | Order::Node {
                 order: NodeOrder::Remove | NodeOrder::DeclareLost | NodeOrder::Salvage,
                 ..
