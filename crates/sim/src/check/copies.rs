@@ -112,8 +112,11 @@ fn acting(cluster: &Cluster, key: ChunkKey) -> impl Iterator<Item = NodeId> {
 /// Acting sets have at least two members, so this also checks that there are two copies. A damaged
 /// node has no excuse once it takes itself for a witness.
 fn check_members(cluster: &Cluster, key: ChunkKey, position: Position) {
+    let survivor = cluster.ledger.sole_survivors.get(&cluster.map().group_of(key));
+    let survivor = survivor.filter(|it| acting(cluster, key).any(|member| member == **it));
     for (id, node) in acting(cluster, key).filter_map(|id| Some((id, cluster.node(id)?))) {
-        if !cluster.ledger.is_excused(id) || node.is_witness(key.group(node.store().group_bits())) {
+        let is_excused = cluster.ledger.is_excused(id) || survivor.is_some_and(|it| *it != id);
+        if !is_excused || node.is_witness(key.group(node.store().group_bits())) {
             check_member(id, node.store(), key, position);
         }
     }
