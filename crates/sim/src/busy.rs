@@ -59,6 +59,8 @@ pub struct Outcome {
     pub healthy: Duration,
     /// Their p99 during the case, against that.
     pub during: f64,
+    /// Their longest wait.
+    pub longest: Duration,
     /// What the node under repair was brought, or what the floods wrote, in a second.
     pub blocks_per_second: f64,
     /// How long the case was watched.
@@ -209,10 +211,11 @@ impl Rig {
             samples.0.extend(load.run(cluster, STEP).0);
         }
         let (took, served) = (cluster.now() - start, cluster.disk(node).served);
-        let quiet = samples.filter(|it| it.volume < QUIET).quantile(0.99);
+        let quiet = samples.filter(|it| it.volume < QUIET);
         Outcome {
             healthy: *healthy,
-            during: quiet.div_duration_f64(*healthy),
+            during: quiet.quantile(0.99).div_duration_f64(*healthy),
+            longest: quiet.quantile(1.0),
             blocks_per_second: blocks(cluster, &samples) as f64 / took.as_secs_f64(),
             took,
             disk: std::array::from_fn(|it| (served[it] - before[it]).div_duration_f64(took)),
@@ -259,7 +262,7 @@ impl Rig {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { healthy, during, blocks_per_second, took, disk } = self;
+        let Self { healthy, during, longest, blocks_per_second, took, disk } = self;
         let [appends, reads, checkpoints, repair] = disk.map(|it| 100.0 * it);
         write!(
             f,
@@ -268,7 +271,7 @@ impl fmt::Display for Outcome {
         )?;
         write!(
             f,
-            "p99 {healthy:.2?} at first, {during:.2}x during; disk: appends {appends:.0}%, "
+            "p99 {healthy:.2?} at first, {during:.2}x during, longest {longest:.1?}; disk: appends {appends:.0}%, "
         )?;
         write!(f, "reads {reads:.0}%, checkpoints {checkpoints:.0}%, repair {repair:.0}%")
     }

@@ -7,7 +7,9 @@ use ballast_sim::repair::Hardware;
 use ballast_sim::world::seconds;
 
 fn run(case: Case, hardware: Hardware, percent: f64, mib: u64) -> Outcome {
-    Trial { case, hardware, percent, mib, length: seconds(6), seed: 0 }.run()
+    let outcome = Trial { case, hardware, percent, mib, length: seconds(6), seed: 0 }.run();
+    println!("{outcome}");
+    outcome
 }
 
 /// Pages of checksums were let in by their bytes, dozens at a time.
@@ -15,6 +17,7 @@ fn run(case: Case, hardware: Hardware, percent: f64, mib: u64) -> Outcome {
 fn a_last_copy_on_weak_disks() {
     let outcome = run(Case::LastCopy, Hardware::Weak, 40.0, 192);
     assert!(outcome.during < 1.75 && outcome.mib_per_second() > 17.0, "{outcome}");
+    assert!(outcome.longest < seconds(1), "a small group has waited for the big one: {outcome}");
 }
 
 /// No one disk is late there, and yet requests are.
@@ -22,6 +25,7 @@ fn a_last_copy_on_weak_disks() {
 fn a_last_copy_on_flash() {
     let outcome = run(Case::LastCopy, Hardware::Flash, 48.0, 448);
     assert!(outcome.during < 1.75 && outcome.mib_per_second() > 80.0, "{outcome}");
+    assert!(outcome.longest < seconds(1), "a small group has waited for the big one: {outcome}");
 }
 
 /// The busiest quiet volume asks for more than each of them gets, which once set them all free.

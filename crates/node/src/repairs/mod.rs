@@ -27,6 +27,8 @@ pub(crate) struct Repairs {
     pub is_owed_turn: bool,
     /// Repair's last turn went to another node's question.
     pub has_just_served: bool,
+    /// Of the groups on one copy, the last that had a turn.
+    pub last_stalled: GroupId,
     /// Nothing if it has to be drawn up again.
     pub queue: Option<Queue>,
     pub source_reads: SourceReads,

@@ -128,7 +128,11 @@ fn start_piece(
     if !cx.repairs.unwritten.has_room(&cx.store, piece) {
         return Err(Time::NEVER);
     }
-    for &(urgency, id) in queue {
+    // Groups on one copy take turns, or a small one would stall for as long as a big one.
+    let served = queue.partition_point(|it| *it <= (Urgency::OneCopy, cx.repairs.last_stalled));
+    let stalled = queue.partition_point(|it| it.0 <= Urgency::OneCopy);
+    let (served, next, rest) = (&queue[..served], &queue[served..stalled], &queue[stalled..]);
+    for &(urgency, id) in next.iter().chain(served).chain(rest) {
         let load = if urgency == Urgency::OneCopy { &mut loads.one_copy } else { &mut loads.all };
         if load.scraps >= MAX_PIECES * SCRAPS {
             break;
@@ -138,6 +142,9 @@ fn start_piece(
             return Err(due);
         }
         if groups.replica(id).step_survey(cx, load, urgency) {
+            if urgency == Urgency::OneCopy {
+                cx.repairs.last_stalled = id;
+            }
             return Ok(());
         }
     }
