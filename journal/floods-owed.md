@@ -26,3 +26,15 @@ A least window suits the hot chunk best, but scattered floods then cannot be hel
 **Large floods now get less than half of what they did,** and a quarter of the target. Their pieces are cut small and so are written twice, and checkpoints then take 61% of the disk.
 Whole segments are written once, but the journal holds back every later record until one is in its place, so they passed twice the baseline even at the brake's floor.
 The next step is to write a segment to its extent before its record is made, in the background's slices, so that only its own group waits.
+
+## On real processes, only large floods changed
+
+These are one run each, with 2634415c beside the new build, and four clusters at once on 32 cores.
+
+| | before | now |
+| --- | --- | --- |
+| four floods of 1 MiB | 67 MiB/s; 4.0 | 49; 1.7 |
+| eight floods of 4 KiB, played after those | 8,244 a second; 6.3 | 8,280; **5.7** |
+| one hot chunk | 773 a second; 1.3 | **727**; 1.4 |
+
+So the simulator lacks whatever bounds the last two, and that is not traced. Nodes lagged four to eight times in each of those runs, and the floods' brake takes no samples around a lag. Look there first.

@@ -29,3 +29,29 @@ These are **simulated,** one draw each, by `examples/busy`. Each is MiB/s, and p
 The second and third changes were not timed apart. The simulated rebuild at 80% of weak disks' peak, which had been expected to fail, now keeps the promise on its one draw.
 
 **The simulator had hidden all this in two ways.** Its disks let operations and bytes pass side by side, and its chunks had been written in order, so that each had two pages of checksums. With that order the first row was 37; 1.78.
+
+## On real processes
+
+The rig is that of [the brake's page](own-harm.md#on-real-processes). Four clusters ran at once on 32 cores, in release builds without LTO, with 2634415c and the new build side by side. Each repair was watched for 10 s, and every answer was right.
+The new build also had other changes since that commit. Every run is given. The host was noisy in the third of the last copies on flash.
+
+| | MiB/s before | now | target | p99 before | p99 now |
+| --- | --- | --- | --- | --- | --- |
+| a rebuild on flash at 48% | 83, 86, 83 | 79, 77, 81 | 95 | 1.9, 2.0, 1.6 | 1.6, 1.5, 1.5 |
+| a last copy on flash at 48% | 127, 126, 105 | 105, 100, 45 | 150 | 2.0, 2.2, 1.5 | 1.5, 1.5, 1.3 |
+| a last copy on weak disks at 40% | 29, 30, 28 | 30, 25, 27 | 40 | 2.4, 2.7, 2.1 | 1.7, 1.6, 1.4 |
+| a rebuild on weak disks at 70% | 11 to 14* | 10.6 | 12 | | 1.7 |
+| on flash at 84% | 32 to 35* | **18** | 37 | | 1.3 |
+| on fast disks | 167 to 283* | **121** | 450 | | 1.3 |
+| a last copy on fast disks | 476 to 525* | **279** | 700 | | 1.3 |
+
+\* These are from the earlier page, and were not run side by side.
+
+**The promise is kept, and every rate misses.** The bold rows have lost about half, with room to spare in p99. A node's usual p99 errs low, and leaves out the gateway's own time: on fast disks it was 1.15 ms where tenants had 1.5 to 2.
+So we think that the requests' limit is too tight there. The next trial is 2.2 in place of 1.9.
+
+**What bounds the rates.** On flash it is operations. The destination did 2,670 writes of checkpoints, 1,410 appends, 350 reads and 1,390 of repair in a second, of the 6,000 that it has. So only fewer of the first two would gain much.
+On fast disks the window kept one slice of 128 KiB at a disk that was a third busy. A longer queue whenever the brake is slack gave 269 for 211, and 146 for 121, in one run each. Processor time was not measured.
+
+**A fault that this brought.** In three of those six last copies a quiet tenant waited 0.3, 1.5 and 4.8 s. By reading, the first stalled group in a node's queue took every turn, so small ones waited for the big one. They now take turns.
+That was mended after these runs, and has been played only in the simulator.

@@ -26,6 +26,8 @@ A note takes about 128 bytes, and notes may take as much as retained entries, wh
 
 The second row understates it. Its chunks have one segment, whose checksums are in memory, so there a comparison costs only round trips. Its second column also has the new charge for small operations.
 
+On real processes, after 30 s away from the same flash, a node was back in all its groups 3 s after the watch began, where it had taken 8 s. Those are single runs, and the older was on a noisier host.
+
 **What is left** is a read at a source and a write at the learner for each block, unless blocks lie side by side. Ten minutes at the brief's load are 1.7 million writes, and flash at 48% has about 2,500 operations a second to spare.
 That computes to eleven minutes if no two writes share a block. **An absence of ten minutes was not played,** nor was a full disk, whose listing has taken 29 s.
 
