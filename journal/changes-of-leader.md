@@ -28,6 +28,9 @@ These are of `bench/shape` at the whole shape on 32 cores, with the leader kille
 | the next kill of that run | 193 | 18 | 2 |
 | with fewer polls alone | 22 | 12 | 7 |
 | the next kill of that run | 65 | 10 | 3 |
+| with dials at odd times, on a noisy host | **no figure** | | |
+
+The last run was stopped after 100 s, about 15 s after it should have ended. So it may have collapsed too, and **the collapse is not shown to be cured.**
 
 **The collapse on a return** was seen twice more, and has these parts.
 

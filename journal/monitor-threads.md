@@ -17,6 +17,8 @@ These are of `bench/shape` at the whole shape, on 32 cores, in a release build w
 | fronts | 0.18; 0.24 | 0.17 | 53; 27 | 436, at the founding |
 | with long entries apart, and fewer passes | 0.15; 0.18 | 0.18 | 24; 19 | 1,022, in a monitor that came back; none at the founding |
 | the same | **0.11; 0.15** | 0.18 | 11 | not logged |
+| all of this page, with pools, on a host that took 125 s from this run and the next | 0.15; no figure | 0.15 | 27.5, with one node down | not logged |
+| the same, on links of 300 Mbit/s | | | 20 | **under 100,** through a power cut too |
 
 The last builds also have a change that spares gateways polling in a start, so the starts' gain is not this page's alone.
 
@@ -71,6 +73,9 @@ On 128 machines, with 60,000 volumes open, about five nodes a second began to se
 
 With a tenth of the fleet, 40,000 volumes open and links of 30 Mbit/s, every node then served within 3 s of the entry that booted it, where the exact welcomes alone need 10 (computed).
 That was one run of a development build on four crowded cores. Its guests took 102 s to reopen, and 9,872 times a gateway hung up on one that was 30 s late with its own part of the handshake.
+
+**The whole shape now comes back from a power cut with 60,000 guests waiting,** on links of 300 Mbit/s. In one run half had read after 38 s, 90% after 63 and the last after 71, against a target of 60.
+None was refused, and there was one leader. But four nodes were found down, and one was sidelined. All had booted after 5 s, and they began to serve between 4 and 21 s.
 
 ## What failed
 
