@@ -19,6 +19,7 @@ mod gateways;
 mod hindered;
 mod identity;
 mod lanes;
+mod large_fleets;
 mod last_copy;
 mod last_holders;
 mod layers;
