@@ -52,6 +52,8 @@ One disk of 20 MB/s is the limit throughout, so a tenth is three pieces of 256 K
 The source set the question aside for its own emergency, and answered once that was over, while the asker's was not. The piece was then written ahead of the last copy's.
 An asker in an emergency now forgets such questions, and asks again later. That alone made it 398 ms, and changed none of eight other seeds.
 
+It failed again, with 428 ms against 376, once the last copy's repair went through the brake. That repair then waited out the 30 ms of rest that ordinary repair had just earned. An emergency now begins with none, which gave 384 against 364.
+
 The test is still near its limit. Pieces that are copied in the 40 ms before the verdict all go to the endangered groups in its first run, and only some do in its second.
 With resting groups, eight other seeds differed by -2% to 15%, and the worst had no other repair on that disk during the emergency.
 

@@ -72,7 +72,7 @@ The last figure misses its target of 100 ms over the calm 58, and was not traced
 
 ## What is left
 
-- The rules for large fleets have no test of their own, and the limits on verdicts and cures have not been provoked at all.
+- Of the rules for large fleets only the verdicts have tests. The budget for cures has not been provoked at all.
 - Sidelining still rests on the leader's timings. On four real machines it took all the nodes of one that its host starved.
 - A host's roll call pings nearly every node, and heartbeats and check-ins are as frequent as ever.
 - A leave that the probes keep open for 2 s, or a death of 10 s, is still planned group by group.

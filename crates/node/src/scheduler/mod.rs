@@ -434,6 +434,9 @@ impl Scheduler {
 
     /// One of this node's groups has just been left with one copy, and its repair is about to begin.
     pub fn expect_emergency(&mut self, now: Time) {
+        if !self.has_emergency(now) {
+            self.pacer.forgive_rest(now);
+        }
         self.emergency_until = now + EMERGENCY_LASTS;
     }
 

@@ -203,6 +203,11 @@ impl Pacer {
         }
     }
 
+    /// The next piece does not wait out the rest that earlier work has earned.
+    pub fn forgive_rest(&mut self, now: Time) {
+        self.next_piece = self.next_piece.min(now);
+    }
+
     /// When the last discard has been made up for. Many disks serve nothing else during one.
     pub fn next_discard(&self) -> Time {
         self.next_discard
