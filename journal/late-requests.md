@@ -26,9 +26,25 @@ These are **simulated,** one draw each, by `examples/busy`. Each is MiB/s, and p
 | a last copy on flash at 48% | 119; **2.06** | 131; **2.00** | 108; 1.62 |
 | a rebuild on flash at 48% | 41; 1.58 | not run | 89; 1.47 |
 
-The second and third changes were not timed apart. The simulated rebuild at 80% of weak disks' peak, which had been expected to fail, now keeps the promise on its one draw.
+The second and third changes were not timed apart.
 
 **The simulator had hidden all this in two ways.** Its disks let operations and bytes pass side by side, and its chunks had been written in order, so that each had two pages of checksums. With that order the first row was 37; 1.78.
+
+## Weak disks at four fifths of their peak
+
+**This case, own-7, is not mended.** After these changes `on_slow_disks_at_four_fifths_of_their_peak` passed on its one draw, and we wrongly made it an ordinary test. With [the reports of stops](stops.md) it gave 2.01.
+We guessed that the probes which follow a node's report of its own disk were to blame, and tried sending that report only in fleets of 256 nodes or more.
+
+Each figure is p99 against its baseline, in the worst 10 s and then in the 2 s after the rebuild. They are from `examples/repair --hardware slow --cases rebuild --loads 80 --chunks 6 --seed N`.
+
+| seed | as it is | with no report of a node's own disk |
+| --- | --- | --- |
+| 0, the test's | 2.01; 1.94 | 2.07; 1.85 |
+| 1 | 2.17 | 2.10; 1.89 |
+| 2 | 2.20; 2.20 | 2.15; 1.94 |
+
+That gains nothing beyond chance, so it was dropped. Eight such disks are near twice the baseline of nine with no repair running, which leaves a brake almost nothing to give.
+The test is again expected to fail, with the same limit and seed. Its draw is so near the limit that any change may tip it, so try other seeds before calling the bug mended.
 
 ## On real processes
 
@@ -47,7 +63,7 @@ The new build also had other changes since that commit. Every run is given. The 
 
 \* These are from the earlier page, and were not run side by side.
 
-**The promise is kept, and every rate misses.** The bold rows have lost about half, with room to spare in p99. A node's usual p99 errs low, and leaves out the gateway's own time: on fast disks it was 1.15 ms where tenants had 1.5 to 2.
+**The promise is kept in these runs, and every rate misses.** The bold rows have lost about half, with room to spare in p99. A node's usual p99 errs low, and leaves out the gateway's own time: on fast disks it was 1.15 ms where tenants had 1.5 to 2.
 So we think that the requests' limit is too tight there. The next trial is 2.2 in place of 1.9.
 
 **What bounds the rates.** On flash it is operations. The destination did 2,670 writes of checkpoints, 1,410 appends, 350 reads and 1,390 of repair in a second, of the 6,000 that it has. So only fewer of the first two would gain much.

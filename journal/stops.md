@@ -73,7 +73,7 @@ The last figure misses its target of 100 ms over the calm 58, and was not traced
 ## What is left
 
 - `on_slow_disks_at_four_fifths_of_their_peak` in `promise_five.rs` gave 2.01, where under 2 is asked. With the reports lost it gave 1.98, and another seed gave 2.17 and 2.15. Those disks are near 2 with no repair at all.
-  One guess is that each report of a stopped disk starts probes, which small fleets do not need. It was not tried.
+  Leaving out the reports of a stopped disk [did not help](late-requests.md#weak-disks-at-four-fifths-of-their-peak), and the test is again expected to fail.
 - Of the rules for large fleets only the verdicts have tests. The budget for cures has not been provoked at all.
 - Sidelining still rests on the leader's timings. On four real machines it took all the nodes of one that its host starved.
 - A host's roll call pings nearly every node, and heartbeats and check-ins are as frequent as ever.

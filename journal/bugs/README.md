@@ -98,7 +98,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [verdicts-5](verdicts-5-floods-still-raise-a-warning.md) | deep floods still raise a warning now and then, which no longer blames a node | **partly** | `floods_never_raise_a_warning` | The wait that is left has not been traced. |
 | [twins-3](twins-3-some-rebuilds-are-slowed-by-stalls.md) | stalls still slow some rebuilds by more than half | **partly** | `a_rebuild_does_so_on_every_draw` | One cause is mended, and some draws are still slow. |
 | [health3-1 to health3-5](health3-tests-on-other-seeds.md) | a test's peak was a burst, and three things put off the drop or the verdict of a sick node | **partly** | `an_overload_of_narrow_links_does_not_begin_with_a_collapse` | A grace took health3-5 from 4 seeds of 32 to one in fifty. |
-| [own-7](own-7-the-floor-crept-up.md) | repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again | **partly** | `on_slow_disks_at_four_fifths_of_their_peak` | That one simulated draw [now passes](../late-requests.md). On real processes it is open as busy-10. |
+| [own-7](own-7-the-floor-crept-up.md) | repair's limit crept up from its floor; weak disks at 60% now keep the promise, and a returning node is clean in 3 s again | **partly** | `on_slow_disks_at_four_fifths_of_their_peak` | It is narrowed to weak disks near their limit, and to stalls. One draw [passed for a while, by chance](../late-requests.md#weak-disks-at-four-fifths-of-their-peak). |
 | [own-10](own-10-bystanders.md) | a boot storm's reads no longer hold up others on its lane; narrowed to its first moments | **partly** | `bystander.py` | It is narrowed to a storm's first moments, which are not traced. |
 | [sides-1, sides-2](sides-1-two-losses-known-only-by-name.md) | two losses that are known only by name | mended | `a_target_whose_volume_is_shared_writes_once_its_source_has_heard_that_or_lost_its_lease` | |
 | [k-98](k-98-what-the-seeds-never-play.md) | what the seeds never played | mended | `crates/sim/tests/seeds.rs` | |
