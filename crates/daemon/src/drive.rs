@@ -137,14 +137,17 @@ fn is_remote(device: &Path) -> bool {
 }
 
 /// The whole, fixed, writable drives in the machine beneath `root` that have no partitions and that
-/// nothing is built on. Each is given by a name that outlasts a reboot, if it has one.
+/// nothing but our own encryption is built on. Each is given by a name that outlasts a reboot, if it has one.
 pub fn unpartitioned(root: &Path) -> Vec<PathBuf> {
+    let is_ours = |holder: &PathBuf| {
+        attribute(holder, "dm/name").is_some_and(|name| name.starts_with(crate::luks::PREFIX))
+    };
     let is_fit = |device: &PathBuf| {
         let is_zero = |name| attribute(device, name).map(|it| it == "0");
         !is_remote(device)
             && ["removable", "ro", "hidden"].into_iter().all(|flag| is_zero(flag) != Some(false))
             && is_zero("size") == Some(false)
-            && entries(device.join("holders")).is_empty()
+            && entries(device.join("holders")).iter().all(is_ours)
             && entries(device.clone()).iter().all(|child| !child.join("partition").exists())
     };
     let name = |device: PathBuf| {
@@ -179,7 +182,8 @@ mod tests {
         put("sys/block/sda/device/vpd_pg80", "\0\x01\0\x20S2");
         put("sys/block/sda/sda1/partition", "1\n");
         put("sys/block/sdb/removable", "1\n");
-        put("sys/block/sdc/holders/dm-0", "");
+        put("sys/block/sdc/holders/dm-0/dm/name", "home\n");
+        put("sys/block/sdd/holders/dm-1/dm/name", "ballast-0000000000000001-2\n");
         fs::create_dir_all(root.join("dev/disk/by-id")).unwrap();
         symlink("../../nvme0n1", root.join("dev/disk/by-id/nvme-N1")).unwrap();
 

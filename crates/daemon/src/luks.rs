@@ -14,7 +14,7 @@ use ballast_map::{BLOCK_SIZE, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// How a drive's label begins, which is also its name in [`MAPPER`] while it is unlocked.
-const PREFIX: &str = "ballast-";
+pub(crate) const PREFIX: &str = "ballast-";
 const MAPPER: &str = "/dev/mapper";
 /// Each copy of the header begins with this, and has its label at [`LABEL`].
 const HEADERS: [(u64, &[u8]); 2] = [(0, b"LUKS\xba\xbe\0\x02"), (16 << 10, b"SKUL\xba\xbe\0\x02")];
@@ -160,6 +160,8 @@ impl Owner {
     /// After this no key opens the drive.
     pub fn destroy_key(self, device: &Path) -> anyhow::Result<()> {
         self.lock()?;
+        // If it is unlocked under another name, the kernel keeps its key, and somebody uses it.
+        drop(ballast_runtime::Disk::open(device, true)?);
         cryptsetup("erase", [device], None)
     }
 }

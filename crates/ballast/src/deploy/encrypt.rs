@@ -58,7 +58,8 @@ pub fn prepare(source: &KeySource, name: &str, device: &Path) -> anyhow::Result<
 
 /// Makes a drive `owner`'s, unless an interrupted join has, and opens what lies inside.
 pub fn open(owner: Owner, device: &Path, key: Key, is_used: bool) -> anyhow::Result<Disk> {
-    if Owner::at(device)? != Some(owner) {
+    let is_new = Owner::at(device)? != Some(owner);
+    if is_new {
         if is_used {
             overwrite(device).with_context(|| format!("cannot overwrite {}", device.display()))?;
         }
@@ -66,8 +67,13 @@ pub fn open(owner: Owner, device: &Path, key: Key, is_used: bool) -> anyhow::Res
     }
     owner.unlock(device, || Ok(key))?;
     let mut disk = Disk::open(&owner.mapping(), false)?;
-    // What has never been written reads as noise.
+    // What has never been written reads as noise, but so does a store whose roots have been overwritten.
     if Store::inspect(&mut disk)? == Contents::Foreign {
+        ensure!(
+            is_new || is_used,
+            "{} is encrypted, and holds no store that can be read; --force formats it",
+            device.display()
+        );
         ballast_daemon::erase(&mut disk)?;
     }
     Ok(disk)

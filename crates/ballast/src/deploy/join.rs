@@ -28,6 +28,9 @@ use crate::output::note;
 
 const NBD_SOCKET: &str = "nbd.sock";
 
+const IS_PLAIN: &str =
+    "has joined without encryption. Drain it, remove it, and join it with --force";
+
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("node").args(["disks", "all_disks"])))]
 pub struct JoinArgs {
@@ -176,7 +179,7 @@ impl JoinArgs {
             ensure!(
                 self.encryption.source()?.is_none()
                     || config::load::<NodeConfig>(&config)?.encryption.is_some(),
-                "{name} has joined without encryption. Drain it, remove it, and join it with --force"
+                "{name} {IS_PLAIN}"
             );
             ensure!(
                 !self.is_revoked(&name),
@@ -221,7 +224,11 @@ impl JoinArgs {
             }
             ballast_daemon::erase(&mut disk)?;
         }
-        let disk = path.filter(|_| !resumes).map(|path| self.open(path, name)).transpose()?;
+        let mut disk = path.filter(|_| !resumes).map(|path| self.open(path, name)).transpose()?;
+        // The node's file may have been lost, so only the disk shows this.
+        if let Some(disk) = disk.as_mut().filter(|_| key.is_some()) {
+            ensure!(ballast_daemon::owner(disk, self.token.cluster).is_none(), "{name} {IS_PLAIN}");
+        }
         if self.dry_run {
             let has_credential = self.begun(name).is_some() && !self.is_removed(name)?;
             return if has_credential { Ok(()) } else { self.try_to_apply(role, name) };
@@ -469,7 +476,7 @@ impl JoinArgs {
             never_segment: false,
             checksum_cache_bytes: None,
             host: self.host.clone().map_or_else(hostname, Ok)?,
-            pool: self.pool.clone(),
+            pool: self.pool.clone().filter(|it| it != admin::DEFAULT_POOL),
             rack: self.rack.clone().unwrap_or(admin::NO_RACK.into()),
             faults: None,
             metrics: Some(ports.metrics()),

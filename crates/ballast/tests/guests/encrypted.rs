@@ -100,6 +100,20 @@ fn an_encrypted_drive_outlasts_a_reboot_and_a_power_cut_and_is_left_alone_while_
     );
     machine.run("printf '#!/bin/sh\\nhead -c 32 /dev/urandom' >/fickle; chmod +x /fickle");
     refuses(&mut machine, &format!("{JOIN} --force --encrypt --key-command /fickle"), "differs");
+    // A plain member that has lost its file.
+    machine.run(&format!("{JOIN} --force && rm /mnt/vault.toml"));
+    for force in ["", "--force"] {
+        refuses(&mut machine, &format!("{JOIN} {ENCRYPT} {force}"), "joined without encryption");
+    }
+    let fill = |source: &str, mib: u32| {
+        format!("{source} | head -c {MIB} | dd of={DRIVE} bs=1M seek={mib} conv=fsync")
+    };
+    let zero = |mib| fill("cat /dev/zero", mib);
+    machine.run(&[zero(0), zero(255), fill("yes confidential", 240)].join(" && "));
+    machine.run(&format!("{JOIN} {ENCRYPT} --force"));
+    // An encrypted one that has lost its roots too. The header takes 16 MiB.
+    machine.run(&format!("rm /mnt/vault.toml && {} && {}", zero(16), zero(255)));
+    refuses(&mut machine, &format!("{JOIN} {ENCRYPT}"), "no store that can be read");
     machine.run(&format!("{JOIN} {ENCRYPT} --force"));
     // As if that had been cut short before its last step.
     machine.run(&format!("rm /mnt/vault.toml && {JOIN} {ENCRYPT}"));

@@ -294,8 +294,11 @@ mod tests {
         let key = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&key, [7; 32]).unwrap();
         let key = crate::luks::KeySource::File(key.path().into()).fetch("node").unwrap();
-        Owner { cluster: ClusterId(1), node: NodeId(2) }.format(file.path(), &key).unwrap();
+        let holder = Owner { cluster: ClusterId(1), node: NodeId(2) };
+        holder.format(file.path(), &key).unwrap();
         let mut disk = Disk::open(file.path(), true).unwrap();
+        let refusal = holder.destroy_key(file.path()).unwrap_err();
+        assert!(matches!(refusal.downcast_ref(), Some(ballast_runtime::DiskError::InUse(_))));
         for _ in 0..2 {
             for (cluster, force, words) in
                 [(1, true, "of node number 2"), (9, false, "another cluster's")]
