@@ -36,7 +36,7 @@ impl<'a> Source<'a> {
             (Self::Nothing, parent) => parent.is_none(),
             (_, None) => false,
             (_, Some(deleted)) if !deleted.contains('@') => true,
-            (Self::Snapshot(id), Some(parent)) => parent == id,
+            (Self::Snapshot(id), Some(parent)) => names::is_snapshot(parent, id),
             (Self::Volume(id), Some(parent)) => {
                 parent == format!("{id}@{}", names::for_clone(&volume.name))
             }

@@ -27,6 +27,26 @@ pub fn is_passing(snapshot: &str) -> bool {
     snapshot.strip_prefix(FOR_CLONE).or(series).is_some_and(is_hash)
 }
 
+/// Whether Kubernetes has made this name from a UUID, so that no other snapshot ever has it.
+pub fn is_unique(snapshot: &str) -> bool {
+    let is_uuid = |text: &str| text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+    snapshot.strip_prefix("snapshot-").is_some_and(is_uuid)
+}
+
+/// How the name begins under which a move to another pool leaves a volume's snapshots.
+pub fn left_by_move(volume: &str) -> String {
+    format!("{volume}.moved-")
+}
+
+/// Whether `export` is the snapshot that Kubernetes knows by `id`.
+pub fn is_snapshot(export: &str, id: &str) -> bool {
+    let is_left = |(volume, name): (&str, &str)| {
+        let rest = export.strip_prefix(&left_by_move(volume)).and_then(|it| it.split_once('@'));
+        is_unique(name) && rest.is_some_and(|it| it.0.parse::<u64>().is_ok() && it.1 == name)
+    };
+    export == id || id.split_once('@').is_some_and(is_left)
+}
+
 fn hash(text: &str) -> String {
     digest(&SHA256, text.as_bytes()).as_ref()[..16].iter().map(|it| format!("{it:02x}")).collect()
 }

@@ -62,6 +62,8 @@ impl Controller {
         let (found, next_token) = if !snapshot_id.is_empty() {
             let found = self
                 .find_snapshot(&snapshot_id)?
+                .zip(snapshot_id.split_once('@'))
+                .map(|(found, (known_as, _))| FoundSnapshot { volume: known_as.into(), ..found })
                 .filter(|it| volume.is_empty() || it.volume == volume);
             (Vec::from_iter(found), String::new())
         } else if volume.is_empty() || self.could_be_ours(&volume) {
@@ -94,7 +96,13 @@ impl Controller {
             return Ok(None);
         };
         let found = self.snapshots_of(volume)?.into_iter().find(|it| it.name == name);
-        Ok(found.map(|snapshot| FoundSnapshot { volume: volume.into(), snapshot }))
+        // A namesake must never be taken for it, or a repeated deletion would delete that too.
+        if found.is_some() || !names::is_unique(name) {
+            return Ok(found.map(|snapshot| FoundSnapshot { volume: volume.into(), snapshot }));
+        }
+        let (prefix, name) = (Some(names::left_by_move(volume)), Some(name.into()));
+        let left = self.search(&SnapshotFilter { prefix, name, ..Default::default() })?;
+        Ok(left.into_iter().find(|it| names::is_snapshot(&id_of(it), id)))
     }
 
     /// One that an earlier try has taken will do.

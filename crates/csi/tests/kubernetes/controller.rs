@@ -152,6 +152,23 @@ fn a_storage_class_names_the_pool_whose_room_is_reported() {
         .then_some(())
     });
     assert_eq!(room("fast", 5), 0);
+
+    let unique = "snapshot-0b5ac1de-7c2f-4e1a-9d3b-5f6a7b8c9d0e";
+    let [id, plain] = [unique, "nightly"].map(|it| driver.snapshot("k-a", it).unwrap().snapshot_id);
+    cluster.run("volume move k-a --pool large --wait").unwrap();
+    let listed = |snapshot_id: &str| {
+        let request =
+            ListSnapshotsRequest { snapshot_id: snapshot_id.into(), ..Default::default() };
+        let answer: ListSnapshotsResponse = driver.call("ListSnapshots", request).unwrap();
+        Vec::from_iter(answer.entries.into_iter().map(|it| it.snapshot.unwrap().snapshot_id))
+    };
+    assert_eq!(listed(&id), [id.as_str()]);
+    for _ in 0..2 {
+        create("large", claim_from(&id, "d", MIB)).unwrap();
+    }
+    [&id, &plain].into_iter().for_each(|it| _ = driver.delete(it).unwrap());
+    let left = listed("");
+    assert!(matches!(&left[..], [only] if only.ends_with("@nightly")), "{left:?}");
 }
 
 #[test]
