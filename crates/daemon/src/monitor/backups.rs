@@ -3,17 +3,18 @@
 //! A restore makes good what its backup has missed from the nodes' lists of changes, which are bounded.
 //! So the pace follows those lists, and not the clock: a backup is made long before one could overflow.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use ballast_map::{Epoch, MAX_ATTACHMENT_CHANGES, Map, ORDERED_DELETIONS, Tally, Time};
 use ballast_monitor::admin::{Query, Reply, Request};
 use ballast_runtime::Sender;
 use tokio::sync::oneshot;
 
 use super::Question;
+use super::spare_room::LEFT_FREE;
 use crate::{api, files};
 
 const PREFIX: &str = "backup-";
@@ -41,7 +42,7 @@ impl Backups {
     }
 
     /// Begins one if it is due. It is asked for as an operator's is, so an outdated state gives none.
-    pub fn advance(&mut self, now: Time, map: &Map) -> std::io::Result<()> {
+    pub fn advance(&mut self, now: Time, map: &Map) -> io::Result<()> {
         if now < self.next_look || map.groups.is_empty() {
             return Ok(());
         }
@@ -73,6 +74,19 @@ fn make(dir: &Path, asker: &Sender<Question>) -> anyhow::Result<()> {
     let query = Request::Query(Query::Backup { even_if_outdated: false });
     _ = asker.send((api::new_key(), query, reply));
     let Reply::Backup(bytes) = answer.blocking_recv()?? else { bail!("the answer is no backup") };
+    let room = || rustix::fs::statvfs(dir).map(|it| it.f_bavail * it.f_frsize);
+    save(dir, &bytes, || Ok(room()?))
+}
+
+fn save(dir: &Path, bytes: &[u8], room: impl FnOnce() -> io::Result<u64>) -> anyhow::Result<()> {
+    // A monitor that was stopped may have left part of one, which would pass for the latest.
+    let is_draft = |name: &str| name.starts_with(PREFIX) && name.ends_with(".new");
+    for entry in fs::read_dir(dir)?.flatten() {
+        if entry.file_name().to_str().is_some_and(is_draft) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    ensure!(room()? >= bytes.len() as u64 + LEFT_FREE, "its file system is nearly full");
     let number = |name: &str| name.strip_prefix(PREFIX)?.parse::<u64>().ok();
     let names = fs::read_dir(dir)?.flatten().filter_map(|it| number(it.file_name().to_str()?));
     let mut all = Vec::from_iter(names);
@@ -81,7 +95,7 @@ fn make(dir: &Path, asker: &Sender<Question>) -> anyhow::Result<()> {
     let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let newest = all.last().map_or(second, |last| second.max(last.saturating_add(1)));
     let path = |second| dir.join(format!("{PREFIX}{second}"));
-    files::replace_private(&path(newest), &bytes)?;
+    files::replace_private(&path(newest), bytes)?;
     all.push(newest);
     Ok(surplus(&all).try_for_each(|it| fs::remove_file(path(it)))?)
 }
@@ -96,6 +110,17 @@ fn surplus(all: &[u64]) -> impl Iterator<Item = u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_backup_clears_drafts_away_and_never_takes_the_last_of_the_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let count = || fs::read_dir(&dir).unwrap().count();
+        fs::write(dir.path().join("backup-7.0badcafe.new"), "part").unwrap();
+        save(dir.path(), b"state", || Ok(LEFT_FREE + 4)).unwrap_err();
+        assert_eq!(count(), 0);
+        save(dir.path(), b"state", || Ok(LEFT_FREE + 5)).unwrap();
+        assert_eq!(count(), 1);
+    }
 
     #[test]
     fn a_burst_of_backups_does_not_push_out_those_of_earlier_hours() {

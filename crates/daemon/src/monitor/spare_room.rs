@@ -16,6 +16,8 @@ use redb::{BackendError, StorageBackend};
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 
 const SPARE: u64 = 4 << 20;
+/// With less free than this, the monitor takes no room that it can do without.
+pub const LEFT_FREE: u64 = 4 * SPARE;
 /// Others may take whatever is given back and not used at once.
 const STEP: u64 = 16 << 10;
 const RETRY: Duration = Duration::from_secs(1);
@@ -41,7 +43,7 @@ impl WithSpareRoom {
     fn refill(&self) -> Option<()> {
         let spare = self.spare.as_ref()?;
         (spare.metadata().ok()?.len() < SPARE).then_some(())?;
-        fstatvfs(spare).ok().filter(|it| it.f_bavail * it.f_frsize >= 4 * SPARE)?;
+        fstatvfs(spare).ok().filter(|it| it.f_bavail * it.f_frsize >= LEFT_FREE)?;
         fallocate(spare, FallocateFlags::empty(), 0, SPARE).ok()
     }
 
