@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use ballast_cast::Cast;
-use ballast_map::{ChunkKey, Epoch, GroupId, Lineage, NodeState, Time, Version};
+use ballast_map::{ChunkKey, Epoch, GroupId, Lineage, NodeState, PoolId, Time, Version};
 use ballast_store::{OtherKey, Ticket};
 use ballast_wire::control::{
     Boot, DiskAge, FromNode, Heartbeat, Rejection, RoomReport, Stall, ToNode,
@@ -37,7 +37,7 @@ pub(crate) struct Session {
     rejection: Option<Rejection>,
     inquiry: u64,
     /// The number of the pool that it names, once the leader has given it that.
-    pool: Option<ballast_map::PoolId>,
+    pool: Option<PoolId>,
     notary: Notary,
     /// The leader's term, and whether the disk was faulty, at the last heartbeat.
     last_told: (Option<u64>, bool),
@@ -237,6 +237,11 @@ impl Session {
                 let pool = cx.map().pool_of(cx.id);
                 if cx.store.groups().map(GroupId::pool).chain(self.pool).any(|it| it != pool) {
                     (self.stage, self.rejection) = (Stage::Ended, Some(Rejection::OtherPool));
+                    return false;
+                }
+                // A store only ever splits, so it would put chunks in other groups than the map does.
+                if pool != PoolId::DEFAULT && cx.store.group_bits() > cx.map().group_bits(pool) {
+                    (self.stage, self.rejection) = (Stage::Ended, Some(Rejection::ForgottenPool));
                     return false;
                 }
                 // An older program must refuse the disk before it holds anything of the new format.

@@ -6,6 +6,7 @@ use ballast_map::{CHUNK_SIZE, NodeId, PoolId};
 use ballast_monitor::admin::{
     Error, NewVolume, NodeOrder, Order, Query, Reply, Request, SnapshotOrder, VolumeOrder,
 };
+use ballast_monitor::{RestoreError, RestoreOptions};
 use ballast_sim::check::{BLOCK_SECTORS, CHUNK_SECTORS, Intent};
 use ballast_sim::load::{Flood, Load, Profile, Samples};
 use ballast_sim::seed::{
@@ -109,21 +110,105 @@ fn a_pool_that_is_down_holds_up_no_snapshot_or_merge_in_another() {
 }
 
 #[test]
-fn a_pool_that_is_newer_than_the_backup_outlives_a_restore() {
+fn an_idle_pool_does_not_end_the_round_of_one_that_has_more_plans_than_fit() {
+    let mut cluster = two_pools(0, 1);
+    let names = Vec::from_iter((0..520).map(|at| format!("v{at}")));
+    for name in &names {
+        create(&mut cluster, &format!("pool-0/{name}")).unwrap();
+        cluster.order(snapshot(name, SnapshotOrder::Create));
+    }
+    others().for_each(|node| cluster.kill(node));
+    names.iter().for_each(|name| _ = cluster.order(snapshot(name, SnapshotOrder::Delete)));
+    assert!(cluster.run_until(seconds(20), |it| it.map().reclaim.plans.len() == 512));
+    let round = cluster.map().reclaim.round;
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.map().reclaim.round, round);
+}
+
+/// The nodes that [`add_pool`] adds to four.
+const LATER: [NodeId; 3] = [NodeId(4), NodeId(5), NodeId(6)];
+
+fn awaiting_a_pool() -> Cluster {
     let later = 4..7;
-    let spec = Spec { nodes: 4, pools: [later].into(), ..Spec::default() };
-    let mut cluster = Cluster::serving(spec);
-    let backup = cluster.ask(Request::Query(Query::Backup { even_if_outdated: false }));
-    let Ok(Reply::Backup(backup)) = backup else { panic!("{backup:?}") };
+    Cluster::serving(Spec { nodes: 4, pools: [later].into(), ..Spec::default() })
+}
+
+/// Returns a backup from before the pool.
+fn add_pool(cluster: &mut Cluster) -> Vec<u8> {
+    let backup = back_up(cluster);
     (0..3).for_each(|_| _ = cluster.add_node());
     assert!(cluster.run_until(seconds(20), |it| it.map().groups.pools().count() == 2));
     cluster.settle();
+    backup
+}
+
+fn back_up(cluster: &mut Cluster) -> Vec<u8> {
+    let backup = cluster.ask(Request::Query(Query::Backup { even_if_outdated: false }));
+    let Ok(Reply::Backup(backup)) = backup else { panic!("{backup:?}") };
+    backup.to_vec()
+}
+
+#[test]
+fn a_pool_that_is_newer_than_the_backup_outlives_a_restore() {
+    let mut cluster = awaiting_a_pool();
+    let backup = add_pool(&mut cluster);
     let before = cluster.map().all_group_bits();
     cluster.restore(&backup).unwrap();
     cluster.settle();
     assert_eq!(cluster.map().all_group_bits(), before);
     create(&mut cluster, "pool-0/a").unwrap();
     cluster.order(Order::Volume { name: "a".into(), order: VolumeOrder::Delete });
+}
+
+#[test]
+fn a_pool_that_a_restore_has_left_out_is_not_founded_over_its_disks() {
+    let mut cluster = awaiting_a_pool();
+    let backup = add_pool(&mut cluster);
+    create(&mut cluster, "pool-0/a").unwrap();
+    let guest = cluster.open(gateway(0), "a");
+    assert!(cluster.perform(guest, Intent::Write, 0..BLOCK_SECTORS).done().is_some());
+    cluster.hang_up(guest);
+    cluster.restore_without(&backup, &LATER, RestoreOptions::default()).unwrap();
+    cluster.run_for(seconds(5));
+    LATER.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.map().groups.pools().count(), 1);
+    assert!(!LATER.into_iter().any(|node| cluster.is_running(node)));
+    cluster.restore(&backup).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.map().groups.pools().count(), 2);
+}
+
+#[test]
+fn a_newer_pool_that_is_lost_can_be_given_up_with_the_volume_that_had_moved_there() {
+    let mut cluster = awaiting_a_pool();
+    create(&mut cluster, "a").unwrap();
+    let backup = add_pool(&mut cluster);
+    cluster.order(Order::Volume { name: "a".into(), order: VolumeOrder::Move("pool-0".into()) });
+    cluster.run_for(seconds(5));
+    LATER.into_iter().for_each(|node| cluster.replace_disk(node, None));
+    assert!(matches!(cluster.restore(&backup), Err(RestoreError::UnknownPool(_))));
+    let options = RestoreOptions { give_up_lost_groups: true, ..RestoreOptions::default() };
+    cluster.restore_without(&backup, &[], options).unwrap();
+    cluster.settle();
+    assert_eq!(names_in(&mut cluster, "pool-0"), ["a"]);
+}
+
+#[test]
+fn a_mistyped_pool_in_a_backup_gives_way_to_the_one_that_has_taken_its_number() {
+    let spec = Spec { nodes: 4, pools: [4..5, 5..8].into(), ..Spec::default() };
+    let mut cluster = Cluster::serving(spec);
+    let mistyped = cluster.add_node();
+    assert!(cluster.run_until(seconds(20), |it| it.map().nodes.contains_key(&mistyped)));
+    let backup = back_up(&mut cluster);
+    cluster.kill(mistyped);
+    cluster.run_for(seconds(5));
+    cluster.order_node(mistyped, NodeOrder::Remove);
+    add_pool(&mut cluster);
+    let options = RestoreOptions { forget_missing: true, ..RestoreOptions::default() };
+    cluster.restore_without(&backup, &[mistyped], options).unwrap();
+    cluster.settle();
+    create(&mut cluster, "pool-1/a").unwrap();
 }
 
 /// Writes a block of the volume `a`, and reads all that may have been written.

@@ -10,21 +10,33 @@ use super::{Cluster, Image};
 impl Cluster {
     /// Stops whatever runs, restores the first monitor, and starts everything.
     pub fn restore(&mut self, backup: &[u8]) -> Result<(), RestoreError> {
-        let everyone = Vec::from_iter(self.peers());
+        self.restore_without(backup, &[], RestoreOptions::default())
+    }
+
+    /// Likewise, but the nodes that are `left_out` give no inventory, and are not started.
+    pub fn restore_without(
+        &mut self,
+        backup: &[u8],
+        left_out: &[NodeId],
+        options: RestoreOptions,
+    ) -> Result<(), RestoreError> {
+        let mut everyone = Vec::from_iter(self.peers());
         everyone.iter().for_each(|peer| self.kill(*peer));
         self.note(format_args!("the monitors are restored"));
-        let nodes = Vec::from_iter(self.nodes());
+        everyone.retain(|peer| !left_out.iter().any(|it| *peer == Peer::Node(*it)));
+        let nodes = Vec::from_iter(self.nodes().filter(|it| !left_out.contains(it)));
         let inventories = Inventory::gather(
             nodes.into_iter().map(|it| Ok::<_, RestoreError>(self.inventory(it))),
         )?;
         let monitors = Vec::from_iter(self.monitors());
         let config = self.spec.monitor_config(monitors[0], monitors.len().exact(), &mut self.dice);
-        let restored = Stored::restore(backup, &config, &inventories, RestoreOptions::default())?;
+        let restored = Stored::restore(backup, &config, &inventories, options)?;
         let mut disk = Some(Image::Monitor(restored.disk));
         for monitor in monitors {
             self.replace_disk(monitor, disk.take());
         }
         self.ledger.note_restore();
+        self.ledger.note_left_out(left_out);
         for peer in everyone {
             self.start(peer);
             let process = self.process(peer);

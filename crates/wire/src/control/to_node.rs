@@ -151,6 +151,12 @@ pub enum Rejection {
     /// No pool can have that name.
     #[error("its pool's name is not valid: use up to 128 letters, digits, '_', '.' and '-'")]
     BadPoolName,
+    /// Its disk has groups of a pool that a restore has left out.
+    #[error(
+        "its disk holds data of a pool that the monitors were restored without. Keep the disk, and \
+         restore them again with this node's inventory; or else wipe it"
+    )]
+    ForgottenPool,
 }
 
 /// What the monitor makes of a booting node's disk.

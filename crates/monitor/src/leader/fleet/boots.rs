@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ballast_map::{NodeId, Time};
-use ballast_wire::control::{Boot, ToNode};
+use ballast_wire::control::{Boot, Rejection, ToNode};
 
 use super::liveness::Liveness;
 use super::marks::Marks;
@@ -56,7 +56,9 @@ impl Boots {
         if self.proposed.contains(&(node, nonce)) || self.welcome_one(world, node, nonce) {
             return;
         }
-        if let Some(reason) = world.state.objection_to(node, &boot) {
+        let forgotten = world.state.has_forgotten_pool_of(node, &boot);
+        let objection = world.state.objection_to(node, &boot);
+        if let Some(reason) = objection.or(forgotten.then_some(Rejection::ForgottenPool)) {
             return world.tell_node(node, ToNode::Rejected { nonce, reason });
         }
         let applicant = Applicant { nonce, address: boot.address, lineage: Some(boot.lineage) };

@@ -2,7 +2,8 @@
 //!
 //! After a power cut they would weigh nearly as much as the maps. So while many wait, each lane is named with one run
 //! that spans all its volumes. A node then waits for that lane before it lets more volumes be read, which
-//! is safe, and costs little when every lane has just started too.
+//! is safe, and costs little if every lane starts too. One that does not holds up nearly all reads for the
+//! node's ten seconds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -236,7 +236,10 @@ impl Layers {
             // A pool that is down keeps its own plans for the next round.
             let behind = map.reclaim.plans.keys().filter(|it| !through.contains(&it.pool()));
             let left: BTreeSet<_> = self.left.values().flatten().chain(behind).copied().collect();
-            let is_crowded = has_more && plans == MAX_PLANS && world.now - *since >= REVIEW_EVERY;
+            // A pool with nothing to do is through at once, and must not end another's round.
+            let is_crowded = plans == MAX_PLANS
+                && world.now - *since >= REVIEW_EVERY
+                && world.state.forest.plans.keys().any(|it| through.contains(&it.pool()));
             if is_crowded || map.reclaim.plans.keys().any(|volume| !left.contains(volume)) {
                 return Some(LayerCommand::Reclaim { finished: Some((*round, left)) });
             }

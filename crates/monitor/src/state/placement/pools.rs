@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ballast_map::{Change, Epoch, NodeId, PoolChange, PoolId};
 use ballast_wire::client::PassKey;
-use ballast_wire::control::Rejection;
+use ballast_wire::control::{Boot, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{DEFAULT_POOL, Error, check_name, split_pool};
@@ -113,6 +113,14 @@ impl State {
         } else {
             asked.or_else(|| self.free_pool()).map(|_| false).ok_or(Rejection::TooManyPools)
         }
+    }
+
+    /// Whether a newcomer's disk has entries of a pool that has no groups here. If it were let in, the pool
+    /// would be founded over them.
+    pub fn has_forgotten_pool_of(&self, id: NodeId, boot: &Boot) -> bool {
+        let is_new = |pool: &PoolId| *pool != PoolId::DEFAULT && !self.map.is_founded(*pool);
+        boot.latest_interval > Epoch::default()
+            && self.ten.pools.joining.get(&id).is_some_and(is_new)
     }
 
     fn free_pool(&self) -> Option<PoolId> {

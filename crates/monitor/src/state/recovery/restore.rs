@@ -80,7 +80,9 @@ pub enum RestoreError {
     OtherPool(String),
     /// This volume has been moved to a pool of which nothing is known.
     #[error(
-        "{0} has been moved to a newer pool since the backup; add the inventories of that pool's nodes"
+        "{0} has been moved to a newer pool since the backup; add the inventories of that pool's \
+         nodes. If its disks are lost, add those of blank nodes in three failure domains whose files \
+         name it, and --give-up-lost-groups"
     )]
     UnknownPool(String),
     /// This pool's groups would have too few members.
@@ -197,7 +199,7 @@ impl State {
             return Err(RestoreError::Unfit);
         }
         if !inventories.is_empty() || !self.map.groups.is_empty() {
-            for (pool, own) in self.sort_into_pools(inventories)? {
+            for (pool, own) in self.sort_into_pools(inventories, options)? {
                 self.find_groups(pool, &own, &old, &hindsight, options)?;
             }
         }

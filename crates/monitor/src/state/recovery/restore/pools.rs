@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 
 use ballast_map::{PoolId, Rewrite, VolumeId};
 
-use super::{Inventory, RestoreError};
+use super::{Inventory, RestoreError, RestoreOptions};
 use crate::state::State;
 
 impl State {
     /// Puts each node that has joined since the backup in line for its pool.
     pub(super) fn recall_pools(&mut self, inventories: &[Inventory]) {
+        // A later pool may have taken the number of one whose nodes are gone.
+        self.forget_empty_pools();
         let mut all = Vec::from_iter(inventories);
         // Those whose disks have the pool's number go first.
         all.sort_by_key(|it| Reverse(it.pools_on_disk().next()));
@@ -24,6 +26,7 @@ impl State {
     pub(super) fn sort_into_pools(
         &mut self,
         inventories: &[Inventory],
+        options: RestoreOptions,
     ) -> Result<Vec<(PoolId, Vec<Inventory>)>, RestoreError> {
         let is_astray = |it: &&Inventory| {
             let pool = self.map.pool_of(it.node);
@@ -45,7 +48,8 @@ impl State {
             let own = inventories.iter().filter(|it| self.map.pool_of(it.node) == pool);
             let own = Vec::from_iter(own.cloned());
             let had_groups =
-                own.iter().any(|it| it.group_bits > 0 || it.pools_on_disk().count() > 0);
+                own.iter().any(|it| it.group_bits > 0 || it.pools_on_disk().count() > 0)
+                    || options.give_up_lost_groups && moved_to.iter().any(|it| it.pool() == pool);
             if had_groups {
                 // It is then split as far as the disks have been.
                 self.found(pool, 1);
