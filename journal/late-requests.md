@@ -44,7 +44,7 @@ Each figure is p99 against its baseline, in the worst 10 s and then in the 2 s a
 | 2 | 2.20; 2.20 | 2.15; 1.94 |
 
 That gains nothing beyond chance, so it was dropped. Eight such disks are near twice the baseline of nine with no repair running, which leaves a brake almost nothing to give.
-The test is again expected to fail, with the same limit and seed. Its draw is so near the limit that any change may tip it, so try other seeds before calling the bug mended.
+The test is again expected to fail, with the same limit. It now demands that of seed 1 as well as seed 0, so that one lucky draw does not pass for a cure.
 
 ## On real processes
 

@@ -54,7 +54,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-24](k-24-stalled-volumes-keep-large-requests-out.md) | stalled volumes kept large requests out | **partly** | `the_largest_request_finds_room_however_many_others_have_stalled` | Large requests now go one at a time. Nothing was tried for a second stall. |
 | [mends13-3](mends13-3-a-machine-that-had-returned-is-refused.md) | A machine that had returned is refused | **open** | `leads/a-machine-that-returned-is-refused.py` | A fix would let a replaced client write. |
 | [mends14-1](mends14-1-an-unstarted-node-strands-a-current-copy.md) | An unstarted node strands a current copy | **open** | `guards/an-unstarted-node-strands-a-current-copy.py` | Nothing has been tried. |
-| [k-64, tools2-4, tools2-10](k-64-an-order-was-confirmed-before-a-node-could-prove-it.md) | an order was confirmed before any node could prove it | **partly** | `a_setting_or_a_drain_is_not_confirmed_with_no_node_up` | Orders wait for receipts. Those that may be needed to start a node cannot. |
+| [k-64, tools2-4, tools2-10](k-64-an-order-was-confirmed-before-a-node-could-prove-it.md) | an order was confirmed before any node could prove it | **partly** | `monitors_cannot_go_back_unnoticed_past_a_setting_that_was_confirmed_with_no_node_up` | Orders wait for receipts. Those that may be needed to start a node cannot. |
 | [vouching-1](vouching-1-blank-or-old-nodes-vouched.md) | blank or old nodes vouched for monitors that had gone back | **partly** | `old_monitors_give_nothing_out_though_two_nodes_have_been_stopped_since_that_very_state` | What is left cannot be told from a reboot. |
 | [k-81](k-81-a-restore-ends-a-forgotten-attachment.md) | a restore ends an attachment that the backup and the nodes have both missed | **partly** | `a-restore-cuts-a-running-vm-off.py` | The monitors back themselves up long before that. It is left for an older backup. |
 | [k-63b](k-63b-two-domains-wrote-one-device-of-the-host.md) | two domains could write one device of the host | **partly** | `leads/two-domains-write-through-one-device-of-the-host.py` | A start is refused. No hook runs when a device is plugged in. |

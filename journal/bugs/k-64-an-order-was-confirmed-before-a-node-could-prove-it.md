@@ -21,5 +21,5 @@ A rollback that only one node had heard of was half undone by a restore without 
 `a_setting_or_a_drain_is_not_confirmed_with_no_node_up` tests that. It takes the place of a test that was expected to fail, since no node can prove an order that none has heard.
 
 **What is left.** Orders that it may take to start a node are confirmed without a receipt, because their commands must print a token or a credential, or go on to a next step in a script. They are those about monitors and credentials, `trust-disks on`, removals, salvages and `declare-lost`.
-So is `isolation`, the switch for when nodes are wrongly kept out. It failed at first too, which broke the scenarios that set it while two nodes are frozen.
+So is `isolation`, the switch for when nodes are wrongly kept out. It failed at first too, which broke the scenarios that set it while two nodes are frozen. The test that is expected to fail now sets that.
 One domain is enough for a deletion, which may be what the others need on a full file system, and while every disk fails its writes a node's memory is. To undo one of these loses no data.

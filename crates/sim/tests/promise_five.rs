@@ -63,12 +63,17 @@ fn on_slow_disks_at_three_fifths_of_their_peak() {
     assert!(outcome.worst_window < 2.0, "{outcome}");
 }
 
-/// Eight disks then barely carry what nine did.
+/// Eight disks then barely carry what nine did. One draw alone has passed by chance.
 #[test]
 #[should_panic = "known issue own-7"]
 fn on_slow_disks_at_four_fifths_of_their_peak() {
-    let outcome = run(Case::Rebuild, Hardware::Slow, 4560.0, 6);
-    assert!(outcome.worst_window < 2.0, "known issue own-7: {outcome}");
+    let (case, hardware, requests_per_second) = (Case::Rebuild, Hardware::Slow, 4560.0);
+    for seed in [0, 1] {
+        let trial =
+            Trial { case, hardware, requests_per_second, write_share: 0.7, chunks: 6, seed };
+        let outcome = trial.run();
+        assert!(outcome.worst_window < 2.0, "known issue own-7, seed {seed}: {outcome}");
+    }
 }
 
 /// Repair's own pieces then outnumber the requests, and must not outvote them.

@@ -39,7 +39,7 @@ pub(crate) fn message(
             let key = ledger.sent.remove(&(to, reply.incarnation, reply.number))?;
             let highest = ledger.acknowledged.entry(key).or_default();
             *highest = position.max(*highest);
-            check_members(cluster, key, position);
+            check_members(cluster, key, position, None);
         }
         Message::Replica(Envelope { body: Body::Ask(ask), .. }) if ledger.may_have_lost_blocks => {
             let Question::Data { key, span } = ask.question else { return None };
@@ -80,7 +80,7 @@ impl Cluster {
 pub(super) fn after_map(cluster: &Cluster, old: &Map) {
     for (key, position) in &cluster.ledger.acknowledged {
         if old.group(old.group_of(*key)) != cluster.map().group(cluster.map().group_of(*key)) {
-            check_members(cluster, *key, *position);
+            check_members(cluster, *key, *position, sole_survivor(cluster, *key));
         }
     }
 }
@@ -109,13 +109,16 @@ fn acting(cluster: &Cluster, key: ChunkKey) -> impl Iterator<Item = NodeId> {
     group.into_iter().flat_map(|group| group.acting.iter().copied())
 }
 
+fn sole_survivor(cluster: &Cluster, key: ChunkKey) -> Option<NodeId> {
+    let survivor = *cluster.ledger.sole_survivors.get(&cluster.map().group_of(key))?;
+    acting(cluster, key).find(|member| *member == survivor)
+}
+
 /// Acting sets have at least two members, so this also checks that there are two copies. A damaged
-/// node has no excuse once it takes itself for a witness.
-fn check_members(cluster: &Cluster, key: ChunkKey, position: Position) {
-    let survivor = cluster.ledger.sole_survivors.get(&cluster.map().group_of(key));
-    let survivor = survivor.filter(|it| acting(cluster, key).any(|member| member == **it));
+/// node has no excuse once it takes itself for a witness, and nor has one beside a restore's `survivor`.
+fn check_members(cluster: &Cluster, key: ChunkKey, position: Position, survivor: Option<NodeId>) {
     for (id, node) in acting(cluster, key).filter_map(|id| Some((id, cluster.node(id)?))) {
-        let is_excused = cluster.ledger.is_excused(id) || survivor.is_some_and(|it| *it != id);
+        let is_excused = cluster.ledger.is_excused(id) || survivor.is_some_and(|it| it != id);
         if !is_excused || node.is_witness(key.group(node.store().group_bits())) {
             check_member(id, node.store(), key, position);
         }

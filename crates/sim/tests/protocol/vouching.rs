@@ -193,3 +193,17 @@ fn a_setting_or_a_drain_is_not_confirmed_with_no_node_up() {
     let Ok(Reply::Settings(settings)) = s.ask(Request::Query(Query::Settings)) else { panic!() };
     assert_eq!(settings.rebuild_after, seconds(77));
 }
+
+#[test]
+#[should_panic = "known issue k-64"]
+fn monitors_cannot_go_back_unnoticed_past_a_setting_that_was_confirmed_with_no_node_up() {
+    let mut s = Script::exclusive();
+    power_off_nodes(&mut s);
+    s.run_for(seconds(10));
+    let old = image_monitors(&mut s);
+    s.order(Order::Set(Setting::Isolation(false)));
+    start_monitors_on(&mut s, &old);
+    s.cast.into_iter().for_each(|node| s.start(node));
+    s.run_for(seconds(10));
+    assert!(s.ask(Request::Query(Query::Volumes)).is_err(), "known issue k-64");
+}
