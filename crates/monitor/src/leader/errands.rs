@@ -51,6 +51,10 @@ impl Errands {
         }
     }
 
+    pub fn hear_reached(&mut self, node: NodeId) {
+        self.brief.reached.insert(node);
+    }
+
     pub fn hear_traffic(&mut self, now: Time, gateway: GatewayId, traffic: Traffic) {
         if self.brief.traffic.len() < MAX_MESSAGES {
             self.brief.traffic.push((now, gateway, traffic));

@@ -60,6 +60,8 @@ pub struct Brief {
     pub traffic: Vec<(Time, GatewayId, Traffic)>,
     pub reports: Vec<(GroupId, Heard)>,
     pub censuses: Vec<(NodeId, CensusAnswer)>,
+    /// Nodes on leave whose peers have just answered their pings.
+    pub reached: FxHashSet<NodeId>,
     pub last_boot: Time,
     pub obstacles: BTreeMap<VolumeId, FlattenObstacle>,
     /// The state has all that the planner has proposed before.
@@ -154,6 +156,7 @@ impl Planner {
             self.quotas.hear(world, node, &mut heartbeat);
             self.progress.hear(node, heartbeat);
         }
+        self.shortfall.hear_reached(&brief.reached);
         for (node, answer) in brief.censuses.drain(..) {
             self.lost.hear(world.state, node, answer);
         }

@@ -1,13 +1,15 @@
 //! Groups that lack a copy though no node of theirs is away, as when one is cut off from its peers alone.
 //!
 //! The clock follows what the groups lack, and not why. It begins anew only when the node has regained
-//! some group, so it runs on through every try that fails. A node that is overdue, and is not being caught
-//! up, is sidelined and rebuilt elsewhere like any other that has been out for so long.
+//! some group, or its peers have answered its pings. It runs backwards while the node is being caught up,
+//! since a slow rebuild is no absence, and nor are the short leaves that interrupt it. A node that is
+//! overdue is sidelined and rebuilt elsewhere like any other that has been out for so long.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ballast_map::{Group, NodeId, NodeState, Time};
+use rustc_hash::FxHashSet;
 
 use super::World;
 use crate::state::State;
@@ -29,8 +31,9 @@ struct Absence {
     groups: u32,
     /// One of them is making its third copy, there or elsewhere.
     is_learning: bool,
-    since: Time,
-    /// The fewest groups that have lacked it since then.
+    /// For how much longer it has been left out than it has been learning.
+    idle: Duration,
+    /// The fewest groups that have lacked it since the clock began.
     fewest: u32,
 }
 
@@ -40,25 +43,32 @@ impl Shortfall {
         if now - self.last_check < CHECK_EVERY {
             return;
         }
-        self.last_check = now;
+        let elapsed = now - std::mem::replace(&mut self.last_check, now);
         let before = std::mem::replace(&mut self.nodes, absences(world.state));
         for (node, absence) in &mut self.nodes {
             let earlier = before.get(node).filter(|it| absence.groups >= it.fewest);
-            (absence.since, absence.fewest) =
-                earlier.map_or((now, absence.groups), |it| (it.since, it.fewest));
+            absence.fewest = earlier.map_or(absence.groups, |it| it.fewest);
+            absence.idle = match earlier {
+                None => Duration::ZERO,
+                Some(it) if absence.is_learning => it.idle.saturating_sub(elapsed),
+                Some(it) => it.idle + elapsed,
+            };
         }
+    }
+
+    /// These may be slow, which is for the detector to judge, but they are not cut off.
+    pub fn hear_reached(&mut self, reached: &FxHashSet<NodeId>) {
+        self.nodes.retain(|node, _| !reached.contains(node));
     }
 
     /// The nodes that nothing is bringing back, and for how long their groups have lacked them.
     pub fn left_out(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         let idle = self.nodes.iter().filter(|(_, it)| !it.is_learning);
-        idle.map(|(node, it)| (*node, self.last_check - it.since)).filter(|it| it.1 >= NEWS_AFTER)
+        idle.map(|(node, it)| (*node, it.idle)).filter(|it| it.1 >= NEWS_AFTER)
     }
 
     pub fn is_left_out(&self, node: NodeId) -> bool {
-        self.nodes
-            .get(&node)
-            .is_some_and(|it| !it.is_learning && self.last_check - it.since >= NEWS_AFTER)
+        self.nodes.get(&node).is_some_and(|it| !it.is_learning && it.idle >= NEWS_AFTER)
     }
 
     pub fn warning(&self, state: &State) -> Option<String> {

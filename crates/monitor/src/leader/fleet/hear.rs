@@ -72,6 +72,9 @@ impl Leader {
                     self.fleet.health.handle_probed(now, state, (node, answer), world.outbox);
                 let outside = took.unwrap_or_default().saturating_sub(answer.timing.took);
                 self.fleet.liveness.hear_probed(now, node, outside);
+                if !answer.round_trip.is_zero() {
+                    self.errands.hear_reached(node);
+                }
             }
             FromNode::Back(back) => {
                 self.fleet.leaves.hear_back(&world.state.map, node, back);
