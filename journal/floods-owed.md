@@ -27,6 +27,22 @@ A least window suits the hot chunk best, but scattered floods then cannot be hel
 Whole segments are written once, but the journal holds back every later record until one is in its place, so they passed twice the baseline even at the brake's floor.
 The next step is to write a segment to its extent before its record is made, in the background's slices, so that only its own group waits.
 
+## A least window for a long run
+
+The hot chunk's 1,189 had been a lucky draw. Later changes moved it to 777, and its test asks for 1,000. With no reports of stragglers, seeds 0 to 2 gave 1,092, 936 and 1,272, so the test passes or fails by its draw.
+[A patch](patches/hot-chunk.patch), **which is not applied,** gives the window a least size after 32 small writes in a row to one chunk. Scattered floods never earn it.
+
+These are simulated. Each is writes in a second, and quiet p99 against its baseline. The first column has seeds 0 to 4, and the others seed 0.
+
+| the least window | weak disks at 40% | at 70% | flash at 48% | narrow links at 30% |
+| --- | --- | --- | --- | --- |
+| none | 777, 1,066, 1,311, 1,053, 986; to 1.36 | 418; 1.38 | 7,686; 1.63 | 3,846; 1.45 |
+| 8 writes | 993, 1,228, and 1,190 for seed 4; to 1.40 | | | |
+| 16 writes | 1,693, 1,722, 1,786, 1,680, 1,721; to 1.59 | 1,195; 1.61 | 9,503; 1.62 | 3,697; **8.36** |
+| **16, but one in 120 µs of the queue that floods are allowed** | 1,243, 1,616, 1,724, 1,352, 1,361; to 1.57 | 610; 1.48 | 7,418; 1.58 | 3,846; 1.43 |
+
+A fixed size is beyond the brake's reach, and filled a narrow link. The patch has the last row's rule. It passes the simulator's tests of floods, but has met neither the seeds nor real processes.
+
 ## On real processes, only large floods changed
 
 These are one run each, with 2634415c beside the new build, and four clusters at once on 32 cores.

@@ -11,6 +11,7 @@ A row names one test, and its page has the others. For an open bug that is the o
 | [k-80, k-84, k-107](k-80-a-large-fleet-blames-healthy-nodes.md) | latency in a large fleet, under floods and on an overloaded machine | **open** | none by name | One cause of false verdicts is mended. The fleet was not run again, and the drafts for floods were not taken up. |
 | [k-99](k-99-older-scripts-gave-no-verdict.md) | some scripts of older bugs gave no verdict | **partly** | none by name | Two scripts were adapted, and the others were not. |
 | [X47, X48, X61](X47-late-writes-that-look-rightful.md) | late writes that look rightful | **partly** | `a_host_that_is_allowed_again_brings_no_old_controller_back` | X47 is left, since it is also one program with two connections. |
+| [spikes-1](spikes-1-scrubs-keep-meeting-leaves.md) | on disks that stall, every scrub of one seed met a change of the map | **open** | seed 86, while the draws stay | A resting group is settled only once it wakes. |
 | [shortfall-1](shortfall-1-healthy-nodes-were-replaced-in-a-rebuild.md) | healthy nodes were sidelined and replaced during a rebuild | mended | `not_in_a_rebuild_on_weak_disks` | |
 | [seeds-restore-1](seeds-restore-1-the-checker-forgot-a-stale-second-member.md) | the checker did not know of a restore's stale second member | mended | seed 72500000042, while the draws stay | |
 | [users-6](users-6-an-imported-snapshot-had-the-wrong-time.md) | an imported snapshot showed the time of its import | mended | `an_imported_snapshot_has_the_time_of_its_original` | From format 10 on. |
