@@ -57,3 +57,7 @@ So the storage machines mostly waited. No time was spent on disks.
 
 Four machines of 4 cores had 48 nodes, at 8,000 requests a second (b4d99c49, before the fronts and absences). The floor's p99 was 11 to 30.
 With no fault, p99 was 1.7 times that. With one disk 50 ms slow, a whole starved machine was sidelined, and groups were on two copies for 73% of the time. The loss of the leader was not felt.
+
+## The second run
+
+The question, written beforehand: have fewer packets for the leader, a budget for its verdicts, short welcomes and the detector of stops ended the collapse, and does the fleet now come back from a power cut?
