@@ -15,3 +15,7 @@ An independent check found it, and this is that check's entry. Its paths are und
 **Test.** Its script showed the bug before the fix. It stays in `known_issues`, and must now pass.
 
 The second try also excused a group that leaves had held up for a second, which `a_group_that_leaves_have_held_up…` caught. Such a report is now believed, unless it was sent for a copy.
+
+**It came back with [resting groups](../resting.md).** Such a group peers only when a drain gives it a learner, long after its interval began, so the excuse for a new interval did not cover it. The script showed that in two runs of four on a crowded machine, where leaves are common.
+A group that wakes is now excused for the same two seconds.
+That left one false report in 50 orders. A primary that had just been woken judged its peering by the interval's start, and so told the leader that it was stuck. It no longer does, which also spares the leader two messages for each group that wakes.

@@ -48,6 +48,11 @@ impl Rest {
         }
     }
 
+    /// Whether it has been woken, and has yet to begin to peer.
+    pub fn is_waking(&self) -> bool {
+        self.stage == Stage::Waking
+    }
+
     /// True once after it has been woken.
     pub fn poll_woken(&mut self) -> bool {
         let is_woken = self.stage == Stage::Waking;

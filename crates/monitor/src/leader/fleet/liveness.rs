@@ -367,7 +367,8 @@ impl Liveness {
             }
         }
         let mut patience = climate.patience;
-        if Allowance::is_scarce(&world.state.map) {
+        // Without isolation no leave spares the tenants meanwhile.
+        if Allowance::is_scarce(&world.state.map) && world.state.map.settings.isolation {
             patience = patience.max(WHERE_SCARCE.1);
             self.spare_the_heard(world, patience, &mut doomed);
         }

@@ -373,6 +373,8 @@ impl State {
 
     pub(crate) fn sideline(&mut self, id: NodeId, sideline: Sideline) {
         let (Sideline { reason, by_operator }, unix_ms) = (sideline.clone(), self.step.unix_ms);
+        // The count is of slow nodes, and this one is cut off.
+        let is_cut_off = self.has_format_10() && reason == crate::admin::NodeStatus::LEFT_OUT;
         let node = self.node_mut(id);
         if node.sideline.replace(sideline).is_none() {
             if !by_operator {
@@ -380,7 +382,7 @@ impl State {
                 (node.offences, node.offended_ms) =
                     (judgement::offences_after(node.offences, since), unix_ms);
             }
-            node.times_sidelined += 1;
+            node.times_sidelined += u32::from(!is_cut_off);
             self.touch(id, EventKind::Sidelined, reason);
         }
     }

@@ -231,7 +231,9 @@ impl Primary {
             has_trouble || active || held_up
         } else {
             // A leave began it, and the monitor takes the group to be as it was.
-            let is_stuck = !active && cx.now - self.peering.began >= UNREPORTED_FOR;
+            let is_stuck = !active
+                && !replica.rest.is_waking()
+                && cx.now - self.peering.began >= UNREPORTED_FOR;
             has_trouble
                 || is_stuck
                 || needs_mending
