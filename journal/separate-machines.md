@@ -61,3 +61,47 @@ With no fault, p99 was 1.7 times that. With one disk 50 ms slow, a whole starved
 ## The second run
 
 The question, written beforehand: have fewer packets for the leader, a budget for its verdicts, short welcomes and the detector of stops ended the collapse, and does the fleet now come back from a power cut?
+
+**The starts now meet their targets: 26 s, and 60 s after a power cut. But under load the fleet collapsed again, and in another way.** None of 1.6 million answers was wrong, and 456 requests had none.
+
+The build was 6ff68f96. The machines were as before, but the monitors had 8 cores, since four had been full. The hosts were as noisy, and for a time one monitor's took 3 of its cores.
+
+| the start | half | 90% | the last | opens refused and tried again | target |
+| --- | --- | --- | --- | --- | --- |
+| daemons have joined and been launched, s | 8.2 | 10.0 | 11.3 | | |
+| every guest has read, s | 25.9 | 26.1 | 26.3 | 12 | 60 |
+| the same after a power cut of the collapsed fleet, with every guest waiting | 56.3 | 59.2 | 59.6 | 69,526 | 90, and none refused |
+
+After the power cut the first election took 8 s. Three leaders in a row then handed over at once, since "most nodes cannot reach this monitor", which took 4 s more. All nodes served 24 s after that.
+The nodes were only asking to open their disks. [Their slower asking](waiting-for-a-start.md) may be what lets a new leader hear fewer of them than its followers have.
+
+The start's guests then left, and the loads opened all 60,000 volumes again. **On 64 machines that was refused, with "no monitor with a quorum answered".** So only 61 machines had a load, and the floors of the later scenes are void, since half of their peers were not in step.
+
+| 49,000 a second, from 61 machines | p50 | p99 | longest | groups on two copies | leaves | nodes found down |
+| --- | --- | --- | --- | --- | --- | --- |
+| no fault | 4.8 / 6.2 / 10 | 33 / 61 / 166 | 166 / 597 / 3,596 | 8% | 60 | 6 |
+| the floor, from all 125 | 4.2 / 4.8 / 20 | 36 / 42 / 101 | 128 / 167 / 185 | | | |
+| one disk is 50 ms slow | 5.1 / 6.2 / 17 | 74 / 93 / 338 | 431 / 827 / 59,507 | 30% | 157 | 85 |
+| a host falls silent | 5.3 / 7.7 / 30 | 20,809 / 28,946 / 60,694 | 67,008 / 68,956 / 69,000 | 48% | 60 | 89 |
+
+The first row's p99 is 0.92 of the floor's, which is the aim. But the floor had twice the load. The lead changed three times by itself, and the remaining three scenes had eight machines or fewer.
+
+In the first row the median machine computed for 0.7 cores, spent 1.0 in the kernel, and had 4.4 idle. No time was spent on disks. The leader's machine used 4.2 cores of 8: 1.9 in the monitor, and the rest in the tunnel.
+
+### Why
+
+1. **Leaves are now granted, and they pile up.** Starved hosts are held out for 8 s, and one host in ten is starved here. In a scene with no fault the groups on two copies rose from 1,356 to 8,338 in 8 s, and later to half of all.
+   A group cannot leave out two members, so it then waits for whichever is slow. Nothing limits how much of a fleet is held out, and that is also a cost in safety.
+2. **Healthy nodes lost their links to the leader.** Most verdicts were "its link to the monitor has closed", on 115 different machines. No queue overflowed, and only one link was dialled afresh for a dead flow.
+   If those kernels cannot bound TCP's retransmissions, a link is closed after 1.7 s without an acknowledgement (`LIMIT_IF_DOUBLING`), which a full tunnel would cause. **That is a guess.** A closing's cause is not logged.
+3. **The leader still has too many packets.** The tunnel took as many cores as before, though more were free, so it is probably at its own limit. Detaching and attaching 60,000 volumes comes on top.
+4. **One bad scene spoils the rest,** since they follow a fixed timetable. That wasted most of both runs.
+
+### What follows
+
+| the machines | so |
+| --- | --- |
+| waited for nodes that were neither in nor cheaply out | Give held hosts a budget, and prefer the worst. Simulate a tenth of the hosts starved for seconds |
+| waited for the leader's packets | Have a host's nodes and gateways share one link and one heartbeat. Make the simulator charge for packets as well as bytes, since it has reproduced neither collapse |
+| lost links without a word | Log why a link to a monitor closed, and let no closing alone convict a node that its peers hear |
+| were measured badly | Begin each scene only once the fleet is calm and the volumes are open, and try that on 32 machines first |

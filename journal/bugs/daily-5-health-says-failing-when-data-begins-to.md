@@ -16,6 +16,6 @@ An independent check found it, and this is that check's entry. Its paths are und
 
 The second try also excused a group that leaves had held up for a second, which `a_group_that_leaves_have_held_up…` caught. Such a report is now believed, unless it was sent for a copy.
 
-**It came back with [resting groups](../resting.md).** Such a group peers only when a drain gives it a learner, long after its interval began, so the excuse for a new interval did not cover it. The script showed that in two runs of four on a crowded machine, where leaves are common.
-A group that wakes is now excused for the same two seconds.
-That left one false report in 50 orders. A primary that had just been woken judged its peering by the interval's start, and so told the leader that it was stuck. It no longer does, which also spares the leader two messages for each group that wakes.
+**It came back with [resting groups](../resting.md).** Such a group peers only when a drain plans it, long after its interval began, so the excuse for a new interval did not cover it. The script showed that in two runs of four on a crowded machine, where leaves are common.
+We first excused only an interval that a leave had begun, which left 1 false report in 50 orders. We then found that a primary which had just been woken told the leader that it was stuck, and mended that too, which left 12 in 140.
+A log of the groups showed that planning makes the leave's interval the planned one. So a group that was active within two seconds is now excused, however old its interval.

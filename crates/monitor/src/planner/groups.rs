@@ -154,17 +154,14 @@ impl Groups {
                 .is_some_and(|it| it.interval > group.planned_interval() && it.copying.is_empty());
             // A change of members takes milliseconds, but the news that it is over may be batched.
             // A group whose members have restarted may be waiting for a witness instead.
-            // One that has rested since a leave begins to peer only when it is given a learner.
-            let is_waking = self.reports.heard_of(id, group).is_some_and(|it| {
-                it.interval == group.interval && it.interval > group.planned_interval()
-            });
+            // The interval need not be new: a group that has rested in it peers only once it is planned.
             let is_changing = live == group.acting.len()
                 && live > 1
                 && !is_stuck
-                && (group.interval > self.asked_in[0] || is_waking)
                 && state.doubts[id.0 as usize].unproved.is_empty()
                 && (self.has_just_been_active(id)
-                    || self.reports.heard_of(id, group).is_none()
+                    || group.interval > self.asked_in[0]
+                        && self.reports.heard_of(id, group).is_none()
                         && group.nodes().any(|node| self.has_just_lagged(state, node)));
             counts.stalled += u32::from(!takes_writes && !is_changing);
             counts.moving += u32::from(live > 0 && self.copiers(state, id, group) > 0);

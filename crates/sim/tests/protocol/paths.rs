@@ -57,6 +57,8 @@ fn a_node_that_only_the_monitors_reach_is_warned_of_and_rebuilt_in_its_time() {
     assert!(has_warned && is_home(&cluster));
     load.run(&mut cluster, seconds(35));
     assert!(!is_home(&cluster) && cluster.map().groups.iter().all(|it| it.acting.is_full()));
+    let nodes = cluster.status().expect("there is a leader").nodes;
+    assert!(nodes.iter().all(|it| it.times_sidelined == 0), "a cut is not counted as slowness");
     cluster.mend_all();
     cluster.order_node(node, NodeOrder::Readmit);
     cluster.settle();
