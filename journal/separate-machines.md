@@ -93,7 +93,7 @@ In the first row the median machine computed for 0.7 cores, spent 1.0 in the ker
 1. **Leaves are now granted, and they pile up.** Starved hosts are held out for 8 s, and one host in ten is starved here. In a scene with no fault the groups on two copies rose from 1,356 to 8,338 in 8 s, and later to half of all.
    A group cannot leave out two members, so it then waits for whichever is slow. Nothing limits how much of a fleet is held out, and that is also a cost in safety.
 2. **Healthy nodes lost their links to the leader.** Most verdicts were "its link to the monitor has closed", on 115 different machines. No queue overflowed, and only one link was dialled afresh for a dead flow.
-   If those kernels cannot bound TCP's retransmissions, a link is closed after 1.7 s without an acknowledgement (`LIMIT_IF_DOUBLING`), which a full tunnel would cause. **That is a guess.** A closing's cause is not logged.
+   If those kernels cannot bound TCP's retransmissions, a link is closed after 1.7 s without an acknowledgement (`LIMIT_IF_DOUBLING`), which a full tunnel would cause. **That is a guess,** and their kernels were not checked. A closing's cause is not logged.
 3. **The leader still has too many packets.** The tunnel took as many cores as before, though more were free, so it is probably at its own limit. Detaching and attaching 60,000 volumes comes on top.
 4. **One bad scene spoils the rest,** since they follow a fixed timetable. That wasted most of both runs.
 
