@@ -38,6 +38,10 @@ pub struct Config {
     /// The most memory that applied entries may take, while they are kept for absent copies. Notes
     /// of which blocks those copies have missed may take as much again.
     pub max_retained_bytes: usize,
+    /// Whether it names stragglers in a fleet of under 256 nodes too, which gets a stopped host its leave when probes
+    /// cannot. It is off: there probes are mostly quicker, and under load these leaves cost more than they save.
+    /// Turn it on to test the large fleet's detector in a small one. See journal/stops.md.
+    pub always_names_stragglers: bool,
 }
 
 /// Enough for seconds of small writes. None of it is used while every group is whole.

@@ -103,7 +103,7 @@ impl Context {
             space: Space::default(),
             quotas: Quotas::default(),
             turns: Turns::default(),
-            health: Health::default(),
+            health: Health::new(config.always_names_stragglers),
             scheduler: Scheduler::default(),
             repairs: Repairs::default(),
             retained: Retained::new(config.max_retained_bytes),

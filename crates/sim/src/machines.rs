@@ -80,6 +80,7 @@ impl Machines {
             gateways: machines,
             racks: machines,
             hosts: machines,
+            always_names_stragglers: true,
             link: link.with_spikes(0.003, millis(4)),
             ..shipped
         });

@@ -198,6 +198,7 @@ fn open(config: &NodeConfig, opening: Opening) -> anyhow::Result<Option<Opened>>
         marker,
         reaches: reach_file.iter().flat_map(ReachFile::read).collect(),
         max_retained_bytes,
+        always_names_stragglers: false,
     };
     let config = config.clone();
     Ok(Some(Opened {

@@ -60,6 +60,12 @@ pub(crate) struct Health {
 }
 
 impl Health {
+    pub fn new(always_names_stragglers: bool) -> Self {
+        let mut health = Self::default();
+        health.stragglers.is_always_on = always_names_stragglers;
+        health
+    }
+
     pub fn release(&mut self, touched: ballast_map::Epoch) {
         self.released_from = self.released_from.max(touched);
     }

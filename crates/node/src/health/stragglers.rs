@@ -17,6 +17,8 @@ const MAX_BURST: f64 = 32.0;
 
 #[derive(Default)]
 pub(super) struct Stragglers {
+    /// See [`Config::always_names_stragglers`](crate::Config::always_names_stragglers).
+    pub is_always_on: bool,
     named: BTreeMap<NodeId, Time>,
     budget: Budget,
     unreported: Vec<Straggling>,
@@ -33,7 +35,8 @@ impl Stragglers {
     ) {
         let waited = now - since;
         let is_news = |named: &Time| now - *named >= (waited / 2).min(REPEAT);
-        if waited < patience || !map.settings.isolation || !map.has_format_10() {
+        let is_on = self.is_always_on || Allowance::is_scarce(map);
+        if waited < patience || !is_on || !map.settings.isolation || !map.has_format_10() {
             return;
         }
         let cost = Allowance::gap(map) * if Allowance::is_scarce(map) { 4 } else { 2 };

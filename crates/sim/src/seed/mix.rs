@@ -181,6 +181,7 @@ fn draw_spec(dice: &mut Dice, segments: u32) -> Spec {
         sector_size: dice.pick(&[512, 4096]),
         store,
         max_retained_bytes: dice.pick(&[0, 16 << 10, 256 << 10, ROOMY, ROOMY, ROOMY]),
+        always_names_stragglers: shape.seed.is_multiple_of(2),
         disk: DiskModel { read: service, write: service, ..DiskModel::default() },
         save: latency(dice, micros(100), millis(8)),
         link: latency(dice, micros(20), millis(2)),

@@ -43,6 +43,8 @@ pub struct Spec {
     pub store: ballast_store::Config,
     /// How much each node keeps for copies that are absent.
     pub max_retained_bytes: usize,
+    /// See [`ballast_node::Config::always_names_stragglers`].
+    pub always_names_stragglers: bool,
     /// How long after 1970 the run begins.
     pub date: Duration,
     /// How long each disk takes.
@@ -87,6 +89,7 @@ impl Default for Spec {
             sector_size: 4096,
             store: ballast_store::Config::for_disk(disk_bytes),
             max_retained_bytes: ballast_node::MAX_RETAINED_BYTES,
+            always_names_stragglers: false,
             date: Duration::from_hours(7 * 24),
             disk: DiskModel::default(),
             save: Latency::around(micros(500)),
@@ -136,6 +139,7 @@ impl Spec {
             marker: None,
             reaches: Vec::new(),
             max_retained_bytes: self.max_retained_bytes,
+            always_names_stragglers: self.always_names_stragglers,
         }
     }
 
