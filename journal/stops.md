@@ -6,7 +6,7 @@ The [reflex](reflex.md) times probes by the leader's clock, so every queue on th
 On six machines it erred the other way, and groups were on two copies for 8.6% of the time. A later run, with [absences](absence.md), showed that the leader's link was full of the detector's own packets.
 The leader then found 268 healthy nodes down, and changed over 3,000 groups, while a machine with a queue of seconds was never kept out.
 
-**The reports are now made only in fleets of 256 daemons or more.** At first every fleet made them, and three older tests of the simulator failed. A cold start of 144 starved nodes went backwards, from 8,192 active groups to 7,043,
+**The reports are now made only in fleets of 256 nodes or more.** At first every fleet made them, and three older tests of the simulator failed. A cold start of 144 starved nodes went backwards, from 8,192 active groups to 7,043,
 a hot chunk got 777 blocks a second and not 1,036, and a node under repair was kept out of its groups. All three pass without the reports. So the figures below for small fleets are with `always_names_stragglers`, which half of the seeds have too.
 The cold start's failure is a warning for large fleets as well: [on separate machines](separate-machines.md#the-second-run) these leaves piled up.
 

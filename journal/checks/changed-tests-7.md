@@ -4,6 +4,9 @@ A model that wrote none of the code compared 2634415c with d4d0a464. This follow
 
 No limit or seed has been eased, and one test was replaced. `crates/verify` and the pins of formats 8 and 9 have not changed. Two promises have become weaker, and five things cover less than they should. Paths are under `crates/`.
 
+Both promises have since been mended, the sentences rewritten, and three of the checks made stricter. A final check that every resting group can peer, and stories that rest, are still to do.
+The verdicts without isolation have no test.
+
 ## Promises that have become weaker
 
 | Where | The steps | The fix |
