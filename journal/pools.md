@@ -71,3 +71,9 @@ It now leaves those out, as it does a clone's parent's. Guests' reads are still 
 - A dead pool with more plans than two rounds hold, and lower ids, keeps another's merges out of the round.
 - A restore needs two inventories of each pool, even of one whose disks are all lost.
 - Only a start is one for the whole cluster: while a large pool starts, nobody in any pool is blamed for being slow.
+
+## A checker that looked for a moved volume's old self
+
+Seed 500572500000005 failed with "an acting member lacks acknowledged data". A clone was made after the monitors' backup, moved, flattened, and never opened again. Its old self was then deleted, as it should be.
+The restore did not know either volume, so its map did not call the old one deleted, and the audit looked for the writes there. The audit now forgets a moved volume's old id if that was deleted before the restore.
+The new self's segments were still on its pool's disks, but no check reads a volume that a restore does not know.

@@ -82,3 +82,18 @@ The last figure misses its target of 100 ms over the calm 58, and was not traced
 - Sidelining still rests on the leader's timings. On four real machines it took all the nodes of one that its host starved.
 - A host's roll call pings nearly every node, and heartbeats and check-ins are as frequent as ever.
 - A leave that the probes keep open for 2 s, or a death of 10 s, is still planned group by group.
+
+## What the reports cost a small fleet under load
+
+This is `bench/shape steady --share 0.032 --rate 64000 --size 8M --disk-size 32G --crew 4` on 32 cores, without LTO, in three alternate runs. The later build had the reports in every fleet, and crews with further threads.
+
+| | 2634415c | with the reports |
+| --- | --- | --- |
+| p50, ms | 19, 1.4, 2.3 | 3.6, 2.2, 3.4 |
+| p99, ms | 159, 6.1, 14 | 39, 17, 41 |
+| cores' wait for the host, s | 23, 0.9, 18 | 1.2, 1.2, 1.3 |
+| processor µs for a request | 284, 289, 286 | 306, 314, 309 |
+| messages of peering in a second | 3,000, 2,500, 10,200 | 17,600, 11,000, 16,200 |
+
+So on a quiet host the tail was three to seven times that of the one quiet earlier run. The peering points to needless leaves, but twice as many threads waited for a core, which points to the crews.
+**Whether confining the reports has mended it is not known.** In the six runs that were to show it, the host took 18 to 20 of the 32 cores, and neither build kept up.
