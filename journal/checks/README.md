@@ -54,6 +54,7 @@ Each was made on real processes, by a model that had not written the code. A pag
 | [redesigns-read-1](redesigns-read-1.md) | lanes, backups, joint snapshots, crews and the cold start, from 524804dc to dcb49e2c, by reading only |
 | [changed-tests-6](changed-tests-6.md) | the tests, the rigs and the schedule that changed from 524804dc to 228f561d, by reading only |
 | [changed-tests-7](changed-tests-7.md) | the tests and checkers that changed from 2634415c to d4d0a464, by reading only |
+| [changed-tests-8](changed-tests-8.md) | the mends and checkers from d4d0a464 to ddc46928, by reading only. Its leads are open, but for their sentences |
 | [record-after-format-10](record-after-format-10.md) | the record of promises, and new seeds, on 1525296d |
 | [driver-and-drives-read](driver-and-drives-read.md) | the driver for Kubernetes, encrypted drives and crews, from 2634415c to f5684e6d, by reading only |
 | [pools-read](pools-read.md) | pools and moves, from 2634415c to 6ff68f96, by reading only |
